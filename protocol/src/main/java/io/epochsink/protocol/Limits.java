@@ -1,0 +1,23 @@
+package io.epochsink.protocol;
+
+import java.util.regex.Pattern;
+
+/** The protocol version, and the limits beyond which a coordinator refuses input. */
+public final class Limits {
+    public static final int PROTOCOL_VERSION = 1;
+    public static final int MAX_MESSAGE_BYTES = 16 << 20;
+    public static final int MAX_FILES_PER_REPORT = 1_000;
+    public static final int MAX_JOBS = 1_000;
+    public static final int MAX_SLICES_PER_JOB = 20_000;
+    public static final int MAX_WRITERS_PER_JOB = 10_000;
+    /** Members and standbys together. */
+    public static final int MAX_SESSIONS_PER_JOB = 2 * MAX_WRITERS_PER_JOB;
+
+    public static final int MAX_SNAPSHOTS_PER_REQUEST = 64;
+    /** The longest slice name, slice identity or failure reason. */
+    public static final int MAX_TEXT_LENGTH = 2_000;
+    /** Job names, writer ids and node ids, which appear in paths and property names. */
+    public static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
+
+    private Limits() {}
+}

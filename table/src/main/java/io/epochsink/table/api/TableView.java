@@ -1,0 +1,24 @@
+package io.epochsink.table.api;
+
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.TableLayout;
+import java.util.Optional;
+
+/** An immutable state of a table, which may be that it does not exist. No method performs I/O. */
+public interface TableView {
+    /** Returns the id of the head of {@code main}, to which requests on this view are pinned; -1 if it has none. */
+    long getHeadSnapshotId();
+
+    /** Returns whether the head of {@code main} was committed by a client other than epochsink. */
+    boolean isHeadExternal();
+
+    /** Returns the job's watermark, or empty if the table does not exist or has none for this job name. */
+    Optional<Watermark> findWatermark(String job);
+
+    /**
+     * Returns what the job's writers need to know of the table.
+     *
+     * @throws InvalidJobException if the table does not exist or the job cannot write to it correctly
+     */
+    TableLayout getLayout(JobSpec spec);
+}

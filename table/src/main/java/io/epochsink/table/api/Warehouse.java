@@ -1,0 +1,25 @@
+package io.epochsink.table.api;
+
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.PreparedEpoch;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The catalog and the object storage, as the coordinator's state machines see them.
+ *
+ * <p>No method of this package blocks. Every future completes within a timeout, and a failure other than {@link
+ * InvalidJobException} may be retried.
+ */
+public interface Warehouse {
+    /**
+     * Creates the job's table and dead-letter table if they are missing, and checks that the job can write to them.
+     * Fails with {@link InvalidJobException} if it cannot.
+     */
+    CompletableFuture<Void> createOrValidateTable(JobSpec spec);
+
+    /** Stores the epoch's manifest and ledger entry, and returns the epoch with its digest and store state set. */
+    CompletableFuture<PreparedEpoch> writeEpoch(CompletedEpoch epoch);
+
+    /** Returns the store for one term of a table's committer. It performs no I/O. */
+    TableStore openTable(String table);
+}

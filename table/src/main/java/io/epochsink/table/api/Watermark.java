@@ -1,0 +1,21 @@
+package io.epochsink.table.api;
+
+import com.google.protobuf.ByteString;
+import io.epochsink.protocol.v1.Checkpoint;
+
+/**
+ * The last epoch of a job that was committed to a table.
+ *
+ * @param ledgerLocation where the epoch's offsets are; empty at epoch 0
+ * @param lastEpochOnMain {@code epoch} if {@code main} descends from the snapshot that added it. After a rollback,
+ *     the last epoch that {@code main} is known to hold, which is lower.
+ */
+public record Watermark(String jobUuid, long epoch, ByteString digest, String ledgerLocation, long lastEpochOnMain) {
+    public boolean matches(Checkpoint checkpoint) {
+        return epoch == checkpoint.getEpoch() && digest.equals(checkpoint.getDigest());
+    }
+
+    public boolean isRolledBack() {
+        return lastEpochOnMain < epoch;
+    }
+}

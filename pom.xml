@@ -20,7 +20,8 @@
     <module>storage</module>
     <module>table</module>
     <module>writer</module>
-    <module>sources</module>
+    <module>sources/model</module>
+    <module>sources/runtime</module>
     <module>coordinator</module>
     <module>admin</module>
     <module>testing/support</module>
@@ -50,6 +51,13 @@
         <groupId>org.apache.iceberg</groupId>
         <artifactId>iceberg-bom</artifactId>
         <version>${iceberg.version}</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
+      <dependency>
+        <groupId>com.fasterxml.jackson</groupId>
+        <artifactId>jackson-bom</artifactId>
+        <version>2.22.2</version>
         <type>pom</type>
         <scope>import</scope>
       </dependency>
@@ -113,6 +121,11 @@
       <dependency>
         <groupId>io.epochsink</groupId>
         <artifactId>epochsink-writer</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochsink</groupId>
+        <artifactId>epochsink-source-model</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

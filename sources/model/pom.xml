@@ -6,14 +6,19 @@
     <groupId>io.epochsink</groupId>
     <artifactId>epochsink-parent</artifactId>
     <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
-  <artifactId>epochsink-sources</artifactId>
-  <description>Kafka, JSON Lines and generator sources</description>
+  <artifactId>epochsink-source-model</artifactId>
+  <description>The options of each source type, and the events of the generator</description>
 
   <dependencies>
     <dependency>
       <groupId>io.epochsink</groupId>
-      <artifactId>epochsink-writer</artifactId>
+      <artifactId>epochsink-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
     </dependency>
   </dependencies>
 </project>

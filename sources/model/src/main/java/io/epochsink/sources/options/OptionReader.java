@@ -1,0 +1,108 @@
+package io.epochsink.sources.options;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Reads typed values from one JSON object. Each error message starts with the path of its key. */
+final class OptionReader {
+    private final String path;
+    private final JsonNode object;
+
+    OptionReader(String path, JsonNode object, List<String> allowedKeys) {
+        this.path = path;
+        this.object = object;
+        if (!object.isObject()) {
+            throw new IllegalArgumentException(path + ": expected a mapping with the keys " + allowedKeys);
+        }
+        for (Map.Entry<String, JsonNode> property : object.properties()) {
+            if (!allowedKeys.contains(property.getKey())) {
+                // The value is omitted because a misplaced key may hold a credential.
+                throw createError(property.getKey(), "unknown key; expected one of " + allowedKeys);
+            }
+        }
+    }
+
+    IllegalArgumentException createError(String key, String message) {
+        return new IllegalArgumentException(path + "." + key + ": " + message);
+    }
+
+    <T> T requireValue(String key, Optional<T> value) {
+        return value.orElseThrow(() -> createError(key, "a value is required"));
+    }
+
+    Optional<String> readText(String key) {
+        return findValue(key).map(value -> {
+            if (!value.isTextual() || value.textValue().isBlank()) {
+                throw createError(key, "expected a non-empty string, found " + value);
+            }
+            return value.textValue();
+        });
+    }
+
+    Optional<Long> readLong(String key, long min, long max) {
+        return findValue(key).map(value -> {
+            boolean isLong = value.isIntegralNumber() && value.canConvertToLong();
+            if (!isLong || value.longValue() < min || value.longValue() > max) {
+                throw createError(key, "expected an integer from " + min + " to " + max + ", found " + value);
+            }
+            return value.longValue();
+        });
+    }
+
+    Optional<Integer> readInt(String key, int min, int max) {
+        return readLong(key, min, max).map(Long::intValue);
+    }
+
+    Optional<Double> readDouble(String key, long max) {
+        return findValue(key).map(value -> {
+            if (!value.isNumber() || !(value.doubleValue() >= 0 && value.doubleValue() <= (double) max)) {
+                throw createError(key, "expected a number from 0 to " + max + ", found " + value);
+            }
+            return value.doubleValue();
+        });
+    }
+
+    Optional<Duration> readDuration(String key) {
+        return findValue(key).map(value -> {
+            try {
+                return Durations.parseDuration(value.asText());
+            } catch (IllegalArgumentException e) {
+                throw createError(key, String.valueOf(e.getMessage()));
+            }
+        });
+    }
+
+    Optional<Instant> readInstant(String key) {
+        return readText(key).map(text -> {
+            try {
+                return OffsetDateTime.parse(text).toInstant();
+            } catch (DateTimeParseException e) {
+                throw createError(key, "expected a time such as 2027-01-07T12:00:00Z, found \"" + text + "\"");
+            }
+        });
+    }
+
+    List<OptionReader> readObjects(String key, List<String> allowedKeys) {
+        List<OptionReader> readers = new ArrayList<>();
+        findValue(key).ifPresent(value -> {
+            if (!value.isArray()) {
+                throw createError(key, "expected a list, found " + value);
+            }
+            for (JsonNode element : value) {
+                readers.add(new OptionReader(path + "." + key + "[" + readers.size() + "]", element, allowedKeys));
+            }
+        });
+        return readers;
+    }
+
+    private Optional<JsonNode> findValue(String key) {
+        return Optional.ofNullable(object.get(key)).filter(value -> !value.isNull());
+    }
+}

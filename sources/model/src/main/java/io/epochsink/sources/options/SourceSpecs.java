@@ -1,0 +1,78 @@
+package io.epochsink.sources.options;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.epochsink.protocol.v1.SourceSpec;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+
+/**
+ * Converts a job file's source section to a {@link SourceSpec}, and that to typed options. Invalid input causes an
+ * {@link IllegalArgumentException} whose message starts with the path of the key.
+ */
+public final class SourceSpecs {
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+
+    private SourceSpecs() {}
+
+    /**
+     * Validates a source section, and resolves the values that depend on where and when it is submitted.
+     *
+     * @param baseDirectory the job file's directory, against which a relative path is resolved
+     * @param defaultStartTime the generator's start time if the section has none
+     */
+    public static SourceSpec resolveSpec(JsonNode section, Path baseDirectory, Instant defaultStartTime) {
+        if (!(section.deepCopy() instanceof ObjectNode options)) {
+            throw new IllegalArgumentException("source: expected a mapping with the key type");
+        }
+        String type = options.path("type").asText("");
+        options.remove("type");
+        if (type.equals("generator") && !options.hasNonNull(GeneratorOptions.START_TIME)) {
+            Instant startTime = defaultStartTime.truncatedTo(ChronoUnit.MILLIS);
+            options.put(GeneratorOptions.START_TIME, startTime.toString());
+        }
+        if (parseOptions(type, options) instanceof JsonlOptions jsonl) {
+            options.put("path", resolveDirectory(baseDirectory, jsonl.directory()));
+        }
+        return SourceSpec.newBuilder()
+                .setType(type)
+                .setOptionsJson(options.toString())
+                .build();
+    }
+
+    /** Parses a spec that {@link #resolveSpec} returned. */
+    public static SourceOptions parseOptions(SourceSpec spec) {
+        try {
+            String json = spec.getOptionsJson();
+            return parseOptions(spec.getType(), MAPPER.readTree(json.isEmpty() ? "{}" : json));
+        } catch (JsonProcessingException e) {
+            throw new IllegalArgumentException("source: options_json is not valid JSON: " + e.getOriginalMessage(), e);
+        }
+    }
+
+    private static SourceOptions parseOptions(String type, JsonNode options) {
+        return switch (type) {
+            case "application" -> ApplicationOptions.parseOptions(options);
+            case "generator" -> GeneratorOptions.parseOptions(options);
+            case "jsonl" -> JsonlOptions.parseOptions(options);
+            case "kafka" -> KafkaOptions.parseOptions(options);
+            default ->
+                throw new IllegalArgumentException(
+                        "source.type: expected kafka, jsonl, generator or application, found \"" + type + "\"");
+        };
+    }
+
+    /** A missing directory is accepted, because it may exist only on the writers' machines. */
+    private static String resolveDirectory(Path baseDirectory, Path path) {
+        Path directory = baseDirectory.resolve(path).toAbsolutePath().normalize();
+        if (Files.isRegularFile(directory)) {
+            throw new IllegalArgumentException(
+                    "source.path: expected a directory of *.jsonl files, but " + directory + " is a file");
+        }
+        return directory.toString();
+    }
+}

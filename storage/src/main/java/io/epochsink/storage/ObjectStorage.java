@@ -1,0 +1,39 @@
+package io.epochsink.storage;
+
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/**
+ * Whole-object access to {@code s3://} and {@code file:} locations. Methods are thread-safe and block. They retry
+ * transient errors a few times, and then throw {@link java.io.UncheckedIOException}.
+ */
+public interface ObjectStorage extends AutoCloseable {
+    /**
+     * Returns storage configured by Iceberg's standard properties. It performs no I/O.
+     *
+     * @throws IllegalArgumentException if a property is invalid or not supported
+     */
+    static ObjectStorage create(Map<String, String> properties) {
+        return new RoutingStorage(S3Settings.parseProperties(properties));
+    }
+
+    /** Stores {@code content} atomically and durably, replacing any object at {@code location}. */
+    void putObject(String location, byte[] content);
+
+    /** Throws {@link org.apache.iceberg.exceptions.NotFoundException} if there is no such object. */
+    byte[] getObject(String location);
+
+    /** Returns the object's size in bytes, or nothing if there is no such object. */
+    OptionalLong getObjectSize(String location);
+
+    /** Lists, page by page, every object whose location starts with {@code prefix}, in lexicographic order. */
+    Iterator<StoredObject> listObjects(String prefix);
+
+    /** Deletes the objects in as few requests as possible. A missing object is not an error. */
+    void deleteObjects(Collection<String> locations);
+
+    @Override
+    void close();
+}

@@ -1,0 +1,120 @@
+package io.epochsink.storage;
+
+import java.net.URI;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The S3 properties of Iceberg and PyIceberg that this package applies.
+ *
+ * @param endpoint null for Amazon S3
+ * @param region null to use the AWS SDK's region chain
+ * @param staticKeys null to use the AWS SDK's credential chain
+ * @param putHeaders the encryption, access control and storage class headers of every PUT
+ */
+record S3Settings(
+        @Nullable URI endpoint,
+        @Nullable String region,
+        boolean pathStyleAccess,
+        @Nullable AccessKeys staticKeys,
+        Map<String, String> putHeaders) {
+    /** Ignoring one of these would access objects under another identity than the user configured. */
+    private static final List<String> UNSUPPORTED_PROPERTIES = List.of(
+            "client.factory",
+            "client.credentials-provider",
+            "client.assume-role.arn",
+            "s3.client-factory-impl",
+            "s3.role-arn",
+            "s3.signer.uri");
+
+    private static final String ENCRYPTION_HEADER = "x-amz-server-side-encryption";
+
+    record AccessKeys(
+            String accessKeyId,
+            String secretAccessKey,
+            @Nullable String sessionToken) {
+        @Override
+        public String toString() {
+            return "AccessKeys[" + accessKeyId + "]";
+        }
+    }
+
+    static S3Settings parseProperties(Map<String, String> properties) {
+        for (String name : UNSUPPORTED_PROPERTIES) {
+            if (properties.containsKey(name)) {
+                throw new IllegalArgumentException("The property " + name + " is not supported; use s3.access-key-id"
+                        + " and s3.secret-access-key, or the AWS credential chain (a profile can assume a role)");
+            }
+        }
+        URI endpoint = parseEndpoint(properties.get("s3.endpoint"));
+        return new S3Settings(
+                endpoint,
+                properties.getOrDefault("s3.region", properties.get("client.region")),
+                // As in PyIceberg, a custom endpoint is addressed by path unless the user says otherwise.
+                parseBoolean(properties, "s3.path-style-access", endpoint != null),
+                parseAccessKeys(properties),
+                createPutHeaders(properties));
+    }
+
+    private static @Nullable URI parseEndpoint(@Nullable String text) {
+        if (text == null) {
+            return null;
+        }
+        URI endpoint = URI.create(text.replaceAll("/+$", ""));
+        if (endpoint.getHost() == null || !List.of("http", "https").contains(String.valueOf(endpoint.getScheme()))) {
+            throw new IllegalArgumentException("s3.endpoint must be an http or https URL, but is " + text);
+        }
+        return endpoint;
+    }
+
+    private static boolean parseBoolean(Map<String, String> properties, String name, boolean defaultValue) {
+        String text = properties.getOrDefault(name, Boolean.toString(defaultValue));
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "true" -> true;
+            case "false" -> false;
+            default -> throw new IllegalArgumentException(name + " must be true or false, but is " + text);
+        };
+    }
+
+    private static @Nullable AccessKeys parseAccessKeys(Map<String, String> properties) {
+        String accessKeyId = properties.get("s3.access-key-id");
+        String secretAccessKey = properties.get("s3.secret-access-key");
+        if (accessKeyId == null && secretAccessKey == null) {
+            return null;
+        }
+        if (accessKeyId == null || secretAccessKey == null) {
+            throw new IllegalArgumentException("s3.access-key-id and s3.secret-access-key must be set together");
+        }
+        return new AccessKeys(accessKeyId, secretAccessKey, properties.get("s3.session-token"));
+    }
+
+    private static Map<String, String> createPutHeaders(Map<String, String> properties) {
+        Map<String, String> headers = new LinkedHashMap<>();
+        String encryption = properties.getOrDefault("s3.sse.type", "none").toLowerCase(Locale.ROOT);
+        switch (encryption) {
+            case "none" -> {}
+            case "s3" -> headers.put(ENCRYPTION_HEADER, "AES256");
+            case "kms", "dsse-kms" -> {
+                headers.put(ENCRYPTION_HEADER, encryption.equals("kms") ? "aws:kms" : "aws:kms:dsse");
+                copyProperty(properties, "s3.sse.key", headers, ENCRYPTION_HEADER + "-aws-kms-key-id");
+            }
+            default ->
+                throw new IllegalArgumentException(
+                        "s3.sse.type must be none, s3, kms or dsse-kms, but is " + encryption);
+        }
+        copyProperty(properties, "s3.acl", headers, "x-amz-acl");
+        copyProperty(properties, "s3.write.storage-class", headers, "x-amz-storage-class");
+        return headers;
+    }
+
+    private static void copyProperty(
+            Map<String, String> properties, String name, Map<String, String> headers, String header) {
+        String value = properties.get(name);
+        if (value != null) {
+            headers.put(header, value);
+        }
+    }
+}

@@ -1,0 +1,26 @@
+package io.epochsink.writer.staging;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+
+/** The limits beyond which a record is a bad record. */
+public final class RecordLimits {
+    public static final int MAX_RECORD_BYTES = 4 << 20;
+    /** Objects and arrays, counting the record itself. */
+    public static final int MAX_NESTING_DEPTH = 64;
+    /** How much of a record that exceeds {@link #MAX_RECORD_BYTES} reaches the dead-letter table. */
+    public static final int MAX_REJECTED_PREFIX_BYTES = 64 << 10;
+
+    private RecordLimits() {}
+
+    /** Returns the {@link RecordEncoding#REJECTED} payload for the remaining bytes of {@code record}. */
+    public static byte[] encodeRejectedRecord(String reason, ByteBuffer record) {
+        byte[] reasonBytes = reason.replace('\0', ' ').getBytes(StandardCharsets.UTF_8);
+        int prefixLength = Math.min(record.remaining(), MAX_REJECTED_PREFIX_BYTES);
+        return ByteBuffer.allocate(reasonBytes.length + 1 + prefixLength)
+                .put(reasonBytes)
+                .put((byte) 0)
+                .put(record.slice(record.position(), prefixLength))
+                .array();
+    }
+}

@@ -1,0 +1,27 @@
+package io.epochsink.writer.staging;
+
+import io.epochsink.protocol.v1.TableLayout;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Validates typed rows and encodes them as {@link RecordEncoding#ROW} payloads. It is thread-safe. */
+public final class RowEncoder {
+    private RowEncoder() {}
+
+    public static RowEncoder create(TableLayout layout) {
+        return new RowEncoder();
+    }
+
+    public RowEncoder selectColumns(List<String> columnNames) {
+        throw new UnsupportedOperationException();
+    }
+
+    public byte[] encodeValues(@Nullable Object... values) {
+        throw new UnsupportedOperationException();
+    }
+
+    public byte[] encodeRow(Map<String, ? extends @Nullable Object> row) {
+        throw new UnsupportedOperationException();
+    }
+}

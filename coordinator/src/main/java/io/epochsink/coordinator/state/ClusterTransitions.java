@@ -1,0 +1,177 @@
+package io.epochsink.coordinator.state;
+
+import static io.epochsink.coordinator.state.RejectedRecordException.require;
+
+import io.epochsink.protocol.Limits;
+import io.epochsink.protocol.v1.AlterJob;
+import io.epochsink.protocol.v1.ApplyResult;
+import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.CommitterRecord;
+import io.epochsink.protocol.v1.CoordinatorRecord;
+import io.epochsink.protocol.v1.DrainNode;
+import io.epochsink.protocol.v1.ExpireNode;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.JobUpdate;
+import io.epochsink.protocol.v1.LogRecord;
+import io.epochsink.protocol.v1.NodeState;
+import io.epochsink.protocol.v1.Ownership;
+import io.epochsink.protocol.v1.RegisterNode;
+import io.epochsink.protocol.v1.SubmitJob;
+
+/** Applies log records to the cluster state. Terms are compared here, once, before a record reaches its job. */
+public final class ClusterTransitions {
+    /** The version of {@link LogRecord} and {@link ClusterState}. It changes with the effect of any record. */
+    public static final int FORMAT_VERSION = 1;
+
+    public static final ClusterState INITIAL_STATE =
+            ClusterState.newBuilder().setFormatVersion(FORMAT_VERSION).build();
+
+    private ClusterTransitions() {}
+
+    /** Returns a builder for a record of the current format. */
+    public static LogRecord.Builder newRecord() {
+        return LogRecord.newBuilder().setFormatVersion(FORMAT_VERSION);
+    }
+
+    /**
+     * Applies one record.
+     *
+     * @throws IllegalArgumentException if the record has a later format, because skipping it would make this node's
+     *     state differ from that of the nodes that understand it
+     */
+    public static Transition apply(ClusterState state, LogRecord record) {
+        if (Integer.compareUnsigned(record.getFormatVersion(), FORMAT_VERSION) > 0) {
+            throw new IllegalArgumentException(
+                    "Cannot apply a log record with format_version %s: the highest known is %d"
+                            .formatted(Integer.toUnsignedString(record.getFormatVersion()), FORMAT_VERSION));
+        }
+        try {
+            return new Transition(applyBody(state, record), ApplyResult.getDefaultInstance());
+        } catch (RejectedRecordException rejection) {
+            return new Transition(
+                    state,
+                    ApplyResult.newBuilder()
+                            .setRejection(rejection.getMessage())
+                            .build());
+        }
+    }
+
+    /** Returns whether a {@code Rebalance} record would move a job. */
+    public static boolean isRebalanceUseful(ClusterState state) {
+        return Placement.rebalance(state).getLastTerm() != state.getLastTerm();
+    }
+
+    private static ClusterState applyBody(ClusterState state, LogRecord record) throws RejectedRecordException {
+        return switch (record.getBodyCase()) {
+            case NO_OPERATION -> state;
+            case REGISTER_NODE -> Placement.assignOwners(registerNode(state, record.getRegisterNode()));
+            case EXPIRE_NODE -> Placement.assignOwners(expireNode(state, record.getExpireNode()));
+            case DRAIN_NODE -> Placement.assignOwners(drainNode(state, record.getDrainNode()));
+            case REBALANCE -> Placement.rebalance(state);
+            case SUBMIT_JOB -> Placement.assignOwners(submitJob(state, record.getSubmitJob()));
+            case ALTER_JOB -> Placement.assignOwners(alterJob(state, record.getAlterJob()));
+            case COORDINATOR_RECORD -> applyCoordinatorRecord(state, record.getCoordinatorRecord());
+            case COMMITTER_RECORD -> applyCommitterRecord(state, record.getCommitterRecord());
+            case BODY_NOT_SET -> throw new RejectedRecordException("The record has no body");
+        };
+    }
+
+    private static ClusterState registerNode(ClusterState state, RegisterNode record) throws RejectedRecordException {
+        NodeState node = record.getNode();
+        require(!node.getId().isEmpty() && !node.getIncarnation().isEmpty(), "A node needs an id and an incarnation");
+        if (isLive(state, node.getId(), node.getIncarnation())) {
+            return state;
+        }
+        ClusterState.Builder next = state.toBuilder().putNodes(node.getId(), node);
+        if (state.getClusterUuid().isEmpty()) {
+            next.setClusterUuid(record.getProposedClusterUuid());
+        }
+        return next.build();
+    }
+
+    private static ClusterState expireNode(ClusterState state, ExpireNode record) {
+        return isLive(state, record.getNodeId(), record.getIncarnation())
+                ? state.toBuilder().removeNodes(record.getNodeId()).build()
+                : state;
+    }
+
+    static boolean isLive(ClusterState state, String nodeId, String incarnation) {
+        return state.containsNodes(nodeId)
+                && state.getNodesOrThrow(nodeId).getIncarnation().equals(incarnation);
+    }
+
+    private static ClusterState drainNode(ClusterState state, DrainNode record) throws RejectedRecordException {
+        require(state.containsNodes(record.getNodeId()), "No live node has the id '" + record.getNodeId() + "'");
+        NodeState node = state.getNodesOrThrow(record.getNodeId()).toBuilder()
+                .setDraining(record.getDraining())
+                .build();
+        return state.toBuilder().putNodes(node.getId(), node).build();
+    }
+
+    private static ClusterState submitJob(ClusterState state, SubmitJob record) throws RejectedRecordException {
+        JobDefinitions.validateSpec(record.getSpec());
+        String name = record.getSpec().getName();
+        if (state.containsJobs(name)) {
+            JobDefinitions.requireSameDefinition(state.getJobsOrThrow(name).getSpec(), record.getSpec());
+            return state;
+        }
+        require(state.getJobsCount() < Limits.MAX_JOBS, "The cluster has its limit of " + Limits.MAX_JOBS + " jobs");
+        require(!record.getProposedUuid().isEmpty(), "A submitted job needs a proposed_uuid");
+        return putJob(
+                state,
+                JobState.newBuilder()
+                        .setSpec(record.getSpec())
+                        .setUuid(record.getProposedUuid())
+                        .build());
+    }
+
+    private static ClusterState alterJob(ClusterState state, AlterJob record) throws RejectedRecordException {
+        JobState job = getJob(state, record.getJob());
+        return switch (record.getActionCase()) {
+            case RESCALE_TO_WRITER_COUNT ->
+                putJob(state, JobTransitions.rescale(job, record.getRescaleToWriterCount()));
+            case PAUSED -> putJob(state, record.getPaused() ? JobTransitions.pause(job) : JobTransitions.resume(job));
+            case DELETE -> {
+                require(job.getUuid().equals(record.getDelete()), "The job's UUID is not " + record.getDelete());
+                yield state.toBuilder().removeJobs(record.getJob()).build();
+            }
+            case ACTION_NOT_SET -> throw new RejectedRecordException("The record has no action");
+        };
+    }
+
+    private static ClusterState applyCoordinatorRecord(ClusterState state, CoordinatorRecord record)
+            throws RejectedRecordException {
+        JobState job = getJob(state, record.getJob());
+        require(
+                record.getRound().getClusterUuid().equals(state.getClusterUuid())
+                        && record.getRound().getTerm() == job.getOwner().getTerm(),
+                "The job coordinator's term has ended");
+        return putJob(state, JobTransitions.applyCoordinatorRecord(job, record));
+    }
+
+    private static ClusterState applyCommitterRecord(ClusterState state, CommitterRecord record)
+            throws RejectedRecordException {
+        Ownership owner = state.getTablesMap().get(record.getTable());
+        require(owner != null && owner.getTerm() == record.getTerm(), "The table committer's term has ended");
+        ClusterState.Builder next = state.toBuilder();
+        for (JobUpdate update : record.getUpdatesList()) {
+            if (next.containsJobs(update.getJob())) {
+                JobState job = next.getJobsOrThrow(update.getJob());
+                if (job.getUuid().equals(update.getJobUuid())
+                        && job.getSpec().getTable().equals(record.getTable())) {
+                    next.putJobs(update.getJob(), JobTransitions.applyCommitterUpdate(job, update));
+                }
+            }
+        }
+        return next.build();
+    }
+
+    private static JobState getJob(ClusterState state, String name) throws RejectedRecordException {
+        require(state.containsJobs(name), "No job is named '" + name + "'");
+        return state.getJobsOrThrow(name);
+    }
+
+    private static ClusterState putJob(ClusterState state, JobState job) {
+        return state.toBuilder().putJobs(job.getSpec().getName(), job).build();
+    }
+}

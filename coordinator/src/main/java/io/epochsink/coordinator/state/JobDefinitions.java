@@ -1,0 +1,58 @@
+package io.epochsink.coordinator.state;
+
+import static io.epochsink.coordinator.state.RejectedRecordException.require;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import io.epochsink.protocol.Limits;
+import io.epochsink.protocol.v1.JobSpec;
+import java.util.List;
+import java.util.Set;
+
+/** The conditions on a job's spec that the state machines rely on, whichever client submitted it. */
+final class JobDefinitions {
+    /** A rescale changes these, and submitting the job file again must not undo it. */
+    private static final Set<Integer> SCALE_FIELDS =
+            Set.of(JobSpec.WRITER_COUNT_FIELD_NUMBER, JobSpec.MIN_WRITER_COUNT_FIELD_NUMBER);
+
+    private JobDefinitions() {}
+
+    static void validateSpec(JobSpec spec) throws RejectedRecordException {
+        require(Limits.NAME.matcher(spec.getName()).matches(), "The job name must match " + Limits.NAME);
+        require(!spec.getTable().isEmpty(), "The job names no table");
+        requireInRange("slices", spec.getFixedSliceCount(), 0, Limits.MAX_SLICES_PER_JOB);
+        int maxWriterCount = spec.getFixedSliceCount() == 0
+                ? Limits.MAX_WRITERS_PER_JOB
+                : Math.min(spec.getFixedSliceCount(), Limits.MAX_WRITERS_PER_JOB);
+        requireInRange("writers (at most one per slice)", spec.getWriterCount(), 1, maxWriterCount);
+        requireInRange("min_writers", spec.getMinWriterCount(), 1, spec.getWriterCount());
+        requireInRange("epoch_interval in milliseconds", spec.getEpochIntervalMs(), 1, Integer.MAX_VALUE);
+        requireInRange(
+                "max_snapshots_per_request", spec.getMaxSnapshotsPerRequest(), 1, Limits.MAX_SNAPSHOTS_PER_REQUEST);
+    }
+
+    static void requireSameDefinition(JobSpec current, JobSpec submitted) throws RejectedRecordException {
+        JobSpec rescaled = submitted.toBuilder()
+                .setWriterCount(current.getWriterCount())
+                .setMinWriterCount(current.getMinWriterCount())
+                .build();
+        if (rescaled.equals(current)) {
+            return;
+        }
+        List<String> changedFields = JobSpec.getDescriptor().getFields().stream()
+                .filter(field -> !SCALE_FIELDS.contains(field.getNumber()))
+                .filter(field -> !current.getField(field).equals(submitted.getField(field)))
+                .map(FieldDescriptor::getName)
+                .toList();
+        throw new RejectedRecordException(("Job '%s' exists with different values of %s. Delete it and submit the file"
+                        + " again; it then continues from the table's watermark")
+                .formatted(current.getName(), String.join(", ", changedFields)));
+    }
+
+    private static void requireInRange(String name, int value, int minimum, int maximum)
+            throws RejectedRecordException {
+        require(
+                value >= minimum && value <= maximum,
+                "%s must be between %d and %d, but is %s"
+                        .formatted(name, minimum, maximum, Integer.toUnsignedString(value)));
+    }
+}

@@ -1,0 +1,182 @@
+package io.epochsink.coordinator.state;
+
+import static io.epochsink.coordinator.state.RejectedRecordException.require;
+
+import io.epochsink.protocol.Limits;
+import io.epochsink.protocol.v1.AdoptWatermark;
+import io.epochsink.protocol.v1.AssignRound;
+import io.epochsink.protocol.v1.ChangeLayout;
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.CommitEpoch;
+import io.epochsink.protocol.v1.CoordinatorRecord;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.JobUpdate;
+import io.epochsink.protocol.v1.Ownership;
+import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.protocol.v1.RoundId;
+import io.epochsink.protocol.v1.RoundStatus;
+import io.epochsink.protocol.v1.Slice;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The changes of one job's state. A change to anything on which an assignment depends ends the round. */
+final class JobTransitions {
+    private JobTransitions() {}
+
+    static JobState changeOwner(JobState job, Ownership owner) {
+        return endRound(job).setOwner(owner).build();
+    }
+
+    static JobState rescale(JobState job, int writerCount) throws RejectedRecordException {
+        JobSpec spec = job.getSpec().toBuilder()
+                .setWriterCount(writerCount)
+                .setMinWriterCount(Math.min(job.getSpec().getMinWriterCount(), writerCount))
+                .build();
+        JobDefinitions.validateSpec(spec);
+        return spec.equals(job.getSpec()) ? job : endRound(job).setSpec(spec).build();
+    }
+
+    static JobState pause(JobState job) {
+        return endRound(job).setPaused(true).build();
+    }
+
+    static JobState resume(JobState job) {
+        return job.toBuilder().setPaused(false).clearFailure().build();
+    }
+
+    static JobState applyCoordinatorRecord(JobState job, CoordinatorRecord record) throws RejectedRecordException {
+        return switch (record.getActionCase()) {
+            case OPEN_ROUND -> openRound(job, record.getRound());
+            case ASSIGN_ROUND -> assignRound(job, record.getRound(), record.getAssignRound());
+            case PREPARE_EPOCH -> prepareEpoch(job, record.getRound(), record.getPrepareEpoch());
+            case APPEND_SLICES -> appendSlices(job, record.getAppendSlices().getSlicesList());
+            case FAIL_JOB -> {
+                // A repeated record must not stop a job that was resumed in the meantime.
+                require(record.getRound().getNumber() >= job.getRound().getNumber(), "The round has ended");
+                yield fail(job, record.getFailJob());
+            }
+            case ACTION_NOT_SET -> throw new RejectedRecordException("The record has no action");
+        };
+    }
+
+    /** One record updates many jobs, so an update whose condition fails is skipped instead of rejected. */
+    static JobState applyCommitterUpdate(JobState job, JobUpdate update) {
+        return switch (update.getActionCase()) {
+            case COMMIT_EPOCH -> commitEpoch(job, update.getCommitEpoch());
+            case ADOPT_WATERMARK -> adoptWatermark(job, update.getAdoptWatermark());
+            case CHANGE_LAYOUT -> changeLayout(job, update.getChangeLayout());
+            case FAIL_JOB -> fail(job, update.getFailJob());
+            case ACTION_NOT_SET -> job;
+        };
+    }
+
+    private static JobState openRound(JobState job, RoundId round) throws RejectedRecordException {
+        require(Jobs.isRunnable(job), "The job is not adopted, or is stopped");
+        require(round.getNumber() > job.getRound().getNumber(), "This or a later round was opened before");
+        return job.toBuilder()
+                .setRound(round)
+                .setRoundStatus(RoundStatus.ROUND_STATUS_OPEN)
+                .build();
+    }
+
+    private static JobState assignRound(JobState job, RoundId round, AssignRound assignment)
+            throws RejectedRecordException {
+        require(Jobs.isInRound(job, round, RoundStatus.ROUND_STATUS_OPEN), "The round is not open");
+        require(
+                assignment.getSliceOwnersCount() == Jobs.getSliceCount(job)
+                        && assignment.getSliceOwnersList().stream()
+                                .allMatch(owner -> owner >= 0 && owner < assignment.getMembersCount()),
+                "The assignment does not give each slice a member");
+        return job.toBuilder()
+                .setRoundStatus(RoundStatus.ROUND_STATUS_ASSIGNED)
+                .clearMembers()
+                .addAllMembers(assignment.getMembersList())
+                .clearSliceOwners()
+                .addAllSliceOwners(assignment.getSliceOwnersList())
+                .build();
+    }
+
+    private static JobState prepareEpoch(JobState job, RoundId round, PreparedEpoch epoch)
+            throws RejectedRecordException {
+        require(Jobs.isInRound(job, round, RoundStatus.ROUND_STATUS_ASSIGNED), "The round has ended");
+        Checkpoint previous = Jobs.getLastPrepared(job);
+        require(
+                epoch.getCheckpoint().getEpoch() == previous.getEpoch() + 1
+                        && epoch.getPreviousDigest().equals(previous.getDigest()),
+                "The epoch does not follow the last prepared one");
+        return job.toBuilder().addPrepared(epoch).build();
+    }
+
+    private static JobState appendSlices(JobState job, List<Slice> slices) throws RejectedRecordException {
+        require(job.getAdopted() && job.getSpec().getFixedSliceCount() == 0, "The job takes no new slices");
+        Set<String> names = new HashSet<>();
+        job.getSlicesList().forEach(slice -> names.add(slice.getName()));
+        List<Slice> newSlices =
+                slices.stream().filter(slice -> names.add(slice.getName())).toList();
+        if (names.size() > Limits.MAX_SLICES_PER_JOB) {
+            // Continuing without the new slices would omit their records silently.
+            return fail(
+                    job,
+                    "The source has %d slices, more than the limit of %d"
+                            .formatted(names.size(), Limits.MAX_SLICES_PER_JOB));
+        }
+        return newSlices.isEmpty() ? job : endRound(job).addAllSlices(newSlices).build();
+    }
+
+    private static JobState commitEpoch(JobState job, CommitEpoch commit) {
+        List<PreparedEpoch> prepared = job.getPreparedList();
+        for (int index = 0; index < prepared.size(); index++) {
+            Checkpoint checkpoint = prepared.get(index).getCheckpoint();
+            if (checkpoint.getEpoch() == commit.getEpoch()
+                    && checkpoint.getDigest().equals(commit.getDigest())) {
+                return job.toBuilder()
+                        .setCommitted(checkpoint)
+                        .clearPrepared()
+                        .addAllPrepared(prepared.subList(index + 1, prepared.size()))
+                        .build();
+            }
+        }
+        return job;
+    }
+
+    private static JobState adoptWatermark(JobState job, AdoptWatermark adoption) {
+        if (!adoption.getExpectedDigest().equals(job.getCommitted().getDigest())
+                || adoption.getExpectedRoundNumber() != job.getRound().getNumber()
+                || adoption.getCheckpoint().getEpoch() < job.getCommitted().getEpoch()) {
+            return job;
+        }
+        JobState.Builder next = endRound(job)
+                .setAdopted(true)
+                .setUuid(adoption.getJobUuid())
+                .setCommitted(adoption.getCheckpoint())
+                .clearPrepared()
+                .setLayout(adoption.getLayout());
+        // Slices discovered since the watermark keep their start offsets, which the source may no longer have.
+        int sliceCount = adoption.getSlicesCount();
+        if (sliceCount > job.getSlicesCount()
+                || !job.getSlicesList().subList(0, sliceCount).equals(adoption.getSlicesList())) {
+            next.clearSlices().addAllSlices(adoption.getSlicesList());
+        }
+        return next.build();
+    }
+
+    private static JobState changeLayout(JobState job, ChangeLayout change) {
+        return job.getLayout().equals(change.getExpected())
+                ? endRound(job).setLayout(change.getLayout()).build()
+                : job;
+    }
+
+    private static JobState fail(JobState job, String reason) {
+        return Jobs.isFailed(job)
+                ? job
+                : endRound(job)
+                        .setFailure(reason.isEmpty() ? "No reason was given" : reason)
+                        .build();
+    }
+
+    private static JobState.Builder endRound(JobState job) {
+        return job.toBuilder().setRoundStatus(RoundStatus.ROUND_STATUS_ENDED);
+    }
+}

@@ -1,0 +1,60 @@
+package io.epochsink.coordinator.state;
+
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.RoundId;
+import io.epochsink.protocol.v1.RoundStatus;
+import java.util.Comparator;
+import java.util.List;
+
+/** Values derived from a job's replicated state. */
+public final class Jobs {
+    private Jobs() {}
+
+    public static int getSliceCount(JobState job) {
+        return job.getSpec().getFixedSliceCount() > 0 ? job.getSpec().getFixedSliceCount() : job.getSlicesCount();
+    }
+
+    /** Returns the offset of {@code slice} at which the epoch after the committed one starts. */
+    public static long getResumeOffset(JobState job, int slice) {
+        if (slice < job.getCommitted().getEndOffsetsCount()) {
+            return job.getCommitted().getEndOffsets(slice);
+        }
+        return slice < job.getSlicesCount() ? job.getSlices(slice).getStartOffset() : 0;
+    }
+
+    /** Returns the checkpoint of the last prepared epoch, or the committed one if none is prepared. */
+    public static Checkpoint getLastPrepared(JobState job) {
+        return job.getPreparedCount() == 0
+                ? job.getCommitted()
+                : job.getPrepared(job.getPreparedCount() - 1).getCheckpoint();
+    }
+
+    public static boolean isFailed(JobState job) {
+        return !job.getFailure().isEmpty();
+    }
+
+    /** Returns whether the job may have rounds. */
+    public static boolean isRunnable(JobState job) {
+        return job.getAdopted() && !job.getPaused() && !isFailed(job);
+    }
+
+    public static boolean isInRound(JobState job, RoundId round, RoundStatus status) {
+        return job.getRoundStatus() == status && job.getRound().equals(round);
+    }
+
+    /** Returns the jobs in the order of their names, which unlike that of the map is the same on every node. */
+    public static List<JobState> listJobs(ClusterState state) {
+        return state.getJobsMap().values().stream()
+                .sorted(Comparator.comparing(job -> job.getSpec().getName()))
+                .toList();
+    }
+
+    /** Returns the jobs that write to {@code table}, in the order of their names. */
+    public static List<JobState> listJobsOfTable(ClusterState state, String table) {
+        return listJobs(state).stream()
+                .filter(job -> job.getSpec().getTable().equals(table))
+                .toList();
+    }
+}

@@ -14,7 +14,7 @@ public final class ParquetEpochStager implements EpochStager, AutoCloseable {
 
     @Override
     public CompletableFuture<StagedEpoch> stageEpoch(StagingRequest request) {
-        throw new UnsupportedOperationException();
+        throw new IllegalStateException("Not implemented");
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Validates typed rows and encodes them as {@link RecordEncoding#ROW} payloads. It is thread-safe. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class RowEncoder {
     private RowEncoder() {}
 
@@ -14,14 +15,14 @@ public final class RowEncoder {
     }
 
     public RowEncoder selectColumns(List<String> columnNames) {
-        throw new UnsupportedOperationException();
+        throw new IllegalStateException("Not implemented");
     }
 
     public byte[] encodeValues(@Nullable Object... values) {
-        throw new UnsupportedOperationException();
+        throw new IllegalStateException("Not implemented");
     }
 
     public byte[] encodeRow(Map<String, ? extends @Nullable Object> row) {
-        throw new UnsupportedOperationException();
+        throw new IllegalStateException("Not implemented");
     }
 }

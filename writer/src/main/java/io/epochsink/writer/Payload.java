@@ -1,0 +1,69 @@
+package io.epochsink.writer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.epochsink.writer.staging.RecordEncoding;
+import java.util.Arrays;
+import java.util.Objects;
+
+/** The content of one record. An append copies its bytes, so the caller may reuse the array afterwards. */
+public final class Payload {
+    /** The size limit of a record. A larger one is a bad record, and is handled by the job's {@code on_bad_record}. */
+    public static final int MAX_BYTES = 4 << 20;
+
+    private static final int MAX_REJECTED_PREFIX_BYTES = 64 << 10;
+    private static final int MAX_REASON_LENGTH = 1_000;
+
+    final RecordEncoding encoding;
+    final byte[] bytes;
+    final int start;
+    final int length;
+
+    private Payload(RecordEncoding encoding, byte[] bytes, int start, int length) {
+        this.encoding = encoding;
+        this.bytes = bytes;
+        this.start = start;
+        this.length = length;
+    }
+
+    /** Returns a payload of one JSON object. */
+    public static Payload ofJson(String json) {
+        return ofJson(json.getBytes(UTF_8));
+    }
+
+    /** Returns a payload of one JSON object in UTF-8. */
+    public static Payload ofJson(byte[] bytes) {
+        return ofJson(bytes, 0, bytes.length);
+    }
+
+    /** Returns a payload of one JSON object in UTF-8, in {@code length} bytes from index {@code start}. */
+    public static Payload ofJson(byte[] bytes, int start, int length) {
+        return createWithinLimit(RecordEncoding.JSON, bytes, start, length);
+    }
+
+    /** Returns a payload of one encoded typed row, in {@code length} bytes from index {@code start}. */
+    public static Payload ofRow(byte[] bytes, int start, int length) {
+        return createWithinLimit(RecordEncoding.ROW, bytes, start, length);
+    }
+
+    /** Returns a bad record with the given reason. Its first 64 KiB are kept for the dead-letter table. */
+    public static Payload ofRejected(String reason, byte[] bytes, int start, int length) {
+        Objects.checkFromIndexSize(start, length, bytes.length);
+        byte[] reasonBytes = reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH))
+                .replace('\0', ' ')
+                .getBytes(UTF_8);
+        int prefixLength = Math.min(length, MAX_REJECTED_PREFIX_BYTES);
+        byte[] encoded = Arrays.copyOf(reasonBytes, reasonBytes.length + 1 + prefixLength);
+        System.arraycopy(bytes, start, encoded, reasonBytes.length + 1, prefixLength);
+        return new Payload(RecordEncoding.REJECTED, encoded, 0, encoded.length);
+    }
+
+    private static Payload createWithinLimit(RecordEncoding encoding, byte[] bytes, int start, int length) {
+        Objects.checkFromIndexSize(start, length, bytes.length);
+        if (length > MAX_BYTES) {
+            String reason = "The record has " + length + " bytes; the limit is " + MAX_BYTES;
+            return ofRejected(reason, bytes, start, length);
+        }
+        return new Payload(encoding, bytes, start, length);
+    }
+}

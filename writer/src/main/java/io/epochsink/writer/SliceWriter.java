@@ -1,0 +1,83 @@
+package io.epochsink.writer;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Appends the records of one slice, in increasing offset order, starting at {@link #getNextOffset}.
+ *
+ * <p>A slice writer stays valid through rounds in which its writer keeps the slice. It is revoked for good when the
+ * slice moves, or must be read again from another offset; a new assignment then holds a new slice writer. A reader
+ * that has not yet noticed can therefore do no harm.
+ *
+ * <p>All methods are thread-safe. Futures complete on the client's callback thread.
+ */
+public interface SliceWriter {
+    /** Returns the slice's index in the job. */
+    int getSlice();
+
+    /** Returns the name given to {@link Writer#addSlices}, or the decimal index if the slice count is fixed. */
+    String getName();
+
+    /** Returns the identity given to {@link Writer#addSlices}, or the empty string if the slice count is fixed. */
+    String getIdentity();
+
+    /**
+     * Returns the offset from which the source must be read. Every record before it is saved or in the writer's log.
+     */
+    long getNextOffset();
+
+    /** Returns the offset before which every record is known to be saved. */
+    long getSavedOffset();
+
+    /** Returns whether this slice writer has stopped accepting records. */
+    boolean isRevoked();
+
+    /**
+     * Appends a record without waiting for log space. Offsets from {@link #getNextOffset} to {@code offset} are a hole.
+     *
+     * @param nextOffset the offset at which reading continues after this record, such as the end of a line
+     * @throws IllegalArgumentException unless {@code getNextOffset() <= offset < nextOffset}
+     */
+    AppendResult tryAppend(long offset, long nextOffset, Payload payload);
+
+    /** Like {@link #tryAppend(long, long, Payload)}, with {@code offset + 1} as the next offset. */
+    default AppendResult tryAppend(long offset, Payload payload) {
+        return tryAppend(offset, offset + 1, payload);
+    }
+
+    /**
+     * Appends a record, and blocks while the log is full. It must not be called from a listener.
+     *
+     * @return false if this slice writer is revoked, in which case nothing was appended
+     */
+    boolean append(long offset, long nextOffset, Payload payload) throws InterruptedException;
+
+    /** Like {@link #append(long, long, Payload)}, with {@code offset + 1} as the next offset. */
+    default boolean append(long offset, Payload payload) throws InterruptedException {
+        return append(offset, offset + 1, payload);
+    }
+
+    /**
+     * States that the source has no record from {@link #getNextOffset} to {@code nextOffset}, so that the saved offset
+     * passes a trailing hole. It does not wait for log space, and has no effect if {@code nextOffset} is not higher.
+     */
+    AppendResult tryAdvance(long nextOffset);
+
+    /**
+     * States that everything that the source now has for this slice was appended. Call it after each read that reaches
+     * the end of the source, and at least every few seconds while the slice has no new records.
+     *
+     * <p>The source-time watermark ignores a slice that has been caught up, without an append, for the job's idle
+     * timeout. The first call also lets the first epoch after a round close without further delay.
+     */
+    void markCaughtUp();
+
+    /** Returns a future that completes when an append is worth repeating: space was freed, or this was revoked. */
+    CompletableFuture<Void> whenWritable();
+
+    /**
+     * Returns a future that completes when every record up to and including {@code offset} is saved. It fails with
+     * {@link SliceRevokedException} if this slice writer is revoked first.
+     */
+    CompletableFuture<Void> whenSaved(long offset);
+}

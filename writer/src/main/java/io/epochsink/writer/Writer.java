@@ -1,0 +1,38 @@
+package io.epochsink.writer;
+
+import io.epochsink.protocol.v1.Slice;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** One writer of one job. It joins, reconnects and rejoins by itself until it is closed. It is thread-safe. */
+public interface Writer {
+    /** Returns the name of the writer's job. */
+    String getJobName();
+
+    /** Returns the writer's id, which is unique in its job. */
+    String getWriterId();
+
+    /**
+     * Asks the coordinator to add slices that {@link Assignment#jobSlices} lacks; they are assigned in a new round. The
+     * request is lost if the writer is not a member at that time, so repeat it until an assignment lists the slices.
+     */
+    void addSlices(List<Slice> slices);
+
+    /**
+     * Stops the job, because its source cannot be read correctly. If the writer is between rounds, the request is sent
+     * in the next one.
+     */
+    void failJob(String reason);
+
+    /** Returns the writer's current counters. */
+    WriterStatistics getStatistics();
+
+    /**
+     * Stops accepting records, waits up to {@code timeout} until those that were appended are saved, and leaves the
+     * job, so that its slices move at once. A zero timeout gives the quickest hand-over.
+     *
+     * @return completes with whether every appended record is known to be saved; the next owner reads the others again
+     */
+    CompletableFuture<Boolean> close(Duration timeout);
+}

@@ -1,0 +1,44 @@
+package io.epochsink.writer;
+
+import java.io.IOException;
+import java.time.Duration;
+
+/**
+ * Hosts any number of writers, of any number of jobs. They share one stream to each coordinator node and a fixed number
+ * of threads, so a process needs one client. It is thread-safe.
+ */
+public interface WriterClient extends AutoCloseable {
+    /** How long {@link #close()} waits for appended records to be saved. */
+    Duration DEFAULT_CLOSE_TIMEOUT = Duration.ofSeconds(20);
+
+    /**
+     * Locks the data directory and starts connecting. It does not wait for a coordinator.
+     *
+     * @throws IOException if the data directory cannot be created, or another client has locked it
+     */
+    static WriterClient open(WriterClientConfig config) throws IOException {
+        throw new UnsupportedOperationException("The session layer is not implemented yet");
+    }
+
+    /**
+     * Starts a writer, which recovers its log and joins the job, or waits for the job to be submitted.
+     *
+     * @param writerId unique in the job, and the same after a restart, so that the writer finds its log and its slices
+     * @throws IllegalArgumentException if a name is invalid, or this client already runs that writer
+     */
+    Writer startWriter(String jobName, String writerId, WriterListener listener);
+
+    /**
+     * Closes all writers as {@link Writer#close} does, waits for them, and releases the client's resources. It must not
+     * be called from a listener.
+     *
+     * @return whether every appended record is known to be saved
+     */
+    boolean close(Duration timeout);
+
+    /** Calls {@link #close(Duration)} with {@link #DEFAULT_CLOSE_TIMEOUT}. */
+    @Override
+    default void close() {
+        close(DEFAULT_CLOSE_TIMEOUT);
+    }
+}

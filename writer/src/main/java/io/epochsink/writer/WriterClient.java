@@ -16,6 +16,7 @@ public interface WriterClient extends AutoCloseable {
      *
      * @throws IOException if the data directory cannot be created, or another client has locked it
      */
+    @SuppressWarnings("DoNotCallSuggester") // Until the session layer exists.
     static WriterClient open(WriterClientConfig config) throws IOException {
         throw new UnsupportedOperationException("The session layer is not implemented yet");
     }

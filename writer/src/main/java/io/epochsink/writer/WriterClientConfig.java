@@ -1,7 +1,6 @@
 package io.epochsink.writer;
 
-import io.grpc.ChannelCredentials;
-import io.grpc.InsecureChannelCredentials;
+import io.epochsink.protocol.security.TransportSecurity;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -13,14 +12,14 @@ import java.util.Map;
  * @param dataDirectory holds the writers' logs; it is created if missing, and locked while the client is open
  * @param storageProperties Iceberg's standard {@code s3.*} properties; other catalog properties are ignored
  * @param maxLogBytes the size limit of each writer's log
- * @param credentials TLS settings and call credentials for the coordinators
+ * @param security protects the connections to the coordinators
  */
 public record WriterClientConfig(
         List<String> coordinators,
         Path dataDirectory,
         Map<String, String> storageProperties,
         long maxLogBytes,
-        ChannelCredentials credentials) {
+        TransportSecurity security) {
     /** The default of {@link #maxLogBytes}. */
     public static final long DEFAULT_MAX_LOG_BYTES = 256L << 20;
     /** The lowest accepted {@link #maxLogBytes}. */
@@ -39,7 +38,7 @@ public record WriterClientConfig(
         }
     }
 
-    /** Returns settings with the default log limit and without TLS. */
+    /** Returns settings with the default log limit and plaintext on loopback addresses only. */
     public static WriterClientConfig of(
             List<String> coordinators, Path dataDirectory, Map<String, String> storageProperties) {
         return new WriterClientConfig(
@@ -47,20 +46,20 @@ public record WriterClientConfig(
                 dataDirectory,
                 storageProperties,
                 DEFAULT_MAX_LOG_BYTES,
-                InsecureChannelCredentials.create());
+                TransportSecurity.LOOPBACK_PLAINTEXT);
     }
 
     /** Returns a copy with another log limit. */
     public WriterClientConfig withMaxLogBytes(long bytes) {
-        return new WriterClientConfig(coordinators, dataDirectory, storageProperties, bytes, credentials);
+        return new WriterClientConfig(coordinators, dataDirectory, storageProperties, bytes, security);
     }
 
-    /** Returns a copy with other credentials. */
-    public WriterClientConfig withCredentials(ChannelCredentials channelCredentials) {
-        return new WriterClientConfig(coordinators, dataDirectory, storageProperties, maxLogBytes, channelCredentials);
+    /** Returns a copy with other transport security. */
+    public WriterClientConfig withSecurity(TransportSecurity transportSecurity) {
+        return new WriterClientConfig(coordinators, dataDirectory, storageProperties, maxLogBytes, transportSecurity);
     }
 
-    /** Omits the storage properties and credentials, which hold secrets. */
+    /** Omits the storage properties, which hold secrets. */
     @Override
     public String toString() {
         return "WriterClientConfig[coordinators=" + coordinators + ", dataDirectory=" + dataDirectory + ", maxLogBytes="

@@ -28,6 +28,7 @@
     <module>testing/table-sim</module>
     <module>testing/harness</module>
     <module>cli</module>
+    <module>dist</module>
   </modules>
 
   <properties>

@@ -15,5 +15,18 @@
       <groupId>io.epochsink</groupId>
       <artifactId>epochsink-protocol</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.snakeyaml</groupId>
+      <artifactId>snakeyaml-engine</artifactId>
+      <version>2.10</version>
+    </dependency>
+    <dependency>
+      <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-source-model</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-table</artifactId>
+    </dependency>
   </dependencies>
 </project>

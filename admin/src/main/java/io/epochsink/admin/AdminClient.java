@@ -1,0 +1,154 @@
+package io.epochsink.admin;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochsink.protocol.security.TransportSecurity;
+import io.epochsink.protocol.v1.AdminGrpc.AdminBlockingStub;
+import io.epochsink.protocol.v1.AlterJob;
+import io.epochsink.protocol.v1.ClusterStatus;
+import io.epochsink.protocol.v1.DrainNode;
+import io.epochsink.protocol.v1.GetClusterRequest;
+import io.epochsink.protocol.v1.GetJobRequest;
+import io.epochsink.protocol.v1.JobDetails;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.JobStatus;
+import io.epochsink.protocol.v1.ListJobsRequest;
+import io.epochsink.sources.options.GeneratorOptions;
+import io.epochsink.sources.options.SourceSpecs;
+import io.grpc.Status;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Administers a cluster through any of its nodes. Thread-safe.
+ *
+ * <p>Each method blocks, retries across a failover until the client's timeout, and then throws {@link AdminException}.
+ */
+public final class AdminClient implements AutoCloseable {
+    private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(2);
+    /** A submission also loads or creates the table. */
+    private static final Duration SUBMIT_ATTEMPT_TIMEOUT = Duration.ofSeconds(15);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+    private final FailoverCaller caller;
+    private final Duration timeout;
+
+    /**
+     * Creates a client, which connects on first use.
+     *
+     * @param addresses the {@code HOST:PORT} of one or more nodes
+     */
+    public AdminClient(List<String> addresses, TransportSecurity security, Duration timeout) {
+        this(new FailoverCaller(addresses, security), timeout);
+    }
+
+    private AdminClient(FailoverCaller caller, Duration timeout) {
+        this.caller = caller;
+        this.timeout = timeout;
+    }
+
+    /** Returns a client with another timeout that shares this client's connections. Closing either closes both. */
+    public AdminClient withTimeout(Duration otherTimeout) {
+        return new AdminClient(caller, otherTimeout);
+    }
+
+    /** Submits a job file. An existing generator keeps its default start time, so that a resubmission is equal. */
+    @CanIgnoreReturnValue
+    public JobDetails submitJob(JobFile file) {
+        JobSpec spec = file.buildSpec(Instant.now());
+        for (JobDetails existing : listJobs()) {
+            if (existing.getSpec().getName().equals(spec.getName())
+                    && SourceSpecs.parseOptions(existing.getSpec().getSource()) instanceof GeneratorOptions generator) {
+                return submitJob(file.buildSpec(generator.startTime()));
+            }
+        }
+        return submitJob(spec);
+    }
+
+    /** Creates the job, unless it exists with this definition, and waits until it has been adopted from its table. */
+    @CanIgnoreReturnValue
+    public JobDetails submitJob(JobSpec spec) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        caller.call(timeout, SUBMIT_ATTEMPT_TIMEOUT, stub -> stub.submitJob(spec));
+        while (true) {
+            JobDetails job = getJob(spec.getName());
+            if (!job.getFailure().isEmpty()) {
+                throw new AdminException(
+                        Status.Code.FAILED_PRECONDITION, "job " + spec.getName() + " has failed: " + job.getFailure());
+            }
+            if (job.getAdopted()) {
+                return job;
+            }
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new AdminException(
+                        Status.Code.DEADLINE_EXCEEDED,
+                        "job %s is submitted, but has not started within %d ms: %s"
+                                .formatted(
+                                        spec.getName(),
+                                        timeout.toMillis(),
+                                        job.getStatus().getBlockedBy()));
+            }
+            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+        }
+    }
+
+    public JobDetails getJob(String job) {
+        return call(stub -> stub.getJob(GetJobRequest.newBuilder().setJob(job).build()));
+    }
+
+    public JobStatus getJobStatus(String job) {
+        return getJob(job).getStatus();
+    }
+
+    /** Returns every job in order of name, without its writers and history. */
+    public List<JobDetails> listJobs() {
+        return call(stub -> stub.listJobs(ListJobsRequest.getDefaultInstance())).getJobsList();
+    }
+
+    /** Records the new writer count. The job reaches it in its next round, which this does not wait for. */
+    public void rescaleJob(String job, int writerCount) {
+        alterJob(AlterJob.newBuilder().setJob(job).setRescaleToWriterCount(writerCount));
+    }
+
+    public void pauseJob(String job) {
+        alterJob(AlterJob.newBuilder().setJob(job).setPaused(true));
+    }
+
+    /** Restarts a paused or failed job. */
+    public void resumeJob(String job) {
+        alterJob(AlterJob.newBuilder().setJob(job).setPaused(false));
+    }
+
+    /** Removes the job from the cluster. Its rows and its watermark stay in the table. */
+    public void deleteJob(String job) {
+        // The UUID keeps a late retry from deleting a newer job of the same name.
+        alterJob(AlterJob.newBuilder().setJob(job).setDelete(getJobStatus(job).getJobUuid()));
+    }
+
+    public ClusterStatus getClusterStatus() {
+        return call(stub -> stub.getCluster(GetClusterRequest.getDefaultInstance()));
+    }
+
+    /** Moves a node's jobs and committers to other nodes and keeps new ones away, or ends that. */
+    public void setDraining(String nodeId, boolean draining) {
+        call(stub -> stub.drainNode(
+                DrainNode.newBuilder().setNodeId(nodeId).setDraining(draining).build()));
+    }
+
+    @Override
+    public void close() {
+        caller.close();
+    }
+
+    private void alterJob(AlterJob.Builder request) {
+        call(stub -> stub.alterJob(request.build()));
+    }
+
+    @CanIgnoreReturnValue
+    private <T> T call(Function<AdminBlockingStub, T> method) {
+        return caller.call(timeout, ATTEMPT_TIMEOUT, method);
+    }
+}

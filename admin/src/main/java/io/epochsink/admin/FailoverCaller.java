@@ -1,0 +1,116 @@
+package io.epochsink.admin;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochsink.protocol.security.TransportSecurity;
+import io.epochsink.protocol.v1.AdminGrpc;
+import io.epochsink.protocol.v1.AdminGrpc.AdminBlockingStub;
+import io.grpc.ManagedChannel;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import javax.net.ssl.SSLException;
+
+/** Repeats an idempotent call on the seed addresses in turn, until one node answers it. Thread-safe. */
+final class FailoverCaller implements AutoCloseable {
+    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+    private final List<String> addresses;
+    private final TransportSecurity security;
+    private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
+    private volatile int preferredIndex;
+
+    FailoverCaller(List<String> addresses, TransportSecurity security) {
+        checkArgument(!addresses.isEmpty(), "at least one coordinator address is required");
+        addresses.forEach(security::checkAddress);
+        this.addresses = List.copyOf(addresses);
+        this.security = security;
+    }
+
+    /**
+     * Returns the first answer within {@code timeout}. The time for one attempt starts at {@code attemptTimeout} and
+     * doubles after each pass over the addresses, so a paused node costs little and a slow cluster still answers.
+     */
+    <T> T call(Duration timeout, Duration attemptTimeout, Function<AdminBlockingStub, T> method) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        Map<String, String> failures = new LinkedHashMap<>();
+        while (true) {
+            int firstIndex = preferredIndex;
+            int handshakeFailureCount = 0;
+            for (int offset = 0; offset < addresses.size(); offset++) {
+                Duration remaining = Duration.ofNanos(deadlineNanos - System.nanoTime());
+                if (remaining.isNegative()) {
+                    throw new AdminException(
+                            Status.Code.UNAVAILABLE,
+                            "no coordinator completed the request within %d ms: %s"
+                                    .formatted(timeout.toMillis(), String.join("; ", failures.values())));
+                }
+                int index = (firstIndex + offset) % addresses.size();
+                String address = addresses.get(index);
+                try {
+                    T result = method.apply(createStub(address, Comparators.min(remaining, attemptTimeout)));
+                    preferredIndex = index;
+                    return result;
+                } catch (StatusRuntimeException error) {
+                    recordFailure(address, error.getStatus(), failures);
+                    handshakeFailureCount += isHandshakeFailure(error.getStatus()) ? 1 : 0;
+                }
+            }
+            if (handshakeFailureCount == addresses.size()) {
+                throw new AdminException(
+                        Status.Code.UNAUTHENTICATED, "TLS handshake failed: " + String.join("; ", failures.values()));
+            }
+            attemptTimeout = Comparators.min(timeout, attemptTimeout.multipliedBy(2));
+            Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+        }
+    }
+
+    @Override
+    public void close() {
+        channels.values().forEach(ManagedChannel::shutdownNow);
+    }
+
+    private AdminBlockingStub createStub(String address, Duration timeout) {
+        ManagedChannel channel = channels.computeIfAbsent(address, security::openChannel);
+        channel.resetConnectBackoff();
+        return AdminGrpc.newBlockingStub(channel).withDeadlineAfter(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    /** Keeps the most informative failure of {@code address}, or throws if the node has refused the call. */
+    private void recordFailure(String address, Status status, Map<String, String> failures) {
+        switch (status.getCode()) {
+            case DEADLINE_EXCEEDED -> failures.putIfAbsent(address, address + " did not answer");
+            case UNAVAILABLE, CANCELLED, UNKNOWN -> failures.put(address, address + ": " + describeFailure(status));
+            default -> throw new AdminException(status.getCode(), describeFailure(status));
+        }
+    }
+
+    private String describeFailure(Status status) {
+        Throwable cause = status.getCause();
+        String description = String.valueOf(
+                cause == null
+                        ? status.getDescription()
+                        : Throwables.getRootCause(cause).getMessage());
+        if (description.startsWith("not an SSL/TLS record") || description.contains("WRONG_VERSION_NUMBER")) {
+            return "the node does not use TLS";
+        }
+        if (security.getCredentials().isEmpty() && description.startsWith("Network closed")) {
+            return "the node closed the connection (if it uses TLS, pass --tls-directory)";
+        }
+        return description;
+    }
+
+    private static boolean isHandshakeFailure(Status status) {
+        Throwable cause = status.getCause();
+        return cause != null && Throwables.getCausalChain(cause).stream().anyMatch(SSLException.class::isInstance);
+    }
+}

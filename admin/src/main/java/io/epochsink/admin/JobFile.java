@@ -1,0 +1,177 @@
+package io.epochsink.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.epochsink.protocol.Limits;
+import io.epochsink.protocol.v1.BadRecordPolicy;
+import io.epochsink.protocol.v1.Column;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.sources.options.Durations;
+import io.epochsink.sources.options.SourceSpecs;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+
+/** Reads a job file, as docs/configuration.md describes it, into a {@link JobSpec} with every default resolved. */
+public final class JobFile {
+    private static final List<String> KEYS = List.of(
+            "name",
+            "table",
+            "columns",
+            "partition_by",
+            "table_properties",
+            "writers",
+            "min_writers",
+            "epoch_interval",
+            "source",
+            "on_bad_record",
+            "max_snapshots_per_request",
+            "event_time_column",
+            "idle_slice_timeout");
+    private static final Duration DEFAULT_EPOCH_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration DEFAULT_IDLE_SLICE_TIMEOUT = Duration.ofMinutes(5);
+
+    private final YamlValue root;
+    private final Map<String, YamlValue> entries;
+    private final Path baseDirectory;
+
+    private JobFile(YamlValue root, Path baseDirectory) {
+        this.root = root;
+        this.entries = root.asMapping();
+        this.baseDirectory = baseDirectory.toAbsolutePath();
+    }
+
+    /**
+     * Reads {@code file}. A relative path in it is relative to the file's directory.
+     *
+     * @throws InvalidJobFileException if the file is unreadable or is not a YAML mapping
+     */
+    public static JobFile read(Path file) {
+        try (InputStream input = Files.newInputStream(file)) {
+            return new JobFile(YamlValue.read(file.toString(), input), file.resolveSibling(""));
+        } catch (NoSuchFileException error) {
+            throw new InvalidJobFileException(file + ": no such file");
+        } catch (IOException error) {
+            throw new InvalidJobFileException(file + ": cannot read the file: " + error);
+        }
+    }
+
+    /** Reads the text of a job file, in which a relative path is relative to {@code baseDirectory}. */
+    public static JobFile parse(String text, Path baseDirectory) {
+        InputStream input = new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8));
+        return new JobFile(YamlValue.read("job", input), baseDirectory);
+    }
+
+    /**
+     * Validates the file and resolves its defaults.
+     *
+     * @param defaultStartTime the start time of a generator source that has none
+     * @throws InvalidJobFileException if a key or value is invalid
+     */
+    public JobSpec buildSpec(Instant defaultStartTime) {
+        entries.forEach((key, value) -> {
+            if (!KEYS.contains(key)) {
+                throw value.createError("unknown key; the keys are " + String.join(", ", KEYS));
+            }
+        });
+        int writerCount = getRequired("writers").asInt(1, Limits.MAX_WRITERS_PER_JOB);
+        JobSpec.Builder spec = JobSpec.newBuilder()
+                .setName(getRequired("name").parseText(JobFile::checkName))
+                .setTable(getRequired("table").parseText(JobFile::checkTableName))
+                .setWriterCount(writerCount)
+                .setMinWriterCount(getInt("min_writers", writerCount, 1))
+                .setEpochIntervalMs(
+                        getMillis("epoch_interval", Duration.ofMillis(10), Duration.ofHours(1), DEFAULT_EPOCH_INTERVAL))
+                .setIdleSliceTimeoutMs(getMillis(
+                        "idle_slice_timeout", Duration.ofMillis(1), Duration.ofDays(7), DEFAULT_IDLE_SLICE_TIMEOUT))
+                .setMaxSnapshotsPerRequest(getInt("max_snapshots_per_request", Limits.MAX_SNAPSHOTS_PER_REQUEST, 1));
+        find("on_bad_record").ifPresent(value -> spec.setBadRecordPolicy(value.parseText(JobFile::parsePolicy)));
+        readTableDefinition(spec);
+        readSource(spec, defaultStartTime);
+        return spec.build();
+    }
+
+    private void readTableDefinition(JobSpec.Builder spec) {
+        find("columns")
+                .ifPresent(columns -> columns.asMapping()
+                        .forEach((name, type) -> spec.addColumns(
+                                Column.newBuilder().setName(name).setType(type.asText()))));
+        find("partition_by").ifPresent(fields -> fields.asList().forEach(field -> spec.addPartitionBy(field.asText())));
+        find("event_time_column").ifPresent(column -> spec.setEventTimeColumn(column.asText()));
+        find("table_properties")
+                .ifPresent(properties ->
+                        properties.asMapping().forEach((key, value) -> spec.putTableProperties(key, value.asText())));
+    }
+
+    private void readSource(JobSpec.Builder spec, Instant defaultStartTime) {
+        YamlValue source = getRequired("source");
+        JsonNode section = source.toJson();
+        try {
+            spec.setSource(SourceSpecs.resolveSpec(section, baseDirectory, defaultStartTime));
+        } catch (IllegalArgumentException error) {
+            throw source.locateError(String.valueOf(error.getMessage()));
+        }
+        int sliceCount = SourceSpecs.parseOptions(spec.getSource()).getFixedSliceCount();
+        if (sliceCount > 0 && spec.getWriterCount() > sliceCount) {
+            throw getRequired("writers")
+                    .createError("%d writers exceed the source's %d slices; raise source.slices"
+                            .formatted(spec.getWriterCount(), sliceCount));
+        }
+        spec.setFixedSliceCount(sliceCount);
+    }
+
+    private Optional<YamlValue> find(String key) {
+        return Optional.ofNullable(entries.get(key));
+    }
+
+    private YamlValue getRequired(String key) {
+        return find(key).orElseThrow(() -> root.createError("the key '" + key + "' is missing"));
+    }
+
+    private int getInt(String key, int maximum, int defaultValue) {
+        return find(key).map(value -> value.asInt(1, maximum)).orElse(defaultValue);
+    }
+
+    private int getMillis(String key, Duration minimum, Duration maximum, Duration defaultValue) {
+        Duration duration = find(key)
+                .map(value -> value.parseText(Durations::parseDuration))
+                .orElse(defaultValue);
+        if (duration.compareTo(minimum) < 0 || duration.compareTo(maximum) > 0) {
+            YamlValue value = getRequired(key);
+            throw value.createError("expected a duration from %s to %s, but found '%s'"
+                    .formatted(Formats.formatDuration(minimum), Formats.formatDuration(maximum), value.asText()));
+        }
+        return Math.toIntExact(duration.toMillis());
+    }
+
+    private static String checkName(String name) {
+        if (!Limits.NAME.matcher(name).matches()) {
+            throw new IllegalArgumentException("'" + name + "' does not match " + Limits.NAME);
+        }
+        return name;
+    }
+
+    private static String checkTableName(String table) {
+        if (!table.matches("[^.]+(\\.[^.]+)+")) {
+            throw new IllegalArgumentException("expected NAMESPACE.TABLE, but found '" + table + "'");
+        }
+        return table;
+    }
+
+    private static BadRecordPolicy parsePolicy(String text) {
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "dead_letter" -> BadRecordPolicy.BAD_RECORD_POLICY_DEAD_LETTER;
+            case "fail" -> BadRecordPolicy.BAD_RECORD_POLICY_FAIL;
+            default -> throw new IllegalArgumentException("expected dead_letter or fail, but found '" + text + "'");
+        };
+    }
+}

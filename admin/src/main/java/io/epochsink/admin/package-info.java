@@ -1,0 +1,2 @@
+/** Job files, the administration client, and the commands that use them. */
+package io.epochsink.admin;

@@ -1,0 +1,125 @@
+package io.epochsink.cli;
+
+import com.google.common.base.Throwables;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import org.slf4j.LoggerFactory;
+import org.slf4j.bridge.SLF4JBridgeHandler;
+import picocli.CommandLine;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.ParameterException;
+
+/** Runs one command. The exit code is 0 on success, 1 on failure and 2 for invalid arguments. */
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        // gRPC logs through java.util.logging.
+        SLF4JBridgeHandler.removeHandlersForRootLogger();
+        SLF4JBridgeHandler.install();
+        System.exit(runCommand(
+                List.of(arguments),
+                new PrintWriter(System.out, true, StandardCharsets.UTF_8),
+                new PrintWriter(System.err, true, StandardCharsets.UTF_8)));
+    }
+
+    static int runCommand(List<String> arguments, PrintWriter out, PrintWriter err) {
+        Optional<CommandEntry> entry = CommandEntry.ALL.stream()
+                .filter(candidate -> candidate.matches(arguments))
+                .findFirst();
+        if (entry.isEmpty()) {
+            return printOverview(arguments, out, err);
+        }
+        CommandLine command = new CommandLine(loadClass(entry.get()))
+                .setCommandName("epochsink " + entry.get().name())
+                .setOut(out)
+                .setErr(err)
+                .setUsageHelpWidth(110)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setParameterExceptionHandler((error, unused) -> reportUsageError(error))
+                .setExecutionExceptionHandler((error, failed, unused) -> reportFailure(error, failed));
+        addHelpOption(command);
+        return command.execute(arguments
+                .subList(entry.get().getWords().size(), arguments.size())
+                .toArray(String[]::new));
+    }
+
+    private static Class<?> loadClass(CommandEntry entry) {
+        try {
+            return Class.forName(entry.className());
+        } catch (ClassNotFoundException error) {
+            throw new IllegalStateException("the class path lacks the command " + entry.name(), error);
+        }
+    }
+
+    private static void addHelpOption(CommandLine command) {
+        if (command.getCommandSpec().findOption("--help") == null) {
+            command.getCommandSpec()
+                    .addOption(OptionSpec.builder("-h", "--help")
+                            .usageHelp(true)
+                            .description("Show this help.")
+                            .build());
+        }
+        command.getSubcommands().values().forEach(Main::addHelpOption);
+    }
+
+    private static int printOverview(List<String> arguments, PrintWriter out, PrintWriter err) {
+        if (arguments.equals(List.of("--version"))) {
+            out.println("epochsink "
+                    + Objects.requireNonNullElse(Main.class.getPackage().getImplementationVersion(), "(unpackaged)"));
+            return ExitCode.OK;
+        }
+        boolean isHelpRequested = arguments.stream().anyMatch(List.of("-h", "--help", "help")::contains);
+        PrintWriter target = isHelpRequested ? out : err;
+        if (!isHelpRequested && !arguments.isEmpty()) {
+            target.printf(
+                    "epochsink: unknown command '%s'%n%n",
+                    String.join(" ", arguments.subList(0, Math.min(2, arguments.size()))));
+        }
+        target.printf("Usage: epochsink COMMAND [--help] ...%n%n");
+        CommandEntry.ALL.stream()
+                .filter(entry -> !entry.summary().isEmpty())
+                .forEach(entry -> target.printf("  %-16s%s%n", entry.name(), entry.summary()));
+        return isHelpRequested ? ExitCode.OK : ExitCode.USAGE;
+    }
+
+    private static int reportUsageError(ParameterException error) {
+        String name = error.getCommandLine().getCommandSpec().qualifiedName();
+        error.getCommandLine().getErr().printf("%s: %s (see '%s --help')%n", name, error.getMessage(), name);
+        return ExitCode.USAGE;
+    }
+
+    private static int reportFailure(Exception error, CommandLine command) {
+        LoggerFactory.getLogger(Main.class).debug("Command failed", error);
+        command.getErr().printf("%s: %s%n", command.getCommandSpec().qualifiedName(), describeError(error));
+        return ExitCode.SOFTWARE;
+    }
+
+    /** Returns one line with the error's message, and the root cause's if that adds anything. */
+    static String describeError(Throwable error) {
+        Throwable cause = error.getCause();
+        if (cause != null && (error instanceof ExecutionException || error instanceof CompletionException)) {
+            return describeError(cause);
+        }
+        String message = getMessage(error);
+        Throwable rootCause = Throwables.getRootCause(error);
+        // An IllegalArgumentException is written for the user, and is complete.
+        if (!(error instanceof IllegalArgumentException) && !message.contains(getMessage(rootCause))) {
+            message += ": " + getMessage(rootCause);
+        }
+        return message.strip().replaceAll("\\s*\\R\\s*", " ");
+    }
+
+    private static String getMessage(Throwable error) {
+        String message = error.getMessage();
+        // The message of a FileSystemException is often only a path.
+        return message == null || error instanceof FileSystemException ? error.toString() : message;
+    }
+}

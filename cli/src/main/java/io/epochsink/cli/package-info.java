@@ -1,0 +1,2 @@
+/** The entry point of every process: command dispatch, error reporting and logging. */
+package io.epochsink.cli;

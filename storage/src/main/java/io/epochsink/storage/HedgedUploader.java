@@ -1,0 +1,128 @@
+package io.epochsink.storage;
+
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Uploads objects asynchronously, retries until cancelled, and races a duplicate against a slow PUT. Every request for
+ * a location carries the same content, so the order in which they are applied does not matter.
+ */
+public final class HedgedUploader implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(HedgedUploader.class);
+    private static final int MAX_CONCURRENT_REQUESTS = 128;
+    private static final int MAX_HEDGES_PER_UPLOAD = 2;
+    /** The latency of a larger object depends on its size, so it is neither sampled nor hedged. */
+    private static final int MAX_HEDGED_BYTES = 1 << 20;
+
+    private static final Duration FIRST_BACKOFF = Duration.ofMillis(100);
+    private static final Duration MAX_BACKOFF = Duration.ofSeconds(2);
+    private static final Duration WARNING_INTERVAL = Duration.ofSeconds(5);
+
+    private final ObjectStorage storage;
+    private final HedgePolicy policy;
+    private final ExecutorService requestThreads = ThreadPools.createElasticPool("upload", MAX_CONCURRENT_REQUESTS);
+    private final ScheduledThreadPoolExecutor timer = ThreadPools.createTimer("upload-timer");
+    private final AtomicLong nextWarningNanos = new AtomicLong(System.nanoTime());
+
+    public HedgedUploader(ObjectStorage storage) {
+        this(storage, HedgePolicy.createDefault());
+    }
+
+    HedgedUploader(ObjectStorage storage, HedgePolicy policy) {
+        this.storage = storage;
+        this.policy = policy;
+    }
+
+    /** Completes when the object is stored. It fails only on an error that is not I/O, such as an invalid location. */
+    public CompletableFuture<Void> uploadObject(String location, byte[] content) {
+        Upload upload = new Upload(location, content);
+        upload.submitRequest(false);
+        return upload.result;
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+        requestThreads.shutdownNow();
+    }
+
+    private final class Upload {
+        private final String location;
+        private final byte[] content;
+        private final CompletableFuture<Void> result = new CompletableFuture<>();
+        private final AtomicInteger failureCount = new AtomicInteger();
+
+        Upload(String location, byte[] content) {
+            this.location = location;
+            this.content = content;
+        }
+
+        void submitRequest(boolean isHedge) {
+            requestThreads.execute(() -> sendRequest(isHedge));
+        }
+
+        private void sendRequest(boolean isHedge) {
+            if (result.isDone()) {
+                return;
+            }
+            boolean isSmall = content.length <= MAX_HEDGED_BYTES;
+            if (isSmall && !isHedge && failureCount.get() == 0) {
+                policy.registerUpload().ifPresent(delayNanos -> scheduleHedge(delayNanos, MAX_HEDGES_PER_UPLOAD));
+            }
+            long startNanos = System.nanoTime();
+            try {
+                storage.putObject(location, content);
+                if (isSmall) {
+                    policy.recordLatency(System.nanoTime() - startNanos);
+                }
+                result.complete(null);
+            } catch (UncheckedIOException e) {
+                policy.recordFailure();
+                // Only the original request is retried, so an upload has one chain of retries.
+                if (!isHedge) {
+                    scheduleRetry(e);
+                }
+            } catch (RuntimeException | Error e) {
+                result.completeExceptionally(e);
+            }
+        }
+
+        private void scheduleHedge(long delayNanos, int remainingHedgeCount) {
+            scheduleTask(delayNanos, () -> {
+                if (failureCount.get() == 0 && policy.tryAcquireHedge()) {
+                    submitRequest(true);
+                }
+                if (remainingHedgeCount > 1) {
+                    scheduleHedge(delayNanos, remainingHedgeCount - 1);
+                }
+            });
+        }
+
+        /** Exponential backoff with full jitter. */
+        private void scheduleRetry(UncheckedIOException failure) {
+            int doublings = Math.min(failureCount.getAndIncrement(), 10);
+            long limitNanos = Math.min(MAX_BACKOFF.toNanos(), FIRST_BACKOFF.toNanos() << doublings);
+            scheduleTask(ThreadLocalRandom.current().nextLong(limitNanos), () -> submitRequest(false));
+            long now = System.nanoTime();
+            long due = nextWarningNanos.get();
+            if (now - due >= 0 && nextWarningNanos.compareAndSet(due, now + WARNING_INTERVAL.toNanos())) {
+                LOG.warn("Retrying an upload: {}", failure.getMessage());
+            }
+        }
+
+        private void scheduleTask(long delayNanos, Runnable task) {
+            Future<?> scheduled = timer.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+            var unused = result.whenComplete((value, failure) -> scheduled.cancel(false));
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package io.epochsink.tablesim;
+
+import io.epochsink.tablesim.api.Settings;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The start-up configuration of one simulator process.
+ *
+ * @param port the port of the catalog, the S3 API and the control API; 0 selects a free port
+ * @param shardEndpoints the endpoints of all shards, in the same order everywhere, or empty for a single process
+ * @param shardIndex the index of this process in {@code shardEndpoints}; shard 0 hosts the catalog
+ * @param fsync whether a change is synced to disk before it is acknowledged
+ */
+public record TableSimConfig(
+        Path dataDirectory,
+        String host,
+        int port,
+        Settings settings,
+        List<URI> shardEndpoints,
+        int shardIndex,
+        boolean fsync) {
+    public TableSimConfig {
+        shardEndpoints = List.copyOf(shardEndpoints);
+        if (shardIndex < 0 || shardIndex >= Math.max(1, shardEndpoints.size())) {
+            throw new IllegalArgumentException(
+                    "Cannot use shard index %d with %d shard endpoints".formatted(shardIndex, shardEndpoints.size()));
+        }
+    }
+
+    /** Returns the configuration of a single process on a free loopback port, with no latency. */
+    public static TableSimConfig of(Path dataDirectory) {
+        return new TableSimConfig(dataDirectory, "127.0.0.1", 0, Settings.IMMEDIATE, List.of(), 0, false);
+    }
+
+    public TableSimConfig withPort(int value) {
+        return new TableSimConfig(dataDirectory, host, value, settings, shardEndpoints, shardIndex, fsync);
+    }
+
+    public TableSimConfig withSettings(Settings value) {
+        return new TableSimConfig(dataDirectory, host, port, value, shardEndpoints, shardIndex, fsync);
+    }
+
+    /** Makes this process shard {@code index}, listening on the port of its endpoint. */
+    public TableSimConfig withShard(List<URI> endpoints, int index) {
+        return new TableSimConfig(
+                dataDirectory, host, endpoints.get(index).getPort(), settings, endpoints, index, fsync);
+    }
+}

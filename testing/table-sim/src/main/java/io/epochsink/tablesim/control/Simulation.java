@@ -1,0 +1,81 @@
+package io.epochsink.tablesim.control;
+
+import io.epochsink.tablesim.api.Latency;
+import io.epochsink.tablesim.api.Settings;
+import io.epochsink.tablesim.api.Target;
+import io.epochsink.tablesim.http.Response;
+import io.epochsink.tablesim.http.Threads;
+import java.time.Instant;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+
+/** The run-time behavior that the control API changes and that the catalog and the object store follow. */
+public final class Simulation {
+    private final Faults faults = new Faults();
+    private final Counters counters = new Counters();
+    private final Map<Target, AtomicLong> drawCounts = new ConcurrentHashMap<>();
+    private final Threads threads;
+    private volatile Settings settings;
+
+    public Simulation(Settings settings, Threads threads) {
+        this.settings = settings;
+        this.threads = threads;
+    }
+
+    public static long getTimeMicros() {
+        Instant now = Instant.now();
+        return now.getEpochSecond() * 1_000_000 + now.getNano() / 1_000;
+    }
+
+    public Settings getSettings() {
+        return settings;
+    }
+
+    public Faults getFaults() {
+        return faults;
+    }
+
+    public Counters getCounters() {
+        return counters;
+    }
+
+    public Threads getThreads() {
+        return threads;
+    }
+
+    /** Counts a request other than a commit, and runs {@code operation} with its faults and its latency. */
+    public CompletableFuture<Response> serveRequest(
+            Faults.Subject subject,
+            IntFunction<Response> errorFactory,
+            Supplier<CompletableFuture<Response>> operation) {
+        counters.countRequest(subject.operation());
+        return faults.runWithFaults(subject, errorFactory, () -> runWithLatency(subject.operation(), operation));
+    }
+
+    void setSettings(Settings value) {
+        settings = value;
+    }
+
+    private CompletableFuture<Response> runWithLatency(Target target, Supplier<CompletableFuture<Response>> operation) {
+        Settings current = settings;
+        Latency latency = switch (target) {
+            case TABLE_LOAD -> current.loadLatency();
+            case GET, HEAD, LIST -> current.getLatency();
+            case PUT, DELETE -> current.putLatency();
+            default -> Latency.NONE;
+        };
+        if (latency.medianMillis() == 0) {
+            return operation.get();
+        }
+        long drawIndex =
+                drawCounts.computeIfAbsent(target, ignored -> new AtomicLong()).getAndIncrement();
+        Latency.Draw draw = latency.getDraw(current.seed(), target.name(), drawIndex);
+        return threads.startTimer(draw.applyOffsetMicros())
+                .thenCompose(ignored -> operation.get())
+                .thenCombine(threads.startTimer(draw.latencyMicros()), (response, ignored) -> response);
+    }
+}

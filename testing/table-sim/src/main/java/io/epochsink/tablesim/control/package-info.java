@@ -1,0 +1,2 @@
+/** Fault injection, latency settings and request counters. */
+package io.epochsink.tablesim.control;

@@ -1,0 +1,180 @@
+package io.epochsink.tablesim.s3;
+
+import io.epochsink.tablesim.api.Target;
+import io.epochsink.tablesim.control.Counters;
+import io.epochsink.tablesim.http.Response;
+import io.epochsink.tablesim.store.ObjectStore;
+import io.epochsink.tablesim.store.StoredObject;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The S3 operations on one key, executed on the local store. */
+final class ObjectOperations {
+    private static final String UPLOAD_PREFIX = "_uploads/";
+    private static final int MAX_PART_NUMBER = 10_000;
+    private static final Pattern BYTE_RANGE = Pattern.compile("bytes=(?:(\\d{1,18})-(\\d{1,18})?|-(\\d{1,18}))");
+    private static final DateTimeFormatter HTTP_DATE = DateTimeFormatter.ofPattern(
+                    "EEE, dd MMM yyyy HH:mm:ss 'GMT'", Locale.US)
+            .withZone(ZoneOffset.UTC);
+
+    private final ObjectStore store;
+    private final LongAdder putBytes;
+    private final LongAdder getBytes;
+
+    ObjectOperations(ObjectStore store, Counters counters) {
+        this.store = store;
+        this.putBytes = counters.getCounter("put_bytes");
+        this.getBytes = counters.getCounter("get_bytes");
+    }
+
+    Response execute(S3Request request) {
+        if (request.http().getHeader("x-amz-copy-source") != null
+                || request.hasParameter("tagging")
+                || request.hasParameter("acl")) {
+            throw request.createUnsupportedError();
+        }
+        String method = request.http().getMethod();
+        if (request.hasParameter("uploadId")) {
+            return switch (method) {
+                case "PUT" -> uploadPart(request);
+                case "POST" -> completeUpload(request);
+                case "DELETE" -> deleteUpload(getUploadPrefix(request));
+                default -> throw request.createUnsupportedError();
+            };
+        }
+        return switch (method) {
+            case "PUT" -> putObject(request, request.getStoreKey());
+            case "GET", "HEAD" -> getObject(request);
+            case "DELETE" -> {
+                store.deleteObjects(List.of(request.getStoreKey()));
+                yield Response.empty(204);
+            }
+            default -> createUpload(request);
+        };
+    }
+
+    private Response putObject(S3Request request, String storeKey) {
+        StoredObject object = storeValue(request, storeKey, Payload.decodeBody(request.http()));
+        putBytes.add(object.getSize());
+        return Response.empty(200).withHeader("etag", object.getEntityTag());
+    }
+
+    private StoredObject storeValue(S3Request request, String storeKey, List<ByteBuffer> value) {
+        if (request.http().getHeader("if-match") != null) {
+            throw request.createUnsupportedError();
+        }
+        StoredObject object = store.putObject(storeKey, value, request.http().getHeader("if-none-match") == null);
+        if (object == null) {
+            throw new S3Error(412, "PreconditionFailed", "Key " + request.key() + " already exists");
+        }
+        return object;
+    }
+
+    private Response getObject(S3Request request) {
+        while (true) {
+            StoredObject object = store.findObject(request.getStoreKey());
+            if (object == null) {
+                throw new S3Error(404, "NoSuchKey", "Key " + request.key() + " does not exist");
+            }
+            ByteRange range = parseRange(request.http().getHeader("range"), object.getSize());
+            int length = range == null ? object.getSize() : range.length();
+            ByteBuffer body = store.readRange(
+                    object, range == null ? 0 : range.start(), request.getOperation() == Target.HEAD ? 0 : length);
+            if (body != null) {
+                getBytes.add(body.remaining());
+                Map<String, String> headers = Map.of(
+                        "etag", object.getEntityTag(),
+                        "last-modified", HTTP_DATE.format(Instant.ofEpochMilli(object.getModifiedAtMillis())),
+                        "content-type", "application/octet-stream",
+                        "content-length", Integer.toString(length),
+                        "accept-ranges", "bytes");
+                return range == null
+                        ? new Response(200, headers, body)
+                        : new Response(206, headers, body)
+                                .withHeader(
+                                        "content-range",
+                                        "bytes " + range.start() + "-" + (range.start() + length - 1) + "/"
+                                                + object.getSize());
+            }
+        }
+    }
+
+    /** Returns null for the whole object. As in HTTP, a malformed header is ignored. */
+    private static @Nullable ByteRange parseRange(@Nullable String header, int objectSize) {
+        Matcher matcher = BYTE_RANGE.matcher(header == null ? "" : header);
+        if (!matcher.matches()) {
+            return null;
+        }
+        long start = matcher.group(1) != null
+                ? Long.parseLong(matcher.group(1))
+                : Math.max(0, objectSize - Long.parseLong(matcher.group(3)));
+        long end = matcher.group(2) != null ? Math.min(objectSize, Long.parseLong(matcher.group(2)) + 1) : objectSize;
+        if (start >= end) {
+            throw new S3Error(416, "InvalidRange", "Range " + header + " selects none of " + objectSize + " bytes");
+        }
+        return new ByteRange((int) start, (int) (end - start));
+    }
+
+    private Response createUpload(S3Request request) {
+        if (!request.hasParameter("uploads")) {
+            throw request.createUnsupportedError();
+        }
+        String uploadId = UUID.randomUUID().toString();
+        store.putObject(UPLOAD_PREFIX + uploadId + "/", new byte[0]);
+        return new Xml("InitiateMultipartUploadResult")
+                .addElement("Bucket", request.bucket())
+                .addElement("Key", request.key())
+                .addElement("UploadId", uploadId)
+                .toResponse(200);
+    }
+
+    private Response uploadPart(S3Request request) {
+        int partNumber =
+                Integer.parseInt(request.http().getParameter("partNumber").orElse("0"));
+        if (partNumber < 1 || partNumber > MAX_PART_NUMBER) {
+            throw new IllegalArgumentException("partNumber is " + partNumber + ", expected 1 to " + MAX_PART_NUMBER);
+        }
+        return putObject(request, getUploadPrefix(request) + partNumber);
+    }
+
+    private Response completeUpload(S3Request request) {
+        String uploadPrefix = getUploadPrefix(request);
+        List<ByteBuffer> parts = Xml.readElements(request.http().getBody(), "PartNumber").stream()
+                .map(number -> store.readObject(uploadPrefix + Integer.parseInt(number.strip()))
+                        .orElseThrow(() -> new S3Error(400, "InvalidPart", "Part " + number + " was not uploaded")))
+                .toList();
+        StoredObject object = storeValue(request, request.getStoreKey(), parts);
+        deleteUpload(uploadPrefix);
+        return new Xml("CompleteMultipartUploadResult")
+                .addElement("Bucket", request.bucket())
+                .addElement("Key", request.key())
+                .addElement("ETag", object.getEntityTag())
+                .toResponse(200);
+    }
+
+    private Response deleteUpload(String uploadPrefix) {
+        store.deleteObjects(store.listObjects(uploadPrefix).keySet());
+        return Response.empty(204);
+    }
+
+    private String getUploadPrefix(S3Request request) {
+        String uploadId = request.http().getParameter("uploadId").orElseThrow();
+        String prefix = UPLOAD_PREFIX + uploadId + "/";
+        if (store.findObject(prefix) == null) {
+            throw new S3Error(404, "NoSuchUpload", "Upload " + uploadId + " does not exist");
+        }
+        return prefix;
+    }
+
+    private record ByteRange(int start, int length) {}
+}

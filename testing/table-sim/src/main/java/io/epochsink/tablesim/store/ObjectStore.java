@@ -1,0 +1,236 @@
+package io.epochsink.tablesim.store;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread-safe map from keys to byte values: segment files, and a sorted index in memory that is rebuilt at start. A
+ * change that has returned survives a crash of the process, and with {@code fsync} a power loss as well. Methods throw
+ * {@link UncheckedIOException} if the disk fails.
+ */
+public final class ObjectStore implements Closeable {
+    public static final int MAX_OBJECT_BYTES = 1 << 30;
+    public static final int DEFAULT_SEGMENT_BYTES = 128 << 20;
+
+    private static final int KEY_LOCK_COUNT = 1 << 14;
+    /** A sealed segment is rewritten once less than this fraction of it is live. */
+    private static final double MIN_LIVE_FRACTION = 1 / 3.0;
+
+    private final SegmentLog log;
+    private final boolean fsync;
+    private final ConcurrentNavigableMap<String, StoredObject> index = new ConcurrentSkipListMap<>();
+    private final Object[] keyLocks =
+            Stream.generate(Object::new).limit(KEY_LOCK_COUNT).toArray();
+    private final AtomicLong lastVersion = new AtomicLong();
+    private final LongAdder liveBytes = new LongAdder();
+
+    /** Opens or creates the store. {@code layout} names the shard, and must be the same at every start. */
+    public ObjectStore(Path directory, String layout, int segmentBytes, boolean fsync) throws IOException {
+        this.log = new SegmentLog(directory, layout, segmentBytes, fsync);
+        this.fsync = fsync;
+        for (Segment segment : log.getSealedSegments()) {
+            for (Map.Entry<String, StoredObject> record : segment.scanRecords()) {
+                recoverRecord(record.getKey(), record.getValue());
+            }
+        }
+    }
+
+    public static long getTotalSize(List<ByteBuffer> value) {
+        long size = 0;
+        for (ByteBuffer part : value) {
+            size += part.remaining();
+        }
+        return size;
+    }
+
+    public static byte[] computeMd5(List<ByteBuffer> value) {
+        try {
+            MessageDigest digest = MessageDigest.getInstance("MD5");
+            value.forEach(part -> digest.update(part.duplicate()));
+            return digest.digest();
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("This JVM has no MD5 implementation", e);
+        }
+    }
+
+    /** Returns whether a change waits for the disk. */
+    public boolean isFsyncEnabled() {
+        return fsync;
+    }
+
+    public void putObject(String key, byte[] value) {
+        putObject(key, List.of(ByteBuffer.wrap(value)), true);
+    }
+
+    /** Stores the concatenation of {@code value}. Returns null if the key exists and {@code overwrite} is false. */
+    public @Nullable StoredObject putObject(String key, List<ByteBuffer> value, boolean overwrite) {
+        if (getTotalSize(value) > MAX_OBJECT_BYTES) {
+            throw new IllegalArgumentException("Cannot store %d bytes at %s: the limit is %d"
+                    .formatted(getTotalSize(value), key, MAX_OBJECT_BYTES));
+        }
+        synchronized (getKeyLock(key)) {
+            return overwrite || !index.containsKey(key) ? writeRecord(key, value, System.currentTimeMillis()) : null;
+        }
+    }
+
+    public @Nullable StoredObject findObject(String key) {
+        return index.get(key);
+    }
+
+    /** Reads a range of {@code object}. Returns null if the entry is out of date and must be looked up again. */
+    public @Nullable ByteBuffer readRange(StoredObject object, int offset, int length) {
+        try {
+            return object.readValue(offset, length);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public Optional<ByteBuffer> readObject(String key) {
+        for (StoredObject object = index.get(key); object != null; object = index.get(key)) {
+            ByteBuffer value = readRange(object, 0, object.getSize());
+            if (value != null) {
+                return Optional.of(value);
+            }
+        }
+        return Optional.empty();
+    }
+
+    public Optional<byte[]> readBytes(String key) {
+        return readObject(key).map(value -> {
+            byte[] bytes = new byte[value.remaining()];
+            value.get(bytes);
+            return bytes;
+        });
+    }
+
+    /** Returns a live, sorted view of the objects whose keys start with {@code prefix}. */
+    public NavigableMap<String, StoredObject> listObjects(String prefix) {
+        return Collections.unmodifiableNavigableMap(index.subMap(prefix, prefix + Character.MAX_VALUE));
+    }
+
+    public void deleteObjects(Collection<String> keys) {
+        Set<Segment> changedSegments = new HashSet<>();
+        try {
+            for (String key : keys) {
+                synchronized (getKeyLock(key)) {
+                    StoredObject object = index.remove(key);
+                    if (object != null) {
+                        discardRecord(object);
+                        changedSegments.add(object.segment);
+                    }
+                }
+            }
+            for (Segment segment : changedSegments) {
+                syncSegment(segment);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot delete " + keys.size() + " objects", e);
+        }
+    }
+
+    /** Returns the total size of the values that are stored now. */
+    public long getLiveBytes() {
+        return liveBytes.sum();
+    }
+
+    /** Moves the live records out of sparse segments and deletes those files. One thread calls this at a time. */
+    public void reclaimSpace() throws IOException {
+        for (Segment segment : log.getSealedSegments()) {
+            if (segment.getLiveBytes() > segment.getSize() * MIN_LIVE_FRACTION) {
+                continue;
+            }
+            if (segment.getLiveBytes() > 0) {
+                for (Map.Entry<String, StoredObject> record : segment.scanRecords()) {
+                    moveRecord(record.getKey(), segment);
+                }
+            }
+            if (segment.getLiveBytes() == 0) {
+                log.removeSegment(segment);
+            }
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        log.close();
+    }
+
+    private void moveRecord(String key, Segment source) throws IOException {
+        synchronized (getKeyLock(key)) {
+            StoredObject object = index.get(key);
+            if (object != null && object.segment == source) {
+                writeRecord(
+                        key,
+                        List.of(source.readBytes(object.valueOffset, object.getSize())),
+                        object.getModifiedAtMillis());
+            }
+        }
+    }
+
+    /** The new record is durable before the old one is marked deleted, so a crash leaves at least one of them. */
+    private StoredObject writeRecord(String key, List<ByteBuffer> value, long modifiedAtMillis) {
+        try {
+            StoredObject object = log.appendRecord(
+                    Segment.encodePrefix(key, value, lastVersion.incrementAndGet(), modifiedAtMillis), value);
+            syncSegment(object.segment);
+            liveBytes.add(object.getSize());
+            StoredObject previous = index.put(key, object);
+            if (previous != null) {
+                discardRecord(previous);
+                syncSegment(previous.segment);
+            }
+            return object;
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot write object " + key, e);
+        }
+    }
+
+    private void recoverRecord(String key, StoredObject object) throws IOException {
+        object.segment.addLiveBytes(object.getRecordSize());
+        liveBytes.add(object.getSize());
+        lastVersion.accumulateAndGet(object.version, Math::max);
+        StoredObject other = index.putIfAbsent(key, object);
+        if (other != null) {
+            boolean isNewer = object.version > other.version;
+            StoredObject older = isNewer ? other : object;
+            index.put(key, isNewer ? object : other);
+            discardRecord(older);
+            syncSegment(older.segment);
+        }
+    }
+
+    private void discardRecord(StoredObject object) throws IOException {
+        object.segment.markDeleted(object);
+        liveBytes.add(-object.getSize());
+    }
+
+    private void syncSegment(Segment segment) throws IOException {
+        if (fsync) {
+            segment.syncWrites();
+        }
+    }
+
+    private Object getKeyLock(String key) {
+        return keyLocks[Math.floorMod(key.hashCode(), KEY_LOCK_COUNT)];
+    }
+}

@@ -1,0 +1,61 @@
+package io.epochsink.tablesim.store;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+
+/** The index entry of an object: its attributes and the location of its record. */
+public final class StoredObject {
+    final Segment segment;
+    final int recordOffset;
+    final int valueOffset;
+    final long version;
+    final long digestHigh;
+    final long digestLow;
+    private final int size;
+    private final long modifiedAtMillis;
+
+    /** Decodes the header of the record at {@code recordOffset}; see {@link Segment} for the layout. */
+    StoredObject(Segment segment, int recordOffset, ByteBuffer header) {
+        this.segment = segment;
+        this.recordOffset = recordOffset;
+        this.valueOffset = recordOffset + Segment.HEADER_BYTES + header.getInt(Segment.KEY_SIZE_OFFSET);
+        this.size = header.getInt(Segment.VALUE_SIZE_OFFSET);
+        this.version = header.getLong(Segment.VERSION_OFFSET);
+        this.modifiedAtMillis = header.getLong(Segment.TIME_OFFSET);
+        this.digestHigh = header.getLong(Segment.DIGEST_OFFSET);
+        this.digestLow = header.getLong(Segment.DIGEST_OFFSET + Long.BYTES);
+    }
+
+    public int getSize() {
+        return size;
+    }
+
+    public long getModifiedAtMillis() {
+        return modifiedAtMillis;
+    }
+
+    /** Returns the MD5 digest of the value as quoted hexadecimal text. */
+    public String getEntityTag() {
+        return '"' + HexFormat.of().toHexDigits(digestHigh) + HexFormat.of().toHexDigits(digestLow) + '"';
+    }
+
+    /** Reads part of the value, or returns null if its record has since been moved or reclaimed. */
+    @Nullable
+    ByteBuffer readValue(int offset, int length) throws IOException {
+        try {
+            return segment.readBytes(valueOffset + offset, length);
+        } catch (ClosedChannelException e) {
+            if (segment.isRemoved()) {
+                return null;
+            }
+            throw e;
+        }
+    }
+
+    int getRecordSize() {
+        return valueOffset - recordOffset + size;
+    }
+}

@@ -1,0 +1,2 @@
+/** A log-structured object store. */
+package io.epochsink.tablesim.store;

@@ -50,9 +50,7 @@ public final class ClusterTransitions {
         } catch (RejectedRecordException rejection) {
             return new Transition(
                     state,
-                    ApplyResult.newBuilder()
-                            .setRejection(rejection.getMessage())
-                            .build());
+                    ApplyResult.newBuilder().setRejection(rejection.getReason()).build());
         }
     }
 

@@ -4,8 +4,15 @@ package io.epochsink.coordinator.state;
 final class RejectedRecordException extends Exception {
     private static final long serialVersionUID = 1L;
 
+    private final String reason;
+
     RejectedRecordException(String reason) {
         super(reason, null, false, false);
+        this.reason = reason;
+    }
+
+    String getReason() {
+        return reason;
     }
 
     static void require(boolean condition, String reason) throws RejectedRecordException {

@@ -11,7 +11,16 @@ public final class RecordLimits {
     /** How much of a record that exceeds {@link #MAX_RECORD_BYTES} reaches the dead-letter table. */
     public static final int MAX_REJECTED_PREFIX_BYTES = 64 << 10;
 
+    /** A string or binary partition value, after its transform. Each file's value travels in a report. */
+    static final int MAX_PARTITION_VALUE_BYTES = 2 << 10;
+
     private RecordLimits() {}
+
+    static void checkRecordSize(int sizeBytes) throws InvalidValueException {
+        if (sizeBytes > MAX_RECORD_BYTES) {
+            throw new InvalidValueException("the record has " + sizeBytes + " bytes; the limit is " + MAX_RECORD_BYTES);
+        }
+    }
 
     /** Returns the {@link RecordEncoding#REJECTED} payload for the remaining bytes of {@code record}. */
     public static byte[] encodeRejectedRecord(String reason, ByteBuffer record) {

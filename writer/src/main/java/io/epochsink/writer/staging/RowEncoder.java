@@ -3,26 +3,96 @@ package io.epochsink.writer.staging;
 import io.epochsink.protocol.v1.TableLayout;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.SchemaParser;
 import org.jspecify.annotations.Nullable;
 
-/** Validates typed rows and encodes them as {@link RecordEncoding#ROW} payloads. It is thread-safe. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * Validates typed rows and encodes them as {@link RecordEncoding#ROW} payloads. It is immutable and thread-safe.
+ *
+ * <p>Payloads identify columns by field id, so they and the encoder stay valid when columns are added, renamed,
+ * reordered or widened. docs/records.md lists the Java class of each column type.
+ */
 public final class RowEncoder {
-    private RowEncoder() {}
+    private final Field root;
+    private final Field[] selectedColumns;
+    private final boolean truncatesTimestamps;
 
+    private RowEncoder(Field root, Field[] selectedColumns, boolean truncatesTimestamps) {
+        this.root = root;
+        this.selectedColumns = selectedColumns;
+        this.truncatesTimestamps = truncatesTimestamps;
+    }
+
+    /** Returns an encoder whose {@link #encodeValues} takes every column of the table, in order. */
     public static RowEncoder create(TableLayout layout) {
-        return new RowEncoder();
+        Field root = Field.createRoot(SchemaParser.fromJson(layout.getSchemaJson()));
+        return new RowEncoder(root, root.children, false);
     }
 
+    /** Returns an encoder that drops digits finer than a microsecond, as {@code Instant.now()} may have. */
+    public RowEncoder truncateTimestamps() {
+        return new RowEncoder(root, selectedColumns, true);
+    }
+
+    /**
+     * Returns an encoder whose {@link #encodeValues} takes these columns, in this order. Other columns are null.
+     *
+     * @throws IllegalArgumentException if a name is unknown or repeated, or a required column is left out
+     */
     public RowEncoder selectColumns(List<String> columnNames) {
-        throw new IllegalStateException("Not implemented");
+        Field[] selected = new Field[columnNames.size()];
+        @Nullable Field[] selectedByIndex = new Field[root.children.length];
+        try {
+            for (int index = 0; index < selected.length; index++) {
+                Field column = root.getChild(columnNames.get(index));
+                if (selectedByIndex[column.index] != null) {
+                    throw new InvalidValueException(column, "it is named twice");
+                }
+                selectedByIndex[column.index] = column;
+                selected[index] = column;
+            }
+            root.checkRequiredChildren(selectedByIndex);
+        } catch (InvalidValueException e) {
+            throw new IllegalArgumentException("Cannot select columns " + columnNames + ": " + e.getReason(), e);
+        }
+        return new RowEncoder(root, selected, truncatesTimestamps);
     }
 
+    /**
+     * Encodes one value per selected column. This is faster than {@link #encodeRow}.
+     *
+     * @throws IllegalArgumentException if a value does not fit its column
+     */
     public byte[] encodeValues(@Nullable Object... values) {
-        throw new IllegalStateException("Not implemented");
+        try {
+            if (values.length != selectedColumns.length) {
+                throw new InvalidValueException(
+                        "expected " + selectedColumns.length + " values, but found " + values.length);
+            }
+            RowValueWriter writer = new RowValueWriter(truncatesTimestamps);
+            writer.writeFields(selectedColumns, values);
+            return writer.toPayload();
+        } catch (InvalidValueException e) {
+            throw convertFailure(e);
+        }
     }
 
+    /**
+     * Encodes values by column name. A column that is left out is null.
+     *
+     * @throws IllegalArgumentException if a name is unknown, or a value does not fit its column
+     */
     public byte[] encodeRow(Map<String, ? extends @Nullable Object> row) {
-        throw new IllegalStateException("Not implemented");
+        try {
+            RowValueWriter writer = new RowValueWriter(truncatesTimestamps);
+            writer.writeStruct(root, row);
+            return writer.toPayload();
+        } catch (InvalidValueException e) {
+            throw convertFailure(e);
+        }
+    }
+
+    private static IllegalArgumentException convertFailure(InvalidValueException failure) {
+        return new IllegalArgumentException("Cannot encode a row: " + failure.getReason(), failure);
     }
 }

@@ -1,0 +1,101 @@
+package io.epochsink.writer.staging;
+
+import com.google.protobuf.ByteString;
+import io.epochsink.protocol.v1.PartitionValue;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.transforms.Transform;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.UUIDUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Applies a partition spec to decoded rows, with Iceberg's own transforms. It is thread-safe. */
+final class Partitioner {
+    /** One per partition field; null for the void transform, whose source column may have been dropped. */
+    private final @Nullable BoundTransform[] transforms;
+
+    private record BoundTransform(FieldAccessor source, Function<Object, Object> function, Type resultType) {}
+
+    Partitioner(Field root, PartitionSpec spec) {
+        transforms = new BoundTransform[spec.fields().size()];
+        for (int index = 0; index < transforms.length; index++) {
+            transforms[index] = bindTransform(root, spec.fields().get(index));
+        }
+    }
+
+    @SuppressWarnings("unchecked") // convertToIcebergValue supplies the class that the bound type requires.
+    private static @Nullable BoundTransform bindTransform(Field root, PartitionField field) {
+        Transform<Object, Object> transform = (Transform<Object, Object>) field.transform();
+        if (transform.isVoid()) {
+            return null;
+        }
+        FieldAccessor source = new FieldAccessor(root, field.sourceId());
+        Type sourceType = source.getField().type;
+        return new BoundTransform(source, transform.bind(sourceType), transform.getResultType(sourceType));
+    }
+
+    /** Returns the row's partition tuple, which can be used as a hash key. */
+    List<@Nullable Object> computePartition(@Nullable Object[] row) throws InvalidValueException {
+        @Nullable Object[] tuple = new Object[transforms.length];
+        for (int index = 0; index < tuple.length; index++) {
+            BoundTransform transform = transforms[index];
+            Object value = transform == null ? null : transform.source().getValue(row);
+            if (transform != null && value != null) {
+                tuple[index] = applyTransform(transform, value);
+            }
+        }
+        return Arrays.asList(tuple);
+    }
+
+    List<PartitionValue> serializePartition(List<@Nullable Object> tuple) {
+        List<PartitionValue> values = new ArrayList<>(tuple.size());
+        for (int index = 0; index < transforms.length; index++) {
+            BoundTransform transform = transforms[index];
+            PartitionValue.Builder value = PartitionValue.newBuilder();
+            if (transform != null && tuple.get(index) != null) {
+                value.setValue(ByteString.copyFrom(Conversions.toByteBuffer(transform.resultType(), tuple.get(index))
+                        .duplicate()));
+            }
+            values.add(value.build());
+        }
+        return values;
+    }
+
+    private static Object applyTransform(BoundTransform transform, Object value) throws InvalidValueException {
+        Field field = transform.source().getField();
+        Object result = transform.function().apply(convertToIcebergValue(field, value));
+        if (result instanceof BigDecimal decimal
+                && decimal.precision() > ((Types.DecimalType) transform.resultType()).precision()) {
+            throw new InvalidValueException(field, "the partition value " + decimal + " exceeds the type's precision");
+        }
+        if (value instanceof byte[] source && source.length > RecordLimits.MAX_PARTITION_VALUE_BYTES) {
+            int sizeBytes =
+                    Conversions.toByteBuffer(transform.resultType(), result).remaining();
+            if (sizeBytes > RecordLimits.MAX_PARTITION_VALUE_BYTES) {
+                throw new InvalidValueException(
+                        field,
+                        "the partition value has " + sizeBytes + " bytes; the limit is "
+                                + RecordLimits.MAX_PARTITION_VALUE_BYTES);
+            }
+        }
+        return result;
+    }
+
+    private static Object convertToIcebergValue(Field field, Object value) {
+        return switch (field.kind) {
+            case STRING -> new String((byte[]) value, StandardCharsets.UTF_8);
+            case UUID -> UUIDUtil.convert((byte[]) value);
+            case FIXED, BINARY -> ByteBuffer.wrap((byte[]) value);
+            default -> value;
+        };
+    }
+}

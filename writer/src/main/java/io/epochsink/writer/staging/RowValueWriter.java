@@ -1,0 +1,159 @@
+package io.epochsink.writer.staging;
+
+import com.google.protobuf.CodedOutputStream;
+import io.epochsink.storage.ByteSink;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.util.Collection;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.iceberg.util.ByteBuffers;
+import org.apache.iceberg.util.UUIDUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Validates Java values and writes one payload in the format that {@link RowDecoder} defines. */
+final class RowValueWriter {
+    private static final int INITIAL_CAPACITY = 256;
+
+    private final ByteSink output = new ByteSink(INITIAL_CAPACITY);
+    private final boolean truncatesTimestamps;
+
+    RowValueWriter(boolean truncatesTimestamps) {
+        this.truncatesTimestamps = truncatesTimestamps;
+        output.write(RowDecoder.VERSION);
+    }
+
+    byte[] toPayload() throws InvalidValueException {
+        RecordLimits.checkRecordSize(output.getSize());
+        return output.toByteArray();
+    }
+
+    /** Writes a struct whose {@code fields} have {@code values}, by position. */
+    void writeFields(Field[] fields, @Nullable Object[] values) throws InvalidValueException {
+        for (int index = 0; index < fields.length; index++) {
+            Object value = values[index];
+            if (value == null) {
+                fields[index].checkNullAllowed();
+            } else {
+                output.writeVarint(fields[index].id + 1L);
+                writeValue(fields[index], value);
+            }
+        }
+        output.write(RowDecoder.END_OF_STRUCT);
+    }
+
+    void writeStruct(Field struct, Map<?, ?> valuesByName) throws InvalidValueException {
+        @Nullable Object[] values = new Object[struct.children.length];
+        for (Map.Entry<?, ?> entry : valuesByName.entrySet()) {
+            values[struct.getChild(String.valueOf(entry.getKey())).index] = entry.getValue();
+        }
+        writeFields(struct.children, values);
+    }
+
+    private void writeValue(Field field, Object value) throws InvalidValueException {
+        output.write(field.kind.tag);
+        switch (field.kind) {
+            case BOOLEAN -> output.write(castValue(field, value, Boolean.class) ? 1 : 0);
+            case INT -> writeSigned(ExactValues.convertToInt(field, convertInteger(field, value)));
+            case LONG -> writeSigned(convertInteger(field, value));
+            case FLOAT -> output.writeInt(Float.floatToIntBits(castValue(field, value, Float.class)));
+            case DOUBLE ->
+                output.writeLong(Double.doubleToLongBits(
+                        value instanceof Float number ? number.doubleValue() : castValue(field, value, Double.class)));
+            case DECIMAL -> {
+                BigDecimal decimal = ExactValues.convertToDecimal(field, castValue(field, value, BigDecimal.class));
+                output.writeVarint(decimal.scale());
+                writeBytes(decimal.unscaledValue().toByteArray());
+            }
+            case DATE ->
+                writeSigned(ExactValues.convertToDate(
+                        field, castValue(field, value, LocalDate.class).toEpochDay()));
+            case TIME -> {
+                LocalTime time = castValue(field, value, LocalTime.class);
+                writeInstant(field, time.atDate(LocalDate.EPOCH).toInstant(ZoneOffset.UTC));
+            }
+            case TIMESTAMP ->
+                writeInstant(field, castValue(field, value, LocalDateTime.class).toInstant(ZoneOffset.UTC));
+            case TIMESTAMPTZ -> writeInstant(field, convertInstant(field, value));
+            case STRING ->
+                writeBytes(ExactValues.convertToUtf8(
+                        field, castValue(field, value, CharSequence.class).toString()));
+            case UUID -> writeBytes(UUIDUtil.convert(castValue(field, value, UUID.class)));
+            case FIXED -> writeBytes(ExactValues.convertToFixed(field, convertBytes(field, value)));
+            case BINARY -> writeBytes(convertBytes(field, value));
+            case STRUCT -> writeStruct(field, castValue(field, value, Map.class));
+            case LIST -> writeList(field.children[0], castValue(field, value, Collection.class));
+            case MAP -> writeMap(field.children[0], castValue(field, value, Map.class));
+        }
+    }
+
+    private void writeList(Field element, Collection<?> values) throws InvalidValueException {
+        output.writeVarint(values.size());
+        for (Object value : values) {
+            if (value == null) {
+                element.checkNullAllowed();
+                output.write(RowDecoder.NULL_TAG);
+            } else {
+                writeValue(element, value);
+            }
+        }
+    }
+
+    private void writeMap(Field entryStruct, Map<?, ?> map) throws InvalidValueException {
+        output.writeVarint(map.size());
+        for (Map.Entry<?, ?> entry : map.entrySet()) {
+            output.write(FieldKind.STRUCT.tag);
+            writeFields(entryStruct.children, new @Nullable Object[] {entry.getKey(), entry.getValue()});
+        }
+    }
+
+    private void writeInstant(Field field, Instant instant) throws InvalidValueException {
+        writeSigned(
+                ExactValues.convertToMicros(field, instant.getEpochSecond(), instant.getNano(), truncatesTimestamps));
+    }
+
+    private void writeSigned(long value) {
+        output.writeVarint(CodedOutputStream.encodeZigZag64(value));
+    }
+
+    private void writeBytes(byte[] bytes) {
+        output.writeVarint(bytes.length);
+        output.write(bytes);
+    }
+
+    private static long convertInteger(Field field, Object value) throws InvalidValueException {
+        return value instanceof Integer || value instanceof Short || value instanceof Byte
+                ? ((Number) value).longValue()
+                : castValue(field, value, Long.class);
+    }
+
+    private static Instant convertInstant(Field field, Object value) throws InvalidValueException {
+        if (value instanceof OffsetDateTime dateTime) {
+            return dateTime.toInstant();
+        }
+        return value instanceof ZonedDateTime dateTime ? dateTime.toInstant() : castValue(field, value, Instant.class);
+    }
+
+    private static byte[] convertBytes(Field field, Object value) throws InvalidValueException {
+        return value instanceof ByteBuffer buffer
+                ? ByteBuffers.toByteArray(buffer)
+                : castValue(field, value, byte[].class);
+    }
+
+    private static <T> T castValue(Field field, Object value, Class<T> expected) throws InvalidValueException {
+        if (!expected.isInstance(value)) {
+            throw new InvalidValueException(
+                    field,
+                    "expected a " + expected.getTypeName() + ", but found a "
+                            + value.getClass().getTypeName());
+        }
+        return expected.cast(value);
+    }
+}

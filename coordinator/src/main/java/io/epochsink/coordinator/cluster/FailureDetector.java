@@ -1,0 +1,168 @@
+package io.epochsink.coordinator.cluster;
+
+import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.NodeState;
+import io.epochsink.protocol.v1.cluster.PeerStatus;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Judges peers by the probes that this node exchanges with them.
+ *
+ * <p>Every voter runs it, so a new leader already knows how long the former one has been silent. A peer is heard only if
+ * it both answers probes and sends them, which covers a partition in one direction. All durations are measured on a clock
+ * that stops while this process does not run, so a node that was paused or starved does not blame its peers.
+ */
+final class FailureDetector {
+    private static final long NEVER = Long.MIN_VALUE / 2;
+
+    private static final class Peer {
+        PeerStatus status = PeerStatus.getDefaultInstance();
+        long lastReplyNanos = NEVER;
+        long lastRequestNanos = NEVER;
+        long lastProgressNanos;
+        long firstRefusalNanos = NEVER;
+        long lastRefusalNanos = NEVER;
+    }
+
+    private final ClusterTimeouts timeouts;
+    private final Map<String, Peer> peers = new TreeMap<>();
+    /** When each registered incarnation was first seen in the state, or last known to be heard. */
+    private final Map<String, Long> heardNanosByIncarnation = new TreeMap<>();
+
+    private PeerStatus local = PeerStatus.getDefaultInstance();
+    private long nowNanos;
+    private long quorumSinceNanos;
+    private long leaderHeardNanos = NEVER;
+
+    FailureDetector(ClusterTimeouts timeouts) {
+        this.timeouts = timeouts;
+    }
+
+    /** Advances the clock. It is called once per probe interval, with the real time since the previous call. */
+    void advance(Duration elapsed, PeerStatus localStatus, ClusterState state) {
+        nowNanos += Math.min(elapsed.toNanos(), 2 * timeouts.getProbeInterval().toNanos());
+        local = localStatus;
+        peers.keySet().retainAll(local.getMembership().getAddressesMap().keySet());
+        heardNanosByIncarnation
+                .keySet()
+                .retainAll(state.getNodesMap().values().stream()
+                        .map(NodeState::getIncarnation)
+                        .toList());
+        for (NodeState node : state.getNodesMap().values()) {
+            heardNanosByIncarnation.putIfAbsent(node.getIncarnation(), nowNanos);
+            Peer peer = peers.get(node.getId());
+            if (peer != null && peer.status.getIncarnation().equals(node.getIncarnation())) {
+                heardNanosByIncarnation.merge(node.getIncarnation(), getHeardNanos(node.getId()), Math::max);
+            }
+        }
+        if (!hasRecentQuorum()) {
+            quorumSinceNanos = nowNanos;
+        } else if (local.getLeaderId().equals(local.getId())) {
+            leaderHeardNanos = nowNanos;
+        }
+        Peer leader = peers.get(local.getLeaderId());
+        if (leader != null && leader.status.getLeaderId().equals(leader.status.getId())) {
+            leaderHeardNanos = Math.max(leaderHeardNanos, getHeardNanos(local.getLeaderId()));
+        }
+    }
+
+    /** Returns the time for which this process has been running. */
+    Duration getRunningTime() {
+        return Duration.ofNanos(nowNanos);
+    }
+
+    void recordRequest(String peerId) {
+        getPeer(peerId).lastRequestNanos = nowNanos;
+    }
+
+    void recordReply(PeerStatus reply) {
+        Peer peer = getPeer(reply.getId());
+        if (reply.getAppliedIndex() != peer.status.getAppliedIndex()
+                || reply.getAppliedIndex() >= local.getAppliedIndex()) {
+            peer.lastProgressNanos = nowNanos;
+        }
+        peer.status = reply;
+        peer.lastReplyNanos = nowNanos;
+        peer.firstRefusalNanos = NEVER;
+        peer.lastRefusalNanos = NEVER;
+    }
+
+    /** Records that a connection to the peer was refused or reset, as happens after its process has exited. */
+    void recordRefusal(String peerId) {
+        Peer peer = getPeer(peerId);
+        if (peer.firstRefusalNanos == NEVER) {
+            peer.firstRefusalNanos = nowNanos;
+        }
+        peer.lastRefusalNanos = nowNanos;
+    }
+
+    /** Returns whether this node has recently heard both a quorum and a leader. */
+    boolean isInContact() {
+        return Quorums.isQuorum(local.getMembership(), this::isReachable)
+                && !hasElapsed(leaderHeardNanos, timeouts.getLeaderlessTimeout());
+    }
+
+    boolean isReachable(String nodeId) {
+        return !hasElapsed(getHeardNanos(nodeId), timeouts.nodeTimeout());
+    }
+
+    /** Returns why the registered {@code node} counts as failed, or nothing if it does not. */
+    Optional<String> findFailure(NodeState node) {
+        // Without a quorum this node is probably the one that is cut off. When it regains one, every timeout restarts.
+        if (node.getId().equals(local.getId())
+                ? node.getIncarnation().equals(local.getIncarnation())
+                : !hasElapsed(quorumSinceNanos, timeouts.getRefusalTimeout())) {
+            return Optional.empty();
+        }
+        long heardNanos =
+                Math.max(quorumSinceNanos, heardNanosByIncarnation.getOrDefault(node.getIncarnation(), nowNanos));
+        if (hasElapsed(heardNanos, timeouts.nodeTimeout())) {
+            return Optional.of(
+                    "silent for " + Duration.ofNanos(nowNanos - heardNanos).toMillis() + " ms");
+        }
+        Peer peer = peers.get(node.getId());
+        if (peer == null) {
+            return Optional.empty();
+        }
+        if (isRefusing(peer) && hasElapsed(heardNanos, timeouts.getRefusalTimeout())) {
+            return Optional.of("its Raft port refuses connections");
+        }
+        if (peer.status.getIncarnation().equals(node.getIncarnation())
+                && hasElapsed(Math.max(peer.lastProgressNanos, quorumSinceNanos), timeouts.getStallTimeout())) {
+            return Optional.of("it has stopped applying the log at index " + peer.status.getAppliedIndex());
+        }
+        return Optional.empty();
+    }
+
+    private boolean isRefusing(Peer peer) {
+        return peer.lastRefusalNanos - peer.firstRefusalNanos
+                >= timeouts.getRefusalTimeout().toNanos();
+    }
+
+    /** This is stricter than a node's timeout, so that the quorum is lost before any one peer seems to have failed. */
+    private boolean hasRecentQuorum() {
+        return Quorums.isQuorum(
+                local.getMembership(),
+                id -> !hasElapsed(getHeardNanos(id), timeouts.nodeTimeout().dividedBy(2))
+                        && !(peers.containsKey(id) && getPeer(id).firstRefusalNanos != NEVER));
+    }
+
+    private long getHeardNanos(String nodeId) {
+        if (nodeId.equals(local.getId())) {
+            return nowNanos;
+        }
+        Peer peer = peers.get(nodeId);
+        return peer == null ? NEVER : Math.min(peer.lastReplyNanos, peer.lastRequestNanos);
+    }
+
+    private boolean hasElapsed(long startNanos, Duration duration) {
+        return nowNanos - startNanos >= duration.toNanos();
+    }
+
+    private Peer getPeer(String peerId) {
+        return peers.computeIfAbsent(peerId, id -> new Peer());
+    }
+}

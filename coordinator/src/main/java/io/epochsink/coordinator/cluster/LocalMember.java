@@ -1,0 +1,159 @@
+package io.epochsink.coordinator.cluster;
+
+import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.NodeState;
+import io.epochsink.protocol.v1.cluster.PeerStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This process's Raft member: its identity, its applied state, and the Ratis server behind the vote gate. The getters
+ * are thread-safe.
+ */
+final class LocalMember implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalMember.class);
+
+    private final ClusterConfig config;
+    private final NodeState node;
+    private final VoteGate gate;
+    private final AppliedState appliedState;
+    private final RaftProperties properties;
+    private final CompletableFuture<IOException> failure = new CompletableFuture<>();
+    private volatile @Nullable RatisMember ratis;
+    private Parameters parameters = new Parameters();
+    private boolean electionsEnabled;
+    private boolean closed;
+
+    LocalMember(ClusterConfig config, VoteGate gate, int snapshotInterval, Consumer<ClusterState> listener) {
+        this.config = config;
+        this.gate = gate;
+        node = NodeState.newBuilder()
+                .setId(config.nodeId())
+                .setIncarnation(UUID.randomUUID().toString())
+                .setAddress(config.serviceAddress())
+                .build();
+        appliedState = new AppliedState(node, listener);
+        properties = RatisSettings.createProperties(config, snapshotInterval);
+    }
+
+    synchronized void start(ServerServiceDefinition peerService) throws IOException {
+        Files.createDirectories(config.getRaftDirectory());
+        parameters = RatisSettings.createParameters(config.security(), gate, peerService);
+        startRatis();
+    }
+
+    NodeState getNode() {
+        return node;
+    }
+
+    VoteGate getGate() {
+        return gate;
+    }
+
+    AppliedState getAppliedState() {
+        return appliedState;
+    }
+
+    CompletableFuture<IOException> getFailure() {
+        return failure;
+    }
+
+    RatisMember getRatis() {
+        RatisMember current = ratis;
+        if (current == null) {
+            throw new IllegalStateException("node " + node.getId() + " is starting");
+        }
+        return current;
+    }
+
+    PeerStatus readStatus() {
+        // This is read first: a status must not combine an open gate with a log from before it opened.
+        boolean gateOpen = gate.isOpen();
+        return getRatis()
+                .readStatus()
+                .setIncarnation(node.getIncarnation())
+                .setClusterUuid(appliedState.getState().getClusterUuid())
+                .setGateOpen(gateOpen)
+                .build();
+    }
+
+    /** Returns why {@code status} is not that of the node {@code expectedId} of this cluster, if it is not. */
+    Optional<String> findMismatch(String expectedId, PeerStatus status) {
+        String clusterUuid = appliedState.getState().getClusterUuid();
+        if (!status.getId().equals(expectedId)) {
+            return Optional.of("node '%s' answers at the address of node '%s'".formatted(status.getId(), expectedId));
+        }
+        if (!clusterUuid.isEmpty()
+                && !status.getClusterUuid().isEmpty()
+                && !clusterUuid.equals(status.getClusterUuid())) {
+            return Optional.of("node '%s' belongs to cluster %s, not to %s"
+                    .formatted(expectedId, status.getClusterUuid(), clusterUuid));
+        }
+        return Optional.empty();
+    }
+
+    /**
+     * Restarts the Ratis server if it has closed itself, as it does after a storage error or its removal from the
+     * cluster. Returns whether it is running.
+     */
+    synchronized boolean ensureRunning() {
+        if (closed || failure.isDone()) {
+            return false;
+        }
+        if (!getRatis().isRunning()) {
+            LOG.warn("Restarting the Raft server of node {}, which has closed itself", node.getId());
+            try {
+                getRatis().close();
+                startRatis();
+            } catch (IOException error) {
+                failure.complete(error);
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Advances the gate, and lets Ratis start elections only while the gate is open and this node is a voter. */
+    synchronized void updateGate(PeerStatus status) throws IOException {
+        gate.update(status);
+        long floorTerm = gate.getFloor().map(VoteGate.Floor::term).orElse(0L);
+        if (status.getTerm() < floorTerm) {
+            getRatis().becomeFollower(floorTerm);
+        }
+        boolean enabled =
+                gate.isOpen() && Quorums.getAllVoters(status.getMembership()).contains(node.getId());
+        if (enabled != electionsEnabled) {
+            getRatis().setElectionsEnabled(enabled);
+            electionsEnabled = enabled;
+            // A leader's next heartbeat would restart the election timer. Without one, a new term has to.
+            if (enabled && getRatis().needsElectionTimer()) {
+                getRatis().becomeFollower(readStatus().getTerm() + 1);
+            }
+        }
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        closed = true;
+        RatisMember current = ratis;
+        if (current != null) {
+            current.close();
+        }
+    }
+
+    private void startRatis() throws IOException {
+        ratis = RatisMember.start(
+                config, properties, parameters, new ClusterStateMachine(appliedState, failure::complete));
+        electionsEnabled = false;
+    }
+}

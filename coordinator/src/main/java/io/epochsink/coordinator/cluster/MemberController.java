@@ -1,0 +1,163 @@
+package io.epochsink.coordinator.cluster;
+
+import io.epochsink.protocol.runtime.EventLoop;
+import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.LogRecord;
+import io.epochsink.protocol.v1.NodeState;
+import io.epochsink.protocol.v1.cluster.PeerStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The member's periodic work: it drives the gate, the probes and the liveness policy, and appends what they decide. */
+final class MemberController {
+    private static final Logger LOG = LoggerFactory.getLogger(MemberController.class);
+
+    private final EventLoop loop;
+    private final ClusterTimeouts timeouts;
+    private final LocalMember local;
+    private final BatchAppender appender;
+    private final FailureDetector detector;
+    private final LivenessPolicy policy;
+    private final PeerProber prober;
+    private long lastTickNanos;
+    private boolean registering;
+    private boolean appendingAsLeader;
+    private String loggedLeaderId = "";
+    private volatile boolean draining;
+    private volatile boolean inContact;
+    private volatile String blockedBy = "starting";
+
+    MemberController(
+            EventLoop loop,
+            ClusterConfig config,
+            LocalMember local,
+            PeerConnections connections,
+            BatchAppender appender,
+            Executor blockingExecutor) {
+        this.loop = loop;
+        this.local = local;
+        this.appender = appender;
+        timeouts = config.timeouts();
+        detector = new FailureDetector(timeouts);
+        policy = new LivenessPolicy(timeouts, detector);
+        prober = new PeerProber(loop, config, local, connections, detector, blockingExecutor);
+        lastTickNanos = loop.getNanoTime();
+    }
+
+    void start() {
+        loop.execute(this::runTick);
+    }
+
+    /** Answers a peer's probe, on a thread of the Raft port. */
+    PeerStatus handleProbe(PeerStatus sender) {
+        PeerStatus status = local.readStatus();
+        loop.execute(() -> prober.recordRequest(sender));
+        return status;
+    }
+
+    boolean isInContact() {
+        return inContact;
+    }
+
+    /** Returns why the node was not serving at the last tick, or an empty string. */
+    String getBlockedBy() {
+        return blockedBy;
+    }
+
+    /** Makes every later registration of this incarnation a draining one. */
+    void markDraining() {
+        draining = true;
+    }
+
+    private void runTick() {
+        loop.schedule(timeouts.getProbeInterval(), this::runTick);
+        Duration elapsed = loop.getElapsed(lastTickNanos);
+        lastTickNanos = loop.getNanoTime();
+        if (!local.ensureRunning()) {
+            inContact = false;
+            blockedBy = "the Raft server has stopped";
+            return;
+        }
+        PeerStatus status = local.readStatus();
+        ClusterState state = local.getAppliedState().getState();
+        detector.advance(elapsed, status, state);
+        inContact = status.getGateOpen() && detector.isInContact();
+        prober.sendProbes(status);
+        if (prober.isDiscoveryComplete()) {
+            try {
+                local.updateGate(status);
+            } catch (IOException error) {
+                LOG.warn("Cannot apply the vote gate to the Raft server", error);
+            }
+        }
+        if (status.getGateOpen()) {
+            appendRegistration(state);
+        }
+        if (status.getLeaderId().equals(status.getId())) {
+            appendLeaderRecords(state);
+        }
+        logChanges(status, state);
+    }
+
+    private void appendRegistration(ClusterState state) {
+        if (registering) {
+            return;
+        }
+        NodeState node = local.getNode().toBuilder().setDraining(draining).build();
+        policy.decideRegistration(node, state, node.getIncarnation()).ifPresent(record -> {
+            registering = true;
+            loop.whenComplete(
+                    appender.append(record)
+                            .thenCompose(appended -> local.getAppliedState()
+                                    .waitForIndex(appended.logIndex(), timeouts.getAppendTimeout())),
+                    applied -> registering = false,
+                    error -> registering = false);
+        });
+    }
+
+    /** These records are never forwarded or retried: once this node is not the leader, its judgement does not count. */
+    private void appendLeaderRecords(ClusterState state) {
+        List<LogRecord> records = appendingAsLeader ? List.of() : policy.decideLeaderRecords(state);
+        if (records.isEmpty()) {
+            return;
+        }
+        try {
+            CompletableFuture<RaftClientReply> reply = local.getRatis()
+                    .append(StoredFormats.createBatch(records))
+                    .orTimeout(timeouts.getAppendTimeout().toMillis(), TimeUnit.MILLISECONDS);
+            appendingAsLeader = true;
+            loop.whenComplete(reply, done -> appendingAsLeader = false, error -> appendingAsLeader = false);
+        } catch (IOException error) {
+            LOG.warn("Cannot append the leader's records", error);
+        }
+    }
+
+    private void logChanges(PeerStatus status, ClusterState state) {
+        if (!status.getLeaderId().isEmpty() && !status.getLeaderId().equals(loggedLeaderId)) {
+            loggedLeaderId = status.getLeaderId();
+            LOG.info("Node {} is the Raft leader in term {}", loggedLeaderId, status.getTerm());
+        }
+        String current = findBlocker(status, state);
+        if (!current.equals(blockedBy)) {
+            blockedBy = current;
+            LOG.info("Node {} is {}", status.getId(), current.isEmpty() ? "ready" : "not ready: " + current);
+        }
+    }
+
+    private String findBlocker(PeerStatus status, ClusterState state) {
+        if (!status.getGateOpen()) {
+            return local.getGate().getBlockedBy();
+        }
+        if (!inContact) {
+            return "no contact with a quorum of voters and their leader";
+        }
+        return AppliedState.isRegistered(state, local.getNode()) ? "" : "registering";
+    }
+}

@@ -31,9 +31,6 @@ final class RatisSettings {
                 properties, List.of(config.getRaftDirectory().toFile()));
         GrpcConfigKeys.Server.setHost(properties, config.raftListenAddress().getHostString());
         GrpcConfigKeys.Server.setPort(properties, config.raftListenAddress().getPort());
-        GrpcConfigKeys.Server.setBossGroupSize(properties, 1);
-        GrpcConfigKeys.Server.setWorkerGroupSize(properties, 2);
-        GrpcConfigKeys.Client.setWorkerGroupSize(properties, 2);
         setTimeouts(properties, config.timeouts());
         setLogLimits(properties, snapshotInterval);
         if (config.peers().size() > 1) {

@@ -1,0 +1,40 @@
+package io.epochsink.coordinator.commit;
+
+import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.protocol.runtime.Alarm;
+import io.epochsink.protocol.runtime.EventLoop;
+import io.epochsink.protocol.v1.CommitterRecord;
+import io.epochsink.protocol.v1.JobUpdate;
+import io.epochsink.protocol.v1.LogRecord;
+import io.epochsink.table.api.TableStore;
+import java.util.List;
+
+/** What the parts of one table committer share. */
+final class CommitContext {
+    final CommitEnvironment environment;
+    final EventLoop loop;
+    final String table;
+    final long term;
+    final Alarm alarm;
+    final TableStore store;
+    final TableLoader loader;
+
+    CommitContext(CommitEnvironment environment, String table, long term, Runnable advance) {
+        this.environment = environment;
+        this.table = table;
+        this.term = term;
+        loop = environment.loop();
+        alarm = new Alarm(loop, advance);
+        store = environment.warehouse().openTable(table);
+        loader = new TableLoader(table, store, loop, alarm);
+    }
+
+    LogRecord createRecord(List<JobUpdate> updates) {
+        return ClusterTransitions.newRecord()
+                .setCommitterRecord(CommitterRecord.newBuilder()
+                        .setTable(table)
+                        .setTerm(term)
+                        .addAllUpdates(updates))
+                .build();
+    }
+}

@@ -1,0 +1,175 @@
+package io.epochsink.coordinator.job;
+
+import io.epochsink.coordinator.job.WriterSession.Role;
+import io.epochsink.coordinator.state.Jobs;
+import io.epochsink.protocol.v1.CoordinatorMessage;
+import io.epochsink.protocol.v1.CoordinatorRecord;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.JobStatus;
+import io.epochsink.protocol.v1.OpenRound;
+import io.epochsink.protocol.v1.RefusalCode;
+import io.epochsink.protocol.v1.RoundId;
+import io.epochsink.protocol.v1.RoundOpened;
+import io.epochsink.protocol.v1.RoundStatus;
+import io.epochsink.protocol.v1.RoundSummary;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A round from its opening until its members are aligned. It serves the start of a job, failures and rescales alike.
+ *
+ * <p>The opening is recorded while Joins arrive, and the table committer meanwhile commits the epochs that were
+ * prepared before it. Members are chosen last, so that every writer that joins during that commit is considered.
+ */
+final class Alignment implements Phase {
+    private record Decision(List<WriterSession> members, SliceAssigner.Assignment assignment) {}
+
+    private final JobContext context;
+    private final RoundId round;
+    private final RoundSummary.Builder summary;
+    private final Set<WriterSession> invitedSessions;
+    private boolean hasJoin;
+    private boolean hasUninvitedJoin;
+    private long firstJoinNanos;
+    private long lastJoinNanos;
+    private @Nullable Decision decision;
+
+    /** Opens the round, and invites every session to it. */
+    Alignment(JobContext context, RoundId round, String reason) {
+        this.context = context;
+        this.round = round;
+        summary = context.history.recordOpening(round, reason);
+        invitedSessions = Set.copyOf(context.sessions.getAll());
+        CoordinatorMessage invitation = context.newMessage()
+                .setRoundOpened(RoundOpened.newBuilder().setRound(round))
+                .build();
+        context.sessions.resetRoles().forEach(stream -> stream.send(invitation));
+    }
+
+    @Override
+    public void onJoin(WriterSession session) {
+        if (session.role == Role.JOINED) {
+            return;
+        }
+        if (decision != null) {
+            context.refuseJoin(
+                    session,
+                    RefusalCode.REFUSAL_CODE_NO_OPEN_ROUND,
+                    "The members of round " + round.getNumber() + " have been chosen",
+                    JobCoordinator.STANDBY_RETRY_DELAY);
+            return;
+        }
+        session.role = Role.JOINED;
+        hasUninvitedJoin |= !invitedSessions.contains(session);
+        lastJoinNanos = context.loop.getNanoTime();
+        summary.setLastJoinUnixMs(context.loop.getUnixMillis());
+        if (!hasJoin) {
+            hasJoin = true;
+            firstJoinNanos = lastJoinNanos;
+        }
+    }
+
+    @Override
+    public Outcome advance() {
+        JobState job = context.job;
+        if (job.getRound().getNumber() < round.getNumber()) {
+            context.propose(round, CoordinatorRecord.newBuilder().setOpenRound(OpenRound.getDefaultInstance()));
+            return new Stay();
+        }
+        if (!job.getRound().equals(round) || job.getRoundStatus() == RoundStatus.ROUND_STATUS_ENDED) {
+            return new OpenNewRound("the job changed during alignment");
+        }
+        // No epoch can be prepared after the opening, so the committed epoch is final once this list is empty.
+        if (decision == null && job.getPreparedCount() == 0) {
+            decision = decideMembers();
+        }
+        if (decision == null) {
+            return new Stay();
+        }
+        if (!decision.members().stream().allMatch(context.sessions::isRegistered)) {
+            return new OpenNewRound("a chosen writer was lost during alignment");
+        }
+        if (job.getRoundStatus() == RoundStatus.ROUND_STATUS_OPEN) {
+            context.propose(
+                    round,
+                    CoordinatorRecord.newBuilder()
+                            .setAssignRound(decision.assignment().record()));
+            return new Stay();
+        }
+        return new Run(alignMembers(decision));
+    }
+
+    @Override
+    public void describe(JobStatus.Builder status) {
+        JobState job = context.job;
+        int joinedCount = context.sessions.listWithRole(Role.JOINED).size();
+        if (joinedCount < job.getSpec().getMinWriterCount()) {
+            status.setBlockedBy("%d writers have joined, and the job needs %d (min_writers)"
+                    .formatted(joinedCount, job.getSpec().getMinWriterCount()));
+        } else if (job.getPreparedCount() > 0) {
+            status.setBlockedBy(RunningRound.describeUncommittedEpoch(job));
+        } else if (decision == null && Jobs.isInRound(job, round, RoundStatus.ROUND_STATUS_OPEN)) {
+            status.setBlockedBy("%d of %d writers have joined"
+                    .formatted(joinedCount, job.getSpec().getWriterCount()));
+        } else {
+            status.setBlockedBy("The replicated log has not recorded round " + round.getNumber());
+        }
+    }
+
+    private @Nullable Decision decideMembers() {
+        List<WriterSession> joined = context.sessions.listWithRole(Role.JOINED);
+        JobSettings settings = context.environment.settings();
+        if (joined.size() < context.job.getSpec().getMinWriterCount()
+                || !(hasEveryExpectedWriterJoined(joined.size())
+                        || context.alarm.checkTimeout(lastJoinNanos, settings.joinQuietPeriod())
+                        || context.alarm.checkTimeout(firstJoinNanos, settings.maxJoinPeriod()))) {
+            return null;
+        }
+        List<WriterSession> members = MemberSelection.selectMembers(context.job, joined, context.exclusions);
+        List<String> writerIds =
+                members.stream().map(session -> session.writerId).toList();
+        return new Decision(members, SliceAssigner.assignSlices(context.job, writerIds));
+    }
+
+    private boolean hasEveryExpectedWriterJoined(int joinedCount) {
+        JobState job = context.job;
+        if (context.sessions.getAll().stream()
+                .anyMatch(session -> session.role != Role.JOINED && !context.exclusions.isExcluded(session.writerId))) {
+            return false;
+        }
+        if (job.getMembersCount() == 0) {
+            return joinedCount >= job.getSpec().getWriterCount();
+        }
+        // An uninvited Join means that processes are connecting, and the previous members may be among them.
+        return !hasUninvitedJoin
+                || job.getMembersList().stream().allMatch(writerId -> context.sessions.find(writerId) != null);
+    }
+
+    private RunningRound alignMembers(Decision decision) {
+        RunningRound running = new RunningRound(context, round, decision.members());
+        for (WriterSession surplus : context.sessions.listWithRole(Role.JOINED)) {
+            surplus.role = Role.STANDBY;
+            Duration exclusion = context.exclusions.getRemainingTime(surplus.writerId);
+            if (exclusion.isZero()) {
+                context.refuseJoin(
+                        surplus,
+                        RefusalCode.REFUSAL_CODE_SURPLUS,
+                        "The job has its " + decision.members().size() + " writers",
+                        JobCoordinator.STANDBY_RETRY_DELAY);
+            } else {
+                context.refuseJoin(
+                        surplus,
+                        RefusalCode.REFUSAL_CODE_EXCLUDED,
+                        "The writer lagged or was lost repeatedly",
+                        exclusion);
+            }
+        }
+        context.history.recordAlignment(
+                summary.setMemberCount(decision.members().size())
+                        .setMovedSliceCount(decision.assignment().movedSliceCount())
+                        .setResumeEpoch(context.job.getCommitted().getEpoch() + 1));
+        return running;
+    }
+}

@@ -1,0 +1,217 @@
+package io.epochsink.coordinator.job;
+
+import io.epochsink.coordinator.state.Jobs;
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.CoordinatorMessage;
+import io.epochsink.protocol.v1.CoordinatorRecord;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.protocol.v1.Progress;
+import io.epochsink.protocol.v1.RoundId;
+import io.epochsink.table.api.InvalidJobException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes the epochs of one round through the first phase of the commit, and tells the members when they are saved.
+ *
+ * <p>An epoch is closed, reported, written and prepared before the next one closes. Only prepared epochs queue, and
+ * only up to the window, so a slow store or a slow writer makes epochs longer instead of more numerous.
+ */
+final class EpochPipeline {
+    private static final Logger LOG = LoggerFactory.getLogger(EpochPipeline.class);
+    private static final Duration WRITE_RETRY_DELAY = Duration.ofMillis(250);
+
+    private final JobContext context;
+    private final RoundId round;
+    /** The job as it was at the alignment. */
+    private final JobState alignedJob;
+
+    private final List<WriterStream> streams;
+    private final Deque<PendingEpoch> unsavedEpochs = new ArrayDeque<>();
+    private final Progress.Builder progress;
+    private Checkpoint lastPrepared;
+    private boolean writing;
+    private long nextWriteNanos;
+    private @Nullable Throwable writeError;
+
+    EpochPipeline(JobContext context, RoundId round, List<WriterStream> streams) {
+        this.context = context;
+        this.round = round;
+        this.streams = streams;
+        alignedJob = context.job;
+        lastPrepared = alignedJob.getCommitted();
+        progress = Progress.newBuilder()
+                .setRound(round)
+                .setClosedEpoch(lastPrepared.getEpoch())
+                .setSavedEpoch(lastPrepared.getEpoch());
+        nextWriteNanos = context.loop.getNanoTime();
+    }
+
+    long getClosedEpoch() {
+        return progress.getClosedEpoch();
+    }
+
+    boolean hasPreparedEpoch() {
+        return lastPrepared.getEpoch() > alignedJob.getCommitted().getEpoch();
+    }
+
+    boolean hasUnpreparedEpoch() {
+        return lastPrepared.getEpoch() < getClosedEpoch();
+    }
+
+    /** Returns the closed epoch that still lacks reports, if there is one. */
+    @Nullable
+    PendingEpoch findIncompleteEpoch() {
+        PendingEpoch last = unsavedEpochs.peekLast();
+        return last == null || last.isComplete() ? null : last;
+    }
+
+    /** Takes the next step with the last closed epoch, if it is complete and not yet prepared. */
+    void prepareCompleteEpoch() {
+        PendingEpoch last = unsavedEpochs.peekLast();
+        if (last != null && last.isComplete() && !last.isPrepared()) {
+            prepareEpoch(last);
+        }
+    }
+
+    /** Tells the members of saved epochs, and closes the next epoch if it is due and within the window. */
+    void announceProgress() {
+        boolean saved = removeSavedEpochs();
+        if (closeEpochIfDue() || saved) {
+            sendProgress();
+        }
+    }
+
+    /** After the round has ended, tells its members of the epochs that were prepared in it and are saved now. */
+    void announceSavedEpochs() {
+        if (removeSavedEpochs()) {
+            sendProgress();
+        }
+    }
+
+    /** Called when the round ends. The records of an epoch that was not prepared are due for the next round. */
+    void abandonUnpreparedEpoch() {
+        if (hasUnpreparedEpoch()) {
+            context.schedule.expedite();
+        }
+    }
+
+    /** Returns what delays the oldest unsaved epoch once it is complete; empty if that is less than an interval. */
+    String describeDelay() {
+        PendingEpoch oldest = unsavedEpochs.peekFirst();
+        if (oldest == null || !oldest.isComplete() || !isOverdue(oldest)) {
+            return "";
+        }
+        if (oldest.isPrepared()) {
+            return RunningRound.describeUncommittedEpoch(context.job);
+        }
+        if (oldest.getWritten() != null) {
+            return "The replicated log has not recorded epoch " + oldest.number + " as prepared";
+        }
+        return "Object storage has not stored the manifest of epoch " + oldest.number
+                + (writeError == null ? "" : ": " + writeError.getMessage());
+    }
+
+    boolean isOverdue(PendingEpoch epoch) {
+        return context.loop.getElapsed(epoch.closedNanos).toMillis()
+                > Math.min(alignedJob.getSpec().getEpochIntervalMs(), 1_000);
+    }
+
+    private void prepareEpoch(PendingEpoch epoch) {
+        PreparedEpoch written = epoch.getWritten();
+        if (written == null) {
+            writeEpoch(epoch);
+        } else if (epoch.endsAt(Jobs.getLastPrepared(context.job))) {
+            epoch.markPrepared();
+            lastPrepared = written.getCheckpoint();
+            if (epoch.hasBacklog()) {
+                context.schedule.expedite();
+            }
+        } else {
+            context.propose(round, CoordinatorRecord.newBuilder().setPrepareEpoch(written));
+        }
+    }
+
+    private void writeEpoch(PendingEpoch epoch) {
+        if (writeError instanceof InvalidJobException invalid) {
+            context.propose(round, CoordinatorRecord.newBuilder().setFailJob(String.valueOf(invalid.getMessage())));
+            return;
+        }
+        if (writing || !context.alarm.checkDeadline(nextWriteNanos)) {
+            return;
+        }
+        writing = true;
+        context.loop.whenComplete(
+                context.environment.warehouse().writeEpoch(epoch.createCompletedEpoch(alignedJob, lastPrepared)),
+                written -> {
+                    epoch.markWritten(written);
+                    finishWrite(null);
+                },
+                error -> {
+                    if (writeError == null) {
+                        LOG.warn("Job {}: cannot write epoch {}: {}", context.name, epoch.number, error.toString());
+                    }
+                    nextWriteNanos = context.loop.getNanoTime() + WRITE_RETRY_DELAY.toNanos();
+                    finishWrite(error);
+                });
+    }
+
+    private void finishWrite(@Nullable Throwable error) {
+        writing = false;
+        writeError = error;
+        context.alarm.wakeNow();
+    }
+
+    /**
+     * The digest decides, not the number: after an adoption the committed epoch can be another round's, with other
+     * ranges, and members would then drop records that are not in the table.
+     */
+    private boolean removeSavedEpochs() {
+        Checkpoint committed = context.job.getCommitted();
+        if (unsavedEpochs.stream().noneMatch(epoch -> epoch.endsAt(committed))) {
+            return false;
+        }
+        while (!unsavedEpochs.isEmpty() && unsavedEpochs.getFirst().number <= committed.getEpoch()) {
+            context.history.recordSavedEpoch(unsavedEpochs.removeFirst());
+        }
+        progress.setSavedEpoch(committed.getEpoch());
+        return true;
+    }
+
+    private boolean closeEpochIfDue() {
+        if (hasUnpreparedEpoch()
+                || unsavedEpochs.size() >= getWindow()
+                || !context.alarm.checkDeadline(context.schedule.getDueNanos())) {
+            return false;
+        }
+        PendingEpoch epoch = new PendingEpoch(
+                context.loop, getClosedEpoch() + 1, context.schedule.getDueNanos(), alignedJob.getMembersCount());
+        context.schedule.recordClose();
+        unsavedEpochs.addLast(epoch);
+        progress.setClosedEpoch(epoch.number).setScheduledCloseUnixMs(epoch.getScheduledCloseUnixMillis());
+        return true;
+    }
+
+    /**
+     * Returns the most epochs that may be closed and unsaved.
+     *
+     * <p>An epoch that closes while its predecessor is being committed only waits, and makes later records wait for a
+     * further call. It pays off only where the next call would otherwise leave without it: on a shared table, or in a
+     * chain of snapshots.
+     */
+    private int getWindow() {
+        int chainLength = alignedJob.getSpec().getMaxSnapshotsPerRequest();
+        return chainLength > 1 || context.tableShared ? 2 * chainLength : 1;
+    }
+
+    private void sendProgress() {
+        CoordinatorMessage message = context.newMessage().setProgress(progress).build();
+        streams.forEach(stream -> stream.send(message));
+    }
+}

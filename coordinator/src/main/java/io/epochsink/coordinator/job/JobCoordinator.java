@@ -1,0 +1,254 @@
+package io.epochsink.coordinator.job;
+
+import com.google.common.base.Ascii;
+import io.epochsink.coordinator.job.WriterSession.Role;
+import io.epochsink.coordinator.state.Jobs;
+import io.epochsink.protocol.Limits;
+import io.epochsink.protocol.v1.AddSlices;
+import io.epochsink.protocol.v1.AppendSlices;
+import io.epochsink.protocol.v1.CoordinatorRecord;
+import io.epochsink.protocol.v1.FailJob;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.JobStatus;
+import io.epochsink.protocol.v1.Join;
+import io.epochsink.protocol.v1.Leave;
+import io.epochsink.protocol.v1.RefusalCode;
+import io.epochsink.protocol.v1.Report;
+import io.epochsink.protocol.v1.RoundId;
+import io.epochsink.protocol.v1.Slice;
+import io.epochsink.protocol.v1.WriterMessage;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The coordinator of one job for one term.
+ *
+ * <p>Messages and state changes only update fields and wake the alarm. {@link #advance} then derives what to send and
+ * to append from those fields and the replicated state, so the order and the repetition of inputs do not matter. A
+ * message's round is compared here, before it reaches a phase.
+ */
+public final class JobCoordinator {
+    /** Standbys are invited to each round, so their own retries only cover a lost invitation. */
+    static final Duration STANDBY_RETRY_DELAY = Duration.ofSeconds(30);
+
+    private static final Logger LOG = LoggerFactory.getLogger(JobCoordinator.class);
+
+    private final JobContext context;
+    private final Registration registration;
+    /** Discovered slices that the replicated state lacks, by name. */
+    private final Map<String, Slice> newSlices = new LinkedHashMap<>();
+
+    private Phase phase;
+    /** The latest round that this coordinator has opened; its number is 0 before the first. */
+    private RoundId round;
+    /** The epochs of the last running round, some of which may be saved after it has ended. */
+    private @Nullable EpochPipeline endedPipeline;
+
+    private @Nullable String requestedFailure;
+
+    public JobCoordinator(JobEnvironment environment, String clusterUuid, JobState job) {
+        context = new JobContext(environment, job, this::advance);
+        registration = new Registration(context);
+        round = RoundId.newBuilder()
+                .setClusterUuid(clusterUuid)
+                .setTerm(job.getOwner().getTerm())
+                .build();
+        phase = new Stopped(context, "node " + job.getOwner().getNodeId() + " took the job");
+        // Now, so that the Joins that follow the announcement of the new owner find a round open.
+        advance();
+    }
+
+    public long getTerm() {
+        return round.getTerm();
+    }
+
+    /** {@code tableShared} says whether another job writes to this job's table. */
+    public void onJobState(JobState job, boolean tableShared) {
+        context.tableShared = tableShared;
+        if (!job.equals(context.job)) {
+            context.job = job;
+            context.alarm.wakeNow();
+        }
+    }
+
+    public void onMessage(WriterStream stream, WriterMessage message) {
+        switch (message.getBodyCase()) {
+            case JOIN -> onJoin(stream, message.getJoin());
+            case REPORT -> onReport(stream, message.getReport());
+            case LEAVE -> onLeave(stream, message.getLeave());
+            case ADD_SLICES -> onAddSlices(stream, message.getAddSlices());
+            case FAIL_JOB -> onFailJob(stream, message.getFailJob());
+            default -> refuseMessage(stream, "A job coordinator does not take " + message.getBodyCase());
+        }
+    }
+
+    public void onStreamClosed(WriterStream stream) {
+        for (WriterSession session : context.sessions.listOnStream(stream)) {
+            if (phase instanceof RunningRound running) {
+                running.dropMember(session, "disconnected");
+            }
+            context.sessions.remove(session);
+            context.alarm.wakeNow();
+        }
+    }
+
+    public JobStatus getStatus() {
+        return JobStatusReader.readStatus(context, phase);
+    }
+
+    /** Ends the term. The writers learn of that from the new owner's announcement. */
+    public void close() {
+        context.alarm.close();
+    }
+
+    private void onJoin(WriterStream stream, Join join) {
+        WriterSession session = registration.registerJoin(stream, join, round);
+        if (session != null) {
+            phase.onJoin(session);
+        }
+        context.alarm.wakeNow();
+    }
+
+    private void onReport(WriterStream stream, Report report) {
+        WriterSession member = findMember(stream, report.getWriterId(), report.getRound());
+        if (member != null && phase instanceof RunningRound running) {
+            running.onReport(member, report);
+        }
+    }
+
+    private void onLeave(WriterStream stream, Leave leave) {
+        WriterSession session = context.sessions.findOnStream(leave.getWriterId(), stream);
+        if (session != null && leave.getJoinSequence() >= session.joinSequence) {
+            if (phase instanceof RunningRound running) {
+                running.releaseMember(session, "left");
+            }
+            context.sessions.remove(session);
+            context.alarm.wakeNow();
+        }
+    }
+
+    private void onAddSlices(WriterStream stream, AddSlices message) {
+        if (!message.getJobUuid().equals(context.job.getUuid())
+                || context.job.getSpec().getFixedSliceCount() > 0) {
+            refuseMessage(stream, "AddSlices needs the job's UUID, and a job without a fixed number of slices");
+        } else if (!message.getSlicesList().stream().allMatch(JobCoordinator::isValidSlice)) {
+            refuseMessage(
+                    stream,
+                    "A slice needs a name, a start_offset below 2^63, and texts of at most " + Limits.MAX_TEXT_LENGTH
+                            + " characters");
+        } else {
+            // One slice beyond the limit is enough to fail the job.
+            message.getSlicesList().stream()
+                    .takeWhile(slice -> newSlices.size() <= Limits.MAX_SLICES_PER_JOB)
+                    .forEach(slice -> newSlices.putIfAbsent(slice.getName(), slice));
+            context.alarm.wakeNow();
+        }
+    }
+
+    private void onFailJob(WriterStream stream, FailJob message) {
+        if (findMember(stream, message.getWriterId(), message.getRound()) != null && requestedFailure == null) {
+            requestedFailure = Ascii.truncate(message.getReason(), Limits.MAX_TEXT_LENGTH, "...");
+            context.alarm.wakeNow();
+        }
+    }
+
+    /** Returns the sender's session if it is a member of the running round; refuses the message otherwise. */
+    private @Nullable WriterSession findMember(WriterStream stream, String writerId, RoundId messageRound) {
+        WriterSession session = context.sessions.findOnStream(writerId, stream);
+        if (session != null && session.role == Role.MEMBER && messageRound.equals(round)) {
+            return session;
+        }
+        String reason = "The writer is not a member of round %d of term %d now"
+                .formatted(messageRound.getNumber(), messageRound.getTerm());
+        context.refuse(
+                stream,
+                JobContext.createRefusal(writerId, RefusalCode.REFUSAL_CODE_WRONG_ROUND, reason, Duration.ZERO)
+                        .setRound(messageRound));
+        return null;
+    }
+
+    private void refuseMessage(WriterStream stream, String reason) {
+        context.refuse(
+                stream, JobContext.createRefusal("", RefusalCode.REFUSAL_CODE_INVALID_MESSAGE, reason, Duration.ZERO));
+    }
+
+    private void advance() {
+        if (!Jobs.isRunnable(context.job) && !(phase instanceof Stopped)) {
+            stopJob();
+        }
+        if (endedPipeline != null) {
+            endedPipeline.announceSavedEpochs();
+        }
+        if (proposeJobChange()) {
+            return;
+        }
+        for (Phase.Outcome outcome = phase.advance(); !(outcome instanceof Phase.Stay); outcome = phase.advance()) {
+            if (outcome instanceof Phase.OpenNewRound opening) {
+                openRound(opening.reason());
+            } else if (outcome instanceof Phase.Run run) {
+                endedPipeline = null;
+                phase = run.round();
+            }
+        }
+    }
+
+    /** Returns whether a failure or new slices wait for their record. Either ends the round, so the phase waits too. */
+    private boolean proposeJobChange() {
+        if (requestedFailure != null) {
+            context.propose(round, CoordinatorRecord.newBuilder().setFailJob(requestedFailure));
+            return true;
+        }
+        if (!newSlices.isEmpty()) {
+            context.job.getSlicesList().forEach(slice -> newSlices.remove(slice.getName()));
+        }
+        if (newSlices.isEmpty() || !Jobs.isRunnable(context.job)) {
+            return false;
+        }
+        context.propose(
+                round,
+                CoordinatorRecord.newBuilder()
+                        .setAppendSlices(AppendSlices.newBuilder().addAllSlices(newSlices.values())));
+        return true;
+    }
+
+    private void openRound(String reason) {
+        endRunningRound();
+        long number = Math.max(round.getNumber(), context.job.getRound().getNumber()) + 1;
+        round = round.toBuilder().setNumber(number).build();
+        phase = new Alignment(context, round, reason);
+    }
+
+    private void stopJob() {
+        endRunningRound();
+        requestedFailure = null;
+        newSlices.clear();
+        Stopped stopped = new Stopped(context, "the job was resumed");
+        LOG.warn("Job {} stops: {}", context.name, stopped.getReason());
+        phase = stopped;
+        for (WriterSession session : context.sessions.getAll()) {
+            if (session.role != Role.STANDBY) {
+                session.role = Role.STANDBY;
+                stopped.onJoin(session);
+            }
+        }
+    }
+
+    private void endRunningRound() {
+        if (phase instanceof RunningRound running) {
+            endedPipeline = running.pipeline;
+            endedPipeline.abandonUnpreparedEpoch();
+            endedPipeline.announceSavedEpochs();
+        }
+    }
+
+    private static boolean isValidSlice(Slice slice) {
+        return !slice.getName().isEmpty()
+                && slice.getName().length() <= Limits.MAX_TEXT_LENGTH
+                && slice.getIdentity().length() <= Limits.MAX_TEXT_LENGTH
+                && slice.getStartOffset() >= 0;
+    }
+}

@@ -1,0 +1,9 @@
+package io.epochsink.coordinator.job;
+
+import io.epochsink.coordinator.state.ReplicatedLog;
+import io.epochsink.protocol.runtime.EventLoop;
+import io.epochsink.table.api.Warehouse;
+
+/** Everything outside itself that a job coordinator uses. */
+public record JobEnvironment(
+        EventLoop loop, ReplicatedLog log, Warehouse warehouse, JobSettings settings, JobObserver observer) {}

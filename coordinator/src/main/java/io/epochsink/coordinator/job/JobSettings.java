@@ -1,0 +1,15 @@
+package io.epochsink.coordinator.job;
+
+import java.time.Duration;
+
+/**
+ * The timeouts of job coordinators. They affect how soon a job recovers, never what it commits.
+ *
+ * @param joinQuietPeriod how long after the latest Join a round proceeds without writers that it expected
+ * @param maxJoinPeriod how long after its first Join a round proceeds even though Joins keep arriving
+ * @param reportTimeout how long after an epoch's close a member that lags behind the others is excluded
+ */
+public record JobSettings(Duration joinQuietPeriod, Duration maxJoinPeriod, Duration reportTimeout) {
+    public static final JobSettings DEFAULTS =
+            new JobSettings(Duration.ofMillis(400), Duration.ofSeconds(5), Duration.ofSeconds(4));
+}

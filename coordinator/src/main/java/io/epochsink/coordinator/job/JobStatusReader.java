@@ -1,0 +1,68 @@
+package io.epochsink.coordinator.job;
+
+import io.epochsink.coordinator.job.WriterSession.Role;
+import io.epochsink.coordinator.state.Jobs;
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.JobStatus;
+import io.epochsink.protocol.v1.WriterStatus;
+import java.util.Locale;
+
+/** Builds a job's status. */
+public final class JobStatusReader {
+    private JobStatusReader() {}
+
+    /** Returns the part of the status that every node knows, without the job's coordinator. */
+    public static JobStatus.Builder readReplicatedStatus(JobState job) {
+        Checkpoint committed = job.getCommitted();
+        long preparedEpoch = Jobs.getLastPrepared(job).getEpoch();
+        JobStatus.Builder status = JobStatus.newBuilder()
+                .setName(job.getSpec().getName())
+                .setTable(job.getSpec().getTable())
+                .setJobUuid(job.getUuid())
+                .setPhase(getPhaseName(job))
+                .setBlockedBy(job.getFailure())
+                .setOwner(job.getOwner().getNodeId())
+                .setTerm(job.getOwner().getTerm())
+                .setRound(job.getRound().getNumber())
+                .setWriterCount(job.getMembersCount())
+                .setTargetWriterCount(job.getSpec().getWriterCount())
+                .setSliceCount(Jobs.getSliceCount(job))
+                .setClosedEpoch(preparedEpoch)
+                .setPreparedEpoch(preparedEpoch)
+                .setSavedEpoch(committed.getEpoch())
+                .setSavedRowCount(committed.getTotalRowCount())
+                .setDeadLetterCount(committed.getTotalDeadLetterCount());
+        return committed.hasSourceTimeMicros() ? status.setSourceTimeMicros(committed.getSourceTimeMicros()) : status;
+    }
+
+    static JobStatus readStatus(JobContext context, Phase phase) {
+        JobStatus.Builder status = readReplicatedStatus(context.job);
+        int standbyCount = 0;
+        for (WriterSession session : context.sessions.getAll()) {
+            boolean standby = session.role == Role.STANDBY;
+            standbyCount += standby ? 1 : 0;
+            status.addWriters(WriterStatus.newBuilder()
+                    .setWriterId(session.writerId)
+                    .setProcess(session.stream.getDescription())
+                    .setState(
+                            standby && context.exclusions.isExcluded(session.writerId)
+                                    ? "excluded"
+                                    : session.role.name().toLowerCase(Locale.ROOT)));
+        }
+        status.setStandbyCount(standbyCount).setSessionCount(status.getWritersCount() - standbyCount);
+        context.history.describe(status);
+        phase.describe(status);
+        return status.build();
+    }
+
+    private static String getPhaseName(JobState job) {
+        if (Jobs.isFailed(job)) {
+            return "failed";
+        }
+        if (job.getPaused()) {
+            return "paused";
+        }
+        return job.getAdopted() ? "aligning" : "starting";
+    }
+}

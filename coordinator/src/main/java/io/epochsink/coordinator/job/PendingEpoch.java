@@ -1,0 +1,154 @@
+package io.epochsink.coordinator.job;
+
+import io.epochsink.coordinator.state.Jobs;
+import io.epochsink.protocol.runtime.EventLoop;
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.EpochTimeline;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.protocol.v1.Report;
+import io.epochsink.protocol.v1.SliceRange;
+import io.epochsink.protocol.v1.StagedFile;
+import io.epochsink.table.api.CompletedEpoch;
+import java.time.Duration;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** An epoch from its close until it is saved. */
+final class PendingEpoch {
+    final long number;
+    final long closedNanos;
+    private final EventLoop loop;
+    private final long scheduledNanos;
+    private final long closedUnixMillis;
+    private final int memberCount;
+    private final SortedMap<Integer, Report> reportsByMember = new TreeMap<>();
+    private final EpochTimeline.Builder timeline = EpochTimeline.newBuilder();
+    private int reportCount;
+    private boolean hasBacklog;
+    private @Nullable PreparedEpoch written;
+    private boolean prepared;
+
+    PendingEpoch(EventLoop loop, long number, long scheduledNanos, int memberCount) {
+        this.loop = loop;
+        this.number = number;
+        this.scheduledNanos = scheduledNanos;
+        this.memberCount = memberCount;
+        closedNanos = loop.getNanoTime();
+        closedUnixMillis = loop.getUnixMillis();
+        Duration delay = loop.getElapsed(scheduledNanos);
+        timeline.setEpoch(number)
+                .setScheduledCloseUnixMs(closedUnixMillis - delay.toMillis())
+                .setClosedMicros(getElapsedMicros());
+    }
+
+    long getScheduledCloseUnixMillis() {
+        return timeline.getScheduledCloseUnixMs();
+    }
+
+    void addReport(Member member, Report report) {
+        reportsByMember.put(member.index, report);
+        reportCount++;
+        hasBacklog |= report.getHasBacklog();
+        timeline.setReportedMicros(getElapsedMicros())
+                .setFileCount(timeline.getFileCount() + report.getFilesCount())
+                .setRowCount(timeline.getRowCount() + sumRows(report.getFilesList()));
+    }
+
+    boolean isComplete() {
+        return reportCount == memberCount;
+    }
+
+    boolean hasBacklog() {
+        return hasBacklog;
+    }
+
+    /** Returns how many members have shown, by staging a file for this epoch, that the object store works. */
+    int countStagingMembers() {
+        return (int) reportsByMember.values().stream()
+                .filter(report -> report.getFilesCount() > 0)
+                .count();
+    }
+
+    /** Sums up the reports of a complete epoch. */
+    CompletedEpoch createCompletedEpoch(JobState job, Checkpoint previous) {
+        long[] endOffsets = new long[Jobs.getSliceCount(job)];
+        long deadLetterCount = 0;
+        for (Report report : reportsByMember.values()) {
+            for (SliceRange range : report.getRangesList()) {
+                endOffsets[range.getSlice()] = range.getEndOffset();
+            }
+            deadLetterCount += sumRows(report.getDeadLetterFilesList());
+        }
+        Checkpoint.Builder checkpoint = Checkpoint.newBuilder()
+                .setEpoch(number)
+                .setTotalRowCount(previous.getTotalRowCount() + timeline.getRowCount())
+                .setTotalDeadLetterCount(previous.getTotalDeadLetterCount() + deadLetterCount);
+        for (long endOffset : endOffsets) {
+            checkpoint.addEndOffsets(endOffset);
+        }
+        // The watermark never moves back, and it stays where it is while every slice is idle.
+        long sourceTimeMicros = Math.max(
+                previous.hasSourceTimeMicros() ? previous.getSourceTimeMicros() : Long.MIN_VALUE,
+                reportsByMember.values().stream()
+                        .filter(Report::hasSourceTimeMicros)
+                        .mapToLong(Report::getSourceTimeMicros)
+                        .min()
+                        .orElse(Long.MIN_VALUE));
+        if (sourceTimeMicros != Long.MIN_VALUE) {
+            checkpoint.setSourceTimeMicros(sourceTimeMicros);
+        }
+        return new CompletedEpoch(
+                job, previous, checkpoint.build(), closedUnixMillis, List.copyOf(reportsByMember.values()));
+    }
+
+    /** Returns the epoch's PREPARED record; null until its manifest and ledger entry are stored. */
+    @Nullable
+    PreparedEpoch getWritten() {
+        return written;
+    }
+
+    void markWritten(PreparedEpoch epoch) {
+        written = epoch;
+        reportsByMember.clear();
+        timeline.setWrittenMicros(getElapsedMicros());
+    }
+
+    boolean isPrepared() {
+        return prepared;
+    }
+
+    void markPrepared() {
+        if (!prepared) {
+            prepared = true;
+            timeline.setPreparedMicros(getElapsedMicros());
+        }
+    }
+
+    /** Returns whether {@code checkpoint} is the end of this very epoch, and not of another with the same number. */
+    boolean endsAt(Checkpoint checkpoint) {
+        return written != null
+                && number == checkpoint.getEpoch()
+                && written.getCheckpoint().getDigest().equals(checkpoint.getDigest());
+    }
+
+    EpochTimeline.Builder completeTimeline() {
+        markPrepared();
+        return timeline.setSavedMicros(getElapsedMicros());
+    }
+
+    private long getElapsedMicros() {
+        return TimeUnit.NANOSECONDS.toMicros(loop.getNanoTime() - scheduledNanos);
+    }
+
+    private static long sumRows(List<StagedFile> files) {
+        long rowCount = 0;
+        for (StagedFile file : files) {
+            rowCount += file.getRowCount();
+        }
+        return rowCount;
+    }
+}

@@ -1,0 +1,230 @@
+package io.epochsink.coordinator.job;
+
+import io.epochsink.coordinator.job.WriterSession.Role;
+import io.epochsink.coordinator.state.Jobs;
+import io.epochsink.protocol.v1.Align;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.JobStatus;
+import io.epochsink.protocol.v1.RefusalCode;
+import io.epochsink.protocol.v1.Report;
+import io.epochsink.protocol.v1.RoundId;
+import io.epochsink.protocol.v1.RoundStatus;
+import io.epochsink.protocol.v1.WriterStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The steady state: a fixed set of members reports epoch after epoch. It decides when that set must change. */
+final class RunningRound implements Phase {
+    /** Standbys wait for the round's first epoch, so that a stream of arrivals cannot starve the job; but no longer. */
+    private static final Duration MAX_ADMISSION_DELAY = Duration.ofSeconds(3);
+
+    private static final int MAX_NAMED_WRITERS = 5;
+
+    final EpochPipeline pipeline;
+    private final JobContext context;
+    private final RoundId round;
+    private final JobState alignedJob;
+    private final long alignedNanos;
+    private final Map<String, Member> membersByWriterId = new LinkedHashMap<>();
+    private @Nullable String lossReason;
+
+    /** Sends Align to {@code sessions}, which are the members that the replicated state names, in its order. */
+    RunningRound(JobContext context, RoundId round, List<WriterSession> sessions) {
+        this.context = context;
+        this.round = round;
+        alignedJob = context.job;
+        alignedNanos = context.loop.getNanoTime();
+        List<List<Integer>> slicesByMember = new ArrayList<>();
+        sessions.forEach(session -> slicesByMember.add(new ArrayList<>()));
+        for (int slice = 0; slice < alignedJob.getSliceOwnersCount(); slice++) {
+            slicesByMember.get(alignedJob.getSliceOwners(slice)).add(slice);
+        }
+        for (WriterSession session : sessions) {
+            int index = membersByWriterId.size();
+            membersByWriterId.put(session.writerId, new Member(session, index, slicesByMember.get(index), alignedJob));
+            session.role = Role.MEMBER;
+            session.alignedSequence = session.joinSequence;
+        }
+        Map<WriterStream, List<WriterSession>> sessionsByStream = Sessions.groupByStream(sessions);
+        sessionsByStream.forEach(this::sendAlign);
+        pipeline = new EpochPipeline(context, round, List.copyOf(sessionsByStream.keySet()));
+    }
+
+    @Override
+    public void onJoin(WriterSession session) {
+        dropMember(session, "lost its alignment");
+        Duration exclusion = context.exclusions.getRemainingTime(session.writerId);
+        context.refuseJoin(
+                session,
+                exclusion.isZero() ? RefusalCode.REFUSAL_CODE_NO_OPEN_ROUND : RefusalCode.REFUSAL_CODE_EXCLUDED,
+                "Round " + round.getNumber() + " is running; the writer is a standby until another opens",
+                JobCoordinator.STANDBY_RETRY_DELAY);
+    }
+
+    /** Takes a report of this round from a member. */
+    void onReport(WriterSession session, Report report) {
+        Member member = getMember(session);
+        if (report.getEpoch() > 0 && report.getEpoch() <= member.getReportedEpoch()) {
+            return;
+        }
+        PendingEpoch epoch = pipeline.findIncompleteEpoch();
+        if (epoch == null || report.getEpoch() != epoch.number) {
+            refuseReport(session, "Epoch " + report.getEpoch() + " has not been closed");
+            return;
+        }
+        Optional<String> defect = member.findDefect(report);
+        if (defect.isPresent()) {
+            refuseReport(session, defect.get());
+            return;
+        }
+        member.acceptReport(report);
+        epoch.addReport(member, report);
+        if (epoch.isComplete()) {
+            context.alarm.wakeNow();
+        }
+    }
+
+    /** Ends the round if {@code session} is a member, and counts that against the writer. */
+    void dropMember(WriterSession session, String cause) {
+        if (session.role == Role.MEMBER) {
+            context.exclusions.recordLoss(session.writerId);
+            releaseMember(session, cause);
+        }
+    }
+
+    /** Ends the round if {@code session} is a member. */
+    void releaseMember(WriterSession session, String cause) {
+        if (session.role == Role.MEMBER) {
+            session.role = Role.STANDBY;
+            if (lossReason == null) {
+                lossReason = "writer " + session.writerId + " " + cause;
+            }
+            context.alarm.wakeNow();
+        }
+    }
+
+    @Override
+    public Outcome advance() {
+        if (!Jobs.isInRound(context.job, round, RoundStatus.ROUND_STATUS_ASSIGNED)) {
+            return new OpenNewRound(describeJobChange());
+        }
+        if (lossReason != null) {
+            return new OpenNewRound(lossReason);
+        }
+        pipeline.prepareCompleteEpoch();
+        if (shouldAdmitStandbys()) {
+            return new OpenNewRound("standby writers are needed");
+        }
+        pipeline.announceProgress();
+        PendingEpoch incomplete = pipeline.findIncompleteEpoch();
+        if (incomplete != null && context.lagDetector.hasTimedOut(incomplete)) {
+            List<Member> missing = listMissingMembers(incomplete);
+            if (context.lagDetector.shouldEndRound(incomplete, missing, membersByWriterId.size())) {
+                return new OpenNewRound("epoch " + incomplete.number + " lacks reports from " + joinWriterIds(missing));
+            }
+        }
+        return new Stay();
+    }
+
+    @Override
+    public void describe(JobStatus.Builder status) {
+        status.setPhase("running").setClosedEpoch(pipeline.getClosedEpoch()).setBlockedBy(pipeline.describeDelay());
+        for (WriterStatus.Builder writer : status.getWritersBuilderList()) {
+            Member member = membersByWriterId.get(writer.getWriterId());
+            if (member != null) {
+                member.describe(writer);
+            }
+        }
+        PendingEpoch incomplete = pipeline.findIncompleteEpoch();
+        if (incomplete != null && pipeline.isOverdue(incomplete)) {
+            List<Member> missing = listMissingMembers(incomplete);
+            status.setBlockedBy("Epoch " + incomplete.number + " lacks reports from " + joinWriterIds(missing));
+            missing.stream()
+                    .flatMapToInt(member -> Arrays.stream(member.getSlices()))
+                    .sorted()
+                    .forEach(status::addMissingSlices);
+        }
+    }
+
+    static String describeUncommittedEpoch(JobState job) {
+        return "Epoch %d is prepared, and its commit to table %s is pending"
+                .formatted(job.getCommitted().getEpoch() + 1, job.getSpec().getTable());
+    }
+
+    private void sendAlign(WriterStream stream, List<WriterSession> sessions) {
+        Align.Builder align = Align.newBuilder()
+                .setRound(round)
+                .setJobUuid(alignedJob.getUuid())
+                .setResumeEpoch(alignedJob.getCommitted().getEpoch() + 1)
+                .setSpec(alignedJob.getSpec())
+                .setLayout(alignedJob.getLayout())
+                .addAllSlices(alignedJob.getSlicesList());
+        sessions.forEach(session -> align.addAssignments(getMember(session).createAssignment()));
+        stream.send(context.newMessage().setAlign(align).build());
+    }
+
+    private Member getMember(WriterSession session) {
+        return Objects.requireNonNull(membersByWriterId.get(session.writerId), session.writerId);
+    }
+
+    private void refuseReport(WriterSession session, String reason) {
+        context.refuse(
+                session.stream,
+                JobContext.createRefusal(
+                                session.writerId, RefusalCode.REFUSAL_CODE_INVALID_MESSAGE, reason, Duration.ZERO)
+                        .setRound(round));
+        dropMember(session, "sent an invalid report");
+    }
+
+    /** Standbys are admitted between two epochs, when a new round discards no staged file. */
+    private boolean shouldAdmitStandbys() {
+        if (context.sessions.getAll().size() <= membersByWriterId.size()
+                || membersByWriterId.size() >= alignedJob.getSpec().getWriterCount()
+                || pipeline.hasUnpreparedEpoch()
+                || !(pipeline.hasPreparedEpoch() || context.alarm.checkTimeout(alignedNanos, MAX_ADMISSION_DELAY))) {
+            return false;
+        }
+        long nowNanos = context.loop.getNanoTime();
+        return context.sessions.listWithRole(Role.STANDBY).stream()
+                .anyMatch(session -> session.waiting
+                        && context.alarm.checkTimeout(nowNanos, context.exclusions.getRemainingTime(session.writerId)));
+    }
+
+    private List<Member> listMissingMembers(PendingEpoch epoch) {
+        return membersByWriterId.values().stream()
+                .filter(member -> member.getReportedEpoch() < epoch.number)
+                .toList();
+    }
+
+    private String describeJobChange() {
+        JobState job = context.job;
+        if (job.getSpec().getWriterCount() != alignedJob.getSpec().getWriterCount()) {
+            return "rescale from %d to %d writers"
+                    .formatted(
+                            alignedJob.getSpec().getWriterCount(), job.getSpec().getWriterCount());
+        }
+        if (job.getSlicesCount() != alignedJob.getSlicesCount()) {
+            return "the source has " + job.getSlicesCount() + " slices";
+        }
+        return job.getLayout().equals(alignedJob.getLayout())
+                ? "the job continues from the table's watermark"
+                : "the table's schema, partition spec or properties changed";
+    }
+
+    private static String joinWriterIds(List<Member> members) {
+        String writerIds = members.stream()
+                .limit(MAX_NAMED_WRITERS)
+                .map(member -> member.session.writerId)
+                .collect(Collectors.joining(", "));
+        int omittedCount = members.size() - MAX_NAMED_WRITERS;
+        return omittedCount > 0 ? writerIds + " and " + omittedCount + " more writers" : writerIds;
+    }
+}

@@ -1,0 +1,200 @@
+package io.epochsink.coordinator.node;
+
+import io.epochsink.coordinator.commit.TableCommitter;
+import io.epochsink.coordinator.job.JobCoordinator;
+import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.coordinator.state.Jobs;
+import io.epochsink.protocol.runtime.Alarm;
+import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.JobStatus;
+import io.epochsink.protocol.v1.Ownership;
+import io.epochsink.protocol.v1.RefusalCode;
+import io.epochsink.protocol.v1.TableStatus;
+import io.epochsink.protocol.v1.WriterMessage;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Runs a job coordinator or a table committer for each term that the replicated state grants to this process, and
+ * routes writers' messages to them. Every method is called on the event loop.
+ *
+ * <p>A node needs no lease. One that has lost a term without knowing it can record nothing, and its catalog requests
+ * hold only prepared epochs on a pinned base.
+ */
+public final class CoordinatorNode {
+    private final String nodeId;
+    private final String incarnation;
+    private final NodeEnvironment environment;
+    private final Alarm heartbeatAlarm;
+    private final Set<NodeStream> streams = new LinkedHashSet<>();
+    private final SortedMap<String, JobCoordinator> coordinators = new TreeMap<>();
+    private final SortedMap<String, TableCommitter> committers = new TreeMap<>();
+    private Routing routing = new Routing(ClusterTransitions.INITIAL_STATE);
+    private boolean inContact = true;
+    private boolean closed;
+
+    /** {@code incarnation} is the one under which this process registers in the replicated state. */
+    public CoordinatorNode(String nodeId, String incarnation, NodeEnvironment environment) {
+        this.nodeId = nodeId;
+        this.incarnation = incarnation;
+        this.environment = environment;
+        heartbeatAlarm = new Alarm(environment.loop(), this::tickStreams);
+    }
+
+    /** Takes the replicated state after one or more records. States arrive in the order of the log. */
+    public void onClusterState(ClusterState state) {
+        if (closed) {
+            return;
+        }
+        SortedMap<String, List<JobState>> jobsByTable = new TreeMap<>();
+        for (JobState job : Jobs.listJobs(state)) {
+            jobsByTable
+                    .computeIfAbsent(job.getSpec().getTable(), table -> new ArrayList<>())
+                    .add(job);
+        }
+        for (String job : List.copyOf(coordinators.keySet())) {
+            if (!state.containsJobs(job)) {
+                closeCoordinator(job);
+            }
+        }
+        for (String table : List.copyOf(committers.keySet())) {
+            if (!jobsByTable.containsKey(table)) {
+                closeCommitter(table);
+            }
+        }
+        jobsByTable.forEach((table, jobs) -> {
+            updateCommitter(table, state.getTablesOrThrow(table), jobs);
+            jobs.forEach(job -> updateCoordinator(state.getClusterUuid(), job, jobs.size() > 1));
+        });
+        Routing previous = routing;
+        routing = new Routing(state);
+        routing.announceChanges(previous, streams);
+    }
+
+    /** Says whether this node has recently heard from a quorum. It affects the status only. */
+    public void onContactChanged(boolean inContact) {
+        this.inContact = inContact;
+    }
+
+    /** Accepts a writer process's stream. The transport passes its batches and its end to the result. */
+    public NodeStream openStream(WriterConnection connection) {
+        NodeStream stream = new NodeStream(this, environment, connection);
+        streams.add(stream);
+        if (closed) {
+            stream.close("The node is stopping");
+        }
+        scheduleTick();
+        return stream;
+    }
+
+    public int getStreamCount() {
+        return streams.size();
+    }
+
+    /** Returns the job's status, or empty if this node does not own the job. */
+    public Optional<JobStatus> getJobStatus(String job) {
+        return Optional.ofNullable(coordinators.get(job))
+                .map(JobCoordinator::getStatus)
+                .map(status -> inContact
+                        ? status
+                        : status.toBuilder()
+                                .setBlockedBy("Node " + nodeId + " has no contact with a quorum of coordinators")
+                                .build());
+    }
+
+    /** Returns the table's status, or empty if this node does not own its committer. */
+    public Optional<TableStatus> getTableStatus(String table) {
+        return Optional.ofNullable(committers.get(table))
+                .map(committer -> committer.getStatus().setOwner(nodeId).build());
+    }
+
+    /** Stops every state machine and closes every stream. */
+    public void close() {
+        closed = true;
+        heartbeatAlarm.close();
+        List.copyOf(coordinators.keySet()).forEach(this::closeCoordinator);
+        List.copyOf(committers.keySet()).forEach(this::closeCommitter);
+        List.copyOf(streams).forEach(stream -> stream.close("The node is stopping"));
+    }
+
+    String getNodeId() {
+        return nodeId;
+    }
+
+    Routing getRouting() {
+        return routing;
+    }
+
+    void routeMessage(NodeStream stream, WriterMessage message) {
+        JobCoordinator coordinator = coordinators.get(message.getJob());
+        if (coordinator != null) {
+            coordinator.onMessage(stream, message);
+        } else {
+            stream.refuse(
+                    message,
+                    RefusalCode.REFUSAL_CODE_NOT_OWNER,
+                    "Node " + nodeId + " does not own job " + message.getJob());
+        }
+    }
+
+    void removeStream(NodeStream stream) {
+        streams.remove(stream);
+        coordinators.values().forEach(coordinator -> coordinator.onStreamClosed(stream));
+    }
+
+    private void updateCoordinator(String clusterUuid, JobState job, boolean tableShared) {
+        String name = job.getSpec().getName();
+        JobCoordinator current = coordinators.get(name);
+        if (current != null && current.getTerm() != job.getOwner().getTerm()) {
+            closeCoordinator(name);
+        }
+        if (isOwner(job.getOwner())) {
+            coordinators
+                    .computeIfAbsent(
+                            name, key -> new JobCoordinator(environment.createJobEnvironment(), clusterUuid, job))
+                    .onJobState(job, tableShared);
+        }
+    }
+
+    private void updateCommitter(String table, Ownership owner, List<JobState> jobs) {
+        TableCommitter current = committers.get(table);
+        if (current != null && current.getTerm() != owner.getTerm()) {
+            closeCommitter(table);
+        }
+        if (isOwner(owner)) {
+            committers
+                    .computeIfAbsent(
+                            table,
+                            key -> new TableCommitter(environment.createCommitEnvironment(), table, owner.getTerm()))
+                    .onJobStates(jobs);
+        }
+    }
+
+    private void closeCoordinator(String job) {
+        Optional.ofNullable(coordinators.remove(job)).ifPresent(JobCoordinator::close);
+    }
+
+    private void closeCommitter(String table) {
+        Optional.ofNullable(committers.remove(table)).ifPresent(TableCommitter::close);
+    }
+
+    private boolean isOwner(Ownership owner) {
+        return owner.getNodeId().equals(nodeId) && owner.getIncarnation().equals(incarnation);
+    }
+
+    private void tickStreams() {
+        scheduleTick();
+        List.copyOf(streams).forEach(NodeStream::onTick);
+    }
+
+    private void scheduleTick() {
+        heartbeatAlarm.wakeAt(environment.loop().getNanoTime()
+                + environment.settings().getHeartbeatInterval().toNanos());
+    }
+}

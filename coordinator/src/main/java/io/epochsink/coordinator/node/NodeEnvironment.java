@@ -1,0 +1,19 @@
+package io.epochsink.coordinator.node;
+
+import io.epochsink.coordinator.commit.CommitEnvironment;
+import io.epochsink.coordinator.job.JobEnvironment;
+import io.epochsink.coordinator.state.ReplicatedLog;
+import io.epochsink.protocol.runtime.EventLoop;
+import io.epochsink.table.api.Warehouse;
+
+/** Everything outside itself that a node uses. */
+public record NodeEnvironment(
+        EventLoop loop, ReplicatedLog log, Warehouse warehouse, NodeSettings settings, NodeObserver observer) {
+    JobEnvironment createJobEnvironment() {
+        return new JobEnvironment(loop, log, warehouse, settings.job(), observer);
+    }
+
+    CommitEnvironment createCommitEnvironment() {
+        return new CommitEnvironment(loop, log, warehouse, settings.commit(), observer);
+    }
+}

@@ -1,0 +1,12 @@
+package io.epochsink.coordinator.node;
+
+import io.epochsink.coordinator.commit.CommitObserver;
+import io.epochsink.coordinator.job.JobObserver;
+
+/** Receives a node's events for metrics. It is called on the event loop and must not block. */
+public interface NodeObserver extends JobObserver, CommitObserver {
+    NodeObserver NONE = new NodeObserver() {};
+
+    /** A stream was closed because nothing had arrived on it within the session timeout. */
+    default void onSessionTimeout() {}
+}

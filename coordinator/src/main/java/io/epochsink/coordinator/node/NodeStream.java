@@ -1,0 +1,211 @@
+package io.epochsink.coordinator.node;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import io.epochsink.coordinator.job.WriterStream;
+import io.epochsink.protocol.Limits;
+import io.epochsink.protocol.v1.CoordinatorBatch;
+import io.epochsink.protocol.v1.CoordinatorMessage;
+import io.epochsink.protocol.v1.Hello;
+import io.epochsink.protocol.v1.Refusal;
+import io.epochsink.protocol.v1.RefusalCode;
+import io.epochsink.protocol.v1.Welcome;
+import io.epochsink.protocol.v1.WriterBatch;
+import io.epochsink.protocol.v1.WriterMessage;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's end of one writer process's stream: the greeting, heartbeats and batching. Used on the event loop only. */
+public final class NodeStream implements WriterStream {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeStream.class);
+    private static final int MAX_DESCRIPTION_LENGTH = 200;
+    private static final int MAX_BATCH_BYTES = Limits.MAX_MESSAGE_BYTES / 4;
+    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+    /** A process that is starting may open its stream well before it can send on it. */
+    private static final int GREETING_TIMEOUT_FACTOR = 4;
+
+    private final CoordinatorNode node;
+    private final NodeEnvironment environment;
+    private final WriterConnection connection;
+    private final Set<String> watchedJobs = new HashSet<>();
+    private final CoordinatorBatch.Builder outbox = CoordinatorBatch.newBuilder();
+    private int outboxBytes;
+    private String processId = "";
+    private String description = "(before Hello)";
+    private boolean closed;
+    private int silentTickCount;
+    private boolean sentSinceTick;
+
+    NodeStream(CoordinatorNode node, NodeEnvironment environment, WriterConnection connection) {
+        this.node = node;
+        this.environment = environment;
+        this.connection = connection;
+    }
+
+    /** Takes the next batch from the writer process. */
+    public void onBatch(WriterBatch batch) {
+        silentTickCount = 0;
+        try {
+            for (WriterMessage message : batch.getMessagesList()) {
+                if (!closed) {
+                    onMessage(message);
+                }
+            }
+        } catch (RuntimeException error) {
+            LOG.error("Cannot handle a message from process {}", description, error);
+            close("The node could not handle a message");
+        }
+    }
+
+    /** Ends the process's sessions, because the transport has closed. It may be called more than once. */
+    public void onClose() {
+        if (!closed) {
+            closed = true;
+            node.removeStream(this);
+        }
+    }
+
+    @Override
+    public String getProcessId() {
+        return processId;
+    }
+
+    @Override
+    public String getDescription() {
+        return description;
+    }
+
+    @Override
+    public void send(CoordinatorMessage message) {
+        if (closed) {
+            return;
+        }
+        if (outboxBytes + message.getSerializedSize() > MAX_BATCH_BYTES) {
+            flushOutbox();
+        }
+        if (outbox.getMessagesCount() == 0) {
+            environment.loop().execute(this::flushOutbox);
+        }
+        outbox.addMessages(message);
+        outboxBytes += message.getSerializedSize();
+    }
+
+    boolean isGreeted() {
+        return !processId.isEmpty();
+    }
+
+    boolean isWatching(String job) {
+        return watchedJobs.contains(job);
+    }
+
+    /**
+     * Called once per heartbeat interval. Silence is counted in ticks, not in time, so that a node that was itself
+     * paused or overloaded does not take that for the silence of its writers.
+     */
+    void onTick() {
+        silentTickCount++;
+        if (silentTickCount > NodeSettings.HEARTBEATS_PER_TIMEOUT * (isGreeted() ? 1 : GREETING_TIMEOUT_FACTOR)) {
+            LOG.info("Process {} has been silent for the session timeout", description);
+            environment.observer().onSessionTimeout();
+            close("Nothing arrived within the session timeout of "
+                    + environment.settings().sessionTimeout().toMillis() + " ms");
+            return;
+        }
+        if (!sentSinceTick) {
+            connection.send(CoordinatorBatch.getDefaultInstance());
+        }
+        sentSinceTick = false;
+    }
+
+    void close(String reason) {
+        if (!closed) {
+            flushOutbox();
+            connection.close(reason);
+            onClose();
+        }
+    }
+
+    /** Refuses a message that no job coordinator has seen. */
+    void refuse(WriterMessage message, RefusalCode code, String reason) {
+        Refusal.Builder refusal =
+                Refusal.newBuilder().setCode(code).setReason(reason).setRetryDelayMs((int) RETRY_DELAY.toMillis());
+        if (message.hasJoin()) {
+            refusal.setWriterId(message.getJoin().getWriterId())
+                    .setJoinSequence(message.getJoin().getSequence());
+        } else if (message.hasReport()) {
+            refusal.setWriterId(message.getReport().getWriterId())
+                    .setRound(message.getReport().getRound());
+        }
+        send(CoordinatorMessage.newBuilder()
+                .setJob(message.getJob())
+                .setRefusal(refusal)
+                .build());
+    }
+
+    private void onMessage(WriterMessage message) {
+        if (!isGreeted()) {
+            onHello(message);
+        } else if (!Limits.NAME.matcher(message.getJob()).matches()) {
+            refuse(message, RefusalCode.REFUSAL_CODE_INVALID_MESSAGE, "The job name must match " + Limits.NAME);
+        } else if (!connection.isAuthorized(message.getJob())) {
+            refuse(
+                    message,
+                    RefusalCode.REFUSAL_CODE_PERMISSION_DENIED,
+                    "The writer's credential does not cover job " + message.getJob());
+        } else if (!message.hasWatchJob()) {
+            node.routeMessage(this, message);
+        } else if (watchedJobs.size() >= Limits.MAX_JOBS) {
+            refuse(
+                    message,
+                    RefusalCode.REFUSAL_CODE_LIMIT_EXCEEDED,
+                    "A stream can watch at most " + Limits.MAX_JOBS + " jobs");
+        } else {
+            watchedJobs.add(message.getJob());
+            send(node.getRouting().createJobOwner(message.getJob()));
+        }
+    }
+
+    private void onHello(WriterMessage message) {
+        Hello hello = message.getHello();
+        if (hello.getProcessId().isEmpty() || hello.getProcessId().length() > MAX_DESCRIPTION_LENGTH) {
+            refuseStream(
+                    RefusalCode.REFUSAL_CODE_INVALID_MESSAGE, "A stream must start with a Hello with a process_id");
+        } else if (hello.getProtocolVersion() != Limits.PROTOCOL_VERSION) {
+            refuseStream(
+                    RefusalCode.REFUSAL_CODE_UNSUPPORTED_VERSION,
+                    "The writer has protocol_version %d, and the node has %d"
+                            .formatted(hello.getProtocolVersion(), Limits.PROTOCOL_VERSION));
+        } else {
+            processId = hello.getProcessId();
+            // It appears in log lines.
+            description = CharMatcher.javaIsoControl()
+                    .removeFrom(Ascii.truncate(hello.getDescription(), MAX_DESCRIPTION_LENGTH, "..."));
+            NodeSettings settings = environment.settings();
+            send(CoordinatorMessage.newBuilder()
+                    .setWelcome(Welcome.newBuilder()
+                            .setNodeId(node.getNodeId())
+                            .setHeartbeatIntervalMs(
+                                    (int) settings.getHeartbeatInterval().toMillis())
+                            .setSessionTimeoutMs((int) settings.sessionTimeout().toMillis()))
+                    .build());
+            send(node.getRouting().createDirectory());
+        }
+    }
+
+    private void refuseStream(RefusalCode code, String reason) {
+        refuse(WriterMessage.getDefaultInstance(), code, reason);
+        close(reason);
+    }
+
+    private void flushOutbox() {
+        if (outbox.getMessagesCount() > 0 && !closed) {
+            connection.send(outbox.build());
+            sentSinceTick = true;
+        }
+        outbox.clear();
+        outboxBytes = 0;
+    }
+}

@@ -1,0 +1,15 @@
+package io.epochsink.coordinator.node;
+
+import io.epochsink.protocol.v1.CoordinatorBatch;
+
+/** The transport of one writer process's stream. It is called on the event loop and must not block. */
+public interface WriterConnection {
+    /** Sends the batch after all earlier ones. A transport that cannot buffer it closes the stream. */
+    void send(CoordinatorBatch batch);
+
+    /** Returns whether the peer's credential covers {@code job}. */
+    boolean isAuthorized(String job);
+
+    /** Closes the stream after the batches sent so far. */
+    void close(String reason);
+}

@@ -10,6 +10,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.Table;
@@ -83,7 +84,7 @@ class CatalogTest {
         assertThatThrownBy(() -> catalog.createTable(Clients.TABLE, Clients.SCHEMA))
                 .isInstanceOf(AlreadyExistsException.class);
         catalog.createNamespace(nested);
-        catalog.setProperties(nested, Map.of("owner", "billing"));
+        catalog.setProperties(nested, new HashMap<>(Map.of("owner", "billing")));
         catalog.renameTable(Clients.TABLE, renamed);
 
         assertThat(catalog.listNamespaces(Namespace.of("analytics"))).containsExactly(nested);

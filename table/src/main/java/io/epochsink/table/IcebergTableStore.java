@@ -1,0 +1,107 @@
+package io.epochsink.table;
+
+import com.google.common.base.Throwables;
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.table.api.BuildResult;
+import io.epochsink.table.api.CallOutcome;
+import io.epochsink.table.api.CommitBatch;
+import io.epochsink.table.api.CommitBatch.JobEpochs;
+import io.epochsink.table.api.CommitRequest;
+import io.epochsink.table.api.JobPosition;
+import io.epochsink.table.api.TableStore;
+import io.epochsink.table.api.TableView;
+import io.epochsink.table.api.Watermark;
+import io.epochsink.table.catalog.CatalogClient;
+import io.epochsink.table.commit.EpochAppender;
+import io.epochsink.table.commit.LoadedTable;
+import io.epochsink.table.commit.MissingTable;
+import io.epochsink.table.commit.PinnedRequest;
+import io.epochsink.table.commit.RequestBuilder;
+import io.epochsink.table.commit.StagedFileVerifier;
+import io.epochsink.table.commit.TableClient;
+import io.epochsink.table.ledger.PositionReader;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** One Iceberg table for the duration of a committer's term. */
+final class IcebergTableStore implements TableStore {
+    private final TableClient client;
+    private final ObjectStorage storage;
+    private final BlockingCalls calls;
+    private final StagedFileVerifier verifier;
+
+    IcebergTableStore(String table, CatalogClient catalog, ObjectStorage storage, BlockingCalls calls) {
+        this.storage = storage;
+        this.calls = calls;
+        client = new TableClient(catalog, storage, table);
+        verifier = new StagedFileVerifier(storage, calls);
+    }
+
+    @Override
+    public CompletableFuture<TableView> loadTable() {
+        return calls.submitCall(client::loadTable);
+    }
+
+    @Override
+    public CompletableFuture<BuildResult> buildRequest(TableView base, CommitBatch batch) {
+        return calls.submitCall(() -> {
+            if (base instanceof MissingTable missing) {
+                throw missing.createException();
+            }
+            return buildOnTable((LoadedTable) base, batch);
+        });
+    }
+
+    @Override
+    public CompletableFuture<CallOutcome> sendRequest(CommitRequest request) {
+        return calls.submitCall(() -> client.sendRequest((PinnedRequest) request))
+                .exceptionally(failure ->
+                        new CallOutcome.Failed(Throwables.getRootCause(failure).toString()));
+    }
+
+    @Override
+    public CompletableFuture<JobPosition> readPosition(Watermark watermark, Checkpoint ancestor) {
+        return calls.submitCall(() -> PositionReader.readPosition(storage, watermark, ancestor));
+    }
+
+    @Override
+    public boolean hasPendingMaintenance() {
+        return false;
+    }
+
+    @Override
+    public void close() {}
+
+    private BuildResult buildOnTable(LoadedTable base, CommitBatch batch) {
+        if (batch instanceof CommitBatch.Epochs epochs) {
+            Optional<BuildResult> obstacle = epochs.jobs().stream()
+                    .flatMap(job -> findObstacle(base, job).stream())
+                    .findFirst();
+            if (obstacle.isPresent()) {
+                return obstacle.get();
+            }
+        }
+        RequestBuilder request = client.startRequest(base);
+        if (batch instanceof CommitBatch.Epochs epochs) {
+            EpochAppender.appendEpochs(request, epochs.jobs());
+        } else if (batch instanceof CommitBatch.Fence fence) {
+            EpochAppender.appendFence(request, fence.newJobUuids());
+        }
+        if (request.getSnapshotCount() == 0) {
+            return new BuildResult.NothingToCommit();
+        }
+        return new BuildResult.Built(request.buildRequest(calls));
+    }
+
+    private Optional<BuildResult> findObstacle(LoadedTable base, JobEpochs job) {
+        Optional<String> reason = EpochAppender.findObstacle(base, job);
+        if (reason.isPresent()) {
+            return Optional.of(new BuildResult.Uncommittable(job.job(), reason.get()));
+        }
+        return job.epochs().stream()
+                .flatMap(epoch -> verifier.findMissingFile(base, epoch).stream())
+                .findFirst()
+                .map(location -> new BuildResult.MissingFile(job.job(), location));
+    }
+}

@@ -1,0 +1,196 @@
+package io.epochsink.table.catalog;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.base.Throwables;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Collectors;
+import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.CatalogUtil;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.requests.CreateTableRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An Iceberg catalog, configured by its standard properties. It connects at the first call. Methods are thread-safe,
+ * block, and throw {@link CatalogException}.
+ */
+public final class CatalogClient implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(CatalogClient.class);
+    private static final Duration CONNECT_LOCK_TIMEOUT = Duration.ofSeconds(15);
+    private static final int MAX_CAUSE_LENGTH = 1_000;
+
+    private final Map<String, String> properties;
+    private final SecretRedactor redactor;
+    private final ReentrantLock connectLock = new ReentrantLock();
+    private volatile @Nullable CatalogConnection connection;
+    private volatile boolean closed;
+
+    /**
+     * Performs no I/O.
+     *
+     * @throws IllegalArgumentException if {@code catalogProperties} names no catalog
+     */
+    public CatalogClient(Map<String, String> catalogProperties) {
+        properties = new HashMap<>(catalogProperties);
+        redactor = new SecretRedactor(properties);
+        String uri = properties.getOrDefault(CatalogProperties.URI, "");
+        if (!properties.containsKey(CatalogProperties.CATALOG_IMPL)) {
+            properties.putIfAbsent(
+                    CatalogUtil.ICEBERG_CATALOG_TYPE,
+                    uri.startsWith("jdbc:")
+                            ? CatalogUtil.ICEBERG_CATALOG_TYPE_JDBC
+                            : CatalogUtil.ICEBERG_CATALOG_TYPE_REST);
+        }
+        checkArgument(
+                !isRestCatalog() || uri.matches("(?i)(https?://|env:).+"),
+                "The catalog property uri must be an http://, https:// or jdbc: address, but is '%s'",
+                redactor.redactText(uri));
+    }
+
+    /** Returns the table, which is {@code previous} if the catalog says that it has not changed. */
+    public Optional<CatalogTable> loadTable(TableIdentifier table, @Nullable CatalogTable previous) {
+        CatalogConnection catalog = getConnection();
+        try {
+            return Optional.of(catalog.loadTable(table, previous));
+        } catch (RuntimeException e) {
+            if (getHttpStatus(e) == CatalogConnection.NOT_FOUND) {
+                return Optional.empty();
+            }
+            throw describeFailure("load table " + table + " from", e);
+        }
+    }
+
+    /** Creates a table and its namespace. It is not an error if either exists. */
+    public void createTable(Namespace namespace, CreateTableRequest request) {
+        CatalogConnection catalog = getConnection();
+        try {
+            try {
+                runCreation(() -> catalog.createTable(namespace, request));
+            } catch (CatalogException e) {
+                if (e.getHttpStatus() != CatalogConnection.NOT_FOUND) {
+                    throw e;
+                }
+                for (int length = 1; length <= namespace.length(); length++) {
+                    Namespace prefix = Namespace.of(Arrays.copyOf(namespace.levels(), length));
+                    runCreation(() -> catalog.createNamespace(prefix));
+                }
+                runCreation(() -> catalog.createTable(namespace, request));
+            }
+        } catch (RuntimeException e) {
+            throw describeFailure("create table " + namespace + "." + request.name() + " in", e);
+        }
+    }
+
+    /** Neither a return nor an exception proves whether the request was applied. */
+    public void updateTable(TableIdentifier table, UpdateTableRequest request) {
+        CatalogConnection catalog = getConnection();
+        try {
+            catalog.updateTable(table, request);
+        } catch (RuntimeException e) {
+            throw describeFailure("commit to table " + table + " in", e);
+        }
+    }
+
+    /** Returns the time on the catalog's clock, against which it validates snapshot timestamps. */
+    public long getCurrentTimeMillis() {
+        CatalogConnection catalog = connection;
+        return System.currentTimeMillis() + (catalog == null ? 0 : catalog.getClockOffsetMillis());
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        CatalogConnection catalog = connection;
+        try {
+            if (catalog != null) {
+                catalog.close();
+            }
+        } catch (IOException e) {
+            LOG.warn("{}", describeFailure("close", e).getMessage());
+        }
+    }
+
+    private CatalogConnection getConnection() {
+        CatalogConnection catalog = connection;
+        if (catalog != null) {
+            return catalog;
+        }
+        try {
+            if (!connectLock.tryLock(CONNECT_LOCK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+                throw new IOException("no connection within " + CONNECT_LOCK_TIMEOUT.toSeconds() + " s");
+            }
+            try {
+                return connectOnce();
+            } finally {
+                connectLock.unlock();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw describeFailure("connect to", e);
+        } catch (IOException | RuntimeException | NoClassDefFoundError e) {
+            throw describeFailure("connect to", e);
+        }
+    }
+
+    private CatalogConnection connectOnce() throws IOException {
+        CatalogConnection catalog = connection;
+        if (catalog == null) {
+            checkState(!closed, "the client is closed");
+            catalog = isRestCatalog() ? RestConnection.connect(properties) : new EmbeddedConnection(properties);
+            connection = catalog;
+            if (closed) {
+                catalog.close();
+            }
+        }
+        return catalog;
+    }
+
+    private boolean isRestCatalog() {
+        return CatalogUtil.ICEBERG_CATALOG_TYPE_REST.equalsIgnoreCase(properties.get(CatalogUtil.ICEBERG_CATALOG_TYPE))
+                || CatalogUtil.ICEBERG_CATALOG_REST.equals(properties.get(CatalogProperties.CATALOG_IMPL));
+    }
+
+    /** The result has no cause, because a cause's message can hold a credential. */
+    private CatalogException describeFailure(String action, Throwable failure) {
+        String causes = redactor.redactText(Throwables.getCausalChain(failure).stream()
+                .map(cause -> Objects.requireNonNullElse(
+                        cause.getMessage(), cause.getClass().getSimpleName()))
+                .distinct()
+                .collect(Collectors.joining(": ")));
+        return new CatalogException(
+                "Cannot %s catalog %s: %s"
+                        .formatted(
+                                action,
+                                redactor.redactText(properties.getOrDefault(CatalogProperties.URI, "")),
+                                com.google.common.base.Ascii.truncate(causes, MAX_CAUSE_LENGTH, "...")),
+                getHttpStatus(failure));
+    }
+
+    private static int getHttpStatus(Throwable failure) {
+        return failure instanceof CatalogException exception ? exception.getHttpStatus() : 0;
+    }
+
+    private static void runCreation(Runnable creation) {
+        try {
+            creation.run();
+        } catch (CatalogException e) {
+            if (e.getHttpStatus() != CatalogConnection.CONFLICT) {
+                throw e;
+            }
+        }
+    }
+}

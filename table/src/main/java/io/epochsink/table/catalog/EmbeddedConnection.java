@@ -1,0 +1,90 @@
+package io.epochsink.table.catalog;
+
+import io.epochsink.storage.ObjectStorageFileIO;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.CatalogUtil;
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.catalog.Catalog;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.SupportsNamespaces;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.AlreadyExistsException;
+import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.exceptions.NoSuchTableException;
+import org.apache.iceberg.rest.CatalogHandlers;
+import org.apache.iceberg.rest.requests.CreateTableRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A catalog whose logic runs in this process, such as the JDBC catalog. Iceberg's REST request handlers check a
+ * request's requirements and apply it with a compare-and-swap, so it has the same semantics as on a REST catalog.
+ */
+final class EmbeddedConnection implements CatalogConnection {
+    private final Catalog catalog;
+
+    EmbeddedConnection(Map<String, String> properties) {
+        Map<String, String> settings = new HashMap<>(properties);
+        settings.putIfAbsent(CatalogProperties.FILE_IO_IMPL, ObjectStorageFileIO.class.getName());
+        settings.putIfAbsent(CatalogProperties.CLIENT_POOL_SIZE, "8");
+        if (settings.getOrDefault(CatalogProperties.URI, "").startsWith("jdbc:postgresql:")) {
+            // In seconds. The driver's default is no timeout.
+            settings.putIfAbsent("jdbc.socketTimeout", "30");
+        }
+        catalog = CatalogUtil.buildIcebergCatalog(settings.getOrDefault("catalog-name", "default"), settings, null);
+    }
+
+    @Override
+    public CatalogTable loadTable(TableIdentifier table, @Nullable CatalogTable previous) {
+        try {
+            return new CatalogTable(
+                    ((HasTableOperations) catalog.loadTable(table)).operations().current(), null);
+        } catch (NoSuchTableException e) {
+            throw new CatalogException(String.valueOf(e.getMessage()), NOT_FOUND);
+        }
+    }
+
+    @Override
+    public void createNamespace(Namespace namespace) {
+        if (catalog instanceof SupportsNamespaces namespaces) {
+            runCall(() -> namespaces.createNamespace(namespace));
+        }
+    }
+
+    @Override
+    public void createTable(Namespace namespace, CreateTableRequest request) {
+        if (catalog instanceof SupportsNamespaces namespaces && !namespaces.namespaceExists(namespace)) {
+            throw new CatalogException("Namespace " + namespace + " does not exist", NOT_FOUND);
+        }
+        runCall(() -> CatalogHandlers.createTable(catalog, namespace, request));
+    }
+
+    @Override
+    public void updateTable(TableIdentifier table, UpdateTableRequest request) {
+        runCall(() -> CatalogHandlers.updateTable(catalog, table, request));
+    }
+
+    @Override
+    public long getClockOffsetMillis() {
+        return 0;
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (catalog instanceof Closeable closeable) {
+            closeable.close();
+        }
+    }
+
+    private static void runCall(Runnable call) {
+        try {
+            call.run();
+        } catch (CommitFailedException | AlreadyExistsException e) {
+            throw new CatalogException(String.valueOf(e.getMessage()), CONFLICT);
+        }
+    }
+}

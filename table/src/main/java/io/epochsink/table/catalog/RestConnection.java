@@ -1,0 +1,186 @@
+package io.epochsink.table.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.io.CloseableGroup;
+import org.apache.iceberg.rest.ErrorHandler;
+import org.apache.iceberg.rest.HTTPClient;
+import org.apache.iceberg.rest.RESTClient;
+import org.apache.iceberg.rest.RESTUtil;
+import org.apache.iceberg.rest.ResourcePaths;
+import org.apache.iceberg.rest.auth.AuthManager;
+import org.apache.iceberg.rest.auth.AuthManagers;
+import org.apache.iceberg.rest.auth.AuthSession;
+import org.apache.iceberg.rest.requests.CreateNamespaceRequest;
+import org.apache.iceberg.rest.requests.CreateTableRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.rest.responses.ConfigResponse;
+import org.apache.iceberg.rest.responses.CreateNamespaceResponse;
+import org.apache.iceberg.rest.responses.ErrorResponse;
+import org.apache.iceberg.rest.responses.ErrorResponseParser;
+import org.apache.iceberg.rest.responses.LoadTableResponse;
+import org.apache.iceberg.util.EnvironmentUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An Iceberg REST catalog, on Iceberg's HTTP client and authentication. Unlike {@code RESTCatalog}, it sends a request
+ * without first applying it to a local copy of the metadata, and does not parse the metadata in a commit's response.
+ */
+final class RestConnection implements CatalogConnection {
+    private static final String SOCKET_TIMEOUT = "rest.client.socket-timeout-ms";
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(40);
+    /** The Date header has a resolution of 1 s, and Iceberg tolerates a skew of 60 s. */
+    private static final Duration IGNORED_CLOCK_OFFSET = Duration.ofSeconds(15);
+
+    private static final Map<String, String> DEFAULTS = Map.of(
+            "rest.client.connection-timeout-ms", "3000",
+            // The minimum. The committer schedules all further attempts.
+            "rest.client.max-retries", "1",
+            "rest.client.max-connections", "1024",
+            "rest.client.connections-per-route", "1024");
+
+    private static final ErrorHandler ERROR_HANDLER = new ErrorHandler() {
+        @Override
+        public ErrorResponse parseResponse(int status, String body) {
+            String message;
+            try {
+                message = ErrorResponseParser.fromJson(body).message();
+            } catch (RuntimeException e) {
+                // A proxy's error page.
+                message = body;
+            }
+            return ErrorResponse.builder()
+                    .responseCode(status)
+                    .withMessage(message)
+                    .build();
+        }
+
+        @Override
+        public void accept(ErrorResponse error) {
+            throw new CatalogException("HTTP " + error.code() + ": " + error.message(), error.code());
+        }
+    };
+
+    private final CloseableGroup resources;
+    private final RESTClient readClient;
+    private final RESTClient writeClient;
+    private final ResourcePaths paths;
+    private volatile long clockOffsetMillis;
+
+    private RestConnection(Map<String, String> localProperties, CloseableGroup resources) throws IOException {
+        this.resources = resources;
+        AuthManager authManager = AuthManagers.loadAuthManager("epochsink", localProperties);
+        resources.addCloseable(authManager);
+        Map<String, String> properties =
+                fetchConfig(authManager, localProperties).merge(localProperties);
+        paths = ResourcePaths.forCatalogProperties(properties);
+        RESTClient reads = createClient(properties, READ_TIMEOUT);
+        resources.addCloseable(reads);
+        RESTClient writes = createClient(properties, WRITE_TIMEOUT);
+        resources.addCloseable(writes);
+        AuthSession session = authManager.catalogSession(reads, properties);
+        resources.addCloseable(session);
+        readClient = reads.withAuthSession(session);
+        writeClient = writes.withAuthSession(session);
+    }
+
+    static RestConnection connect(Map<String, String> properties) throws IOException {
+        CloseableGroup resources = new CloseableGroup();
+        try {
+            return new RestConnection(EnvironmentUtil.resolveAll(properties), resources);
+        } catch (IOException | RuntimeException e) {
+            resources.close();
+            throw e;
+        }
+    }
+
+    @Override
+    public CatalogTable loadTable(TableIdentifier table, @Nullable CatalogTable previous) {
+        Map<String, String> requestHeaders = previous == null || previous.entityTag() == null
+                ? Map.of()
+                : Map.of("If-None-Match", previous.entityTag());
+        Map<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        LoadTableResponse response = readClient.get(
+                paths.table(table), Map.of(), LoadTableResponse.class, requestHeaders, ERROR_HANDLER, headers::putAll);
+        updateClockOffset(headers.get("Date"));
+        if (response == null) {
+            return requireNonNull(previous, "The catalog returned no table metadata");
+        }
+        return new CatalogTable(response.tableMetadata(), headers.get("ETag"));
+    }
+
+    @Override
+    public void createNamespace(Namespace namespace) {
+        CreateNamespaceRequest request =
+                CreateNamespaceRequest.builder().withNamespace(namespace).build();
+        writeClient.post(paths.namespaces(), request, CreateNamespaceResponse.class, Map.of(), ERROR_HANDLER);
+    }
+
+    @Override
+    public void createTable(Namespace namespace, CreateTableRequest request) {
+        writeClient.post(paths.tables(namespace), request, null, Map.of(), ERROR_HANDLER);
+    }
+
+    @Override
+    public void updateTable(TableIdentifier table, UpdateTableRequest request) {
+        writeClient.post(paths.table(table), request, null, Map.of(), ERROR_HANDLER);
+    }
+
+    @Override
+    public long getClockOffsetMillis() {
+        return clockOffsetMillis;
+    }
+
+    @Override
+    public void close() throws IOException {
+        resources.close();
+    }
+
+    private void updateClockOffset(@Nullable String date) {
+        if (date == null) {
+            return;
+        }
+        try {
+            Duration offset =
+                    Duration.between(Instant.now(), ZonedDateTime.parse(date, DateTimeFormatter.RFC_1123_DATE_TIME));
+            clockOffsetMillis = offset.abs().compareTo(IGNORED_CLOCK_OFFSET) < 0 ? 0 : offset.toMillis();
+        } catch (DateTimeParseException e) {
+            clockOffsetMillis = 0;
+        }
+    }
+
+    private static ConfigResponse fetchConfig(AuthManager authManager, Map<String, String> properties)
+            throws IOException {
+        String warehouse = properties.get(CatalogProperties.WAREHOUSE_LOCATION);
+        Map<String, String> query =
+                warehouse == null ? Map.of() : Map.of(CatalogProperties.WAREHOUSE_LOCATION, warehouse);
+        try (RESTClient client = createClient(properties, READ_TIMEOUT);
+                AuthSession session = authManager.initSession(client, properties)) {
+            return client.withAuthSession(session)
+                    .get(ResourcePaths.config(), query, ConfigResponse.class, Map.of(), ERROR_HANDLER);
+        }
+    }
+
+    private static RESTClient createClient(Map<String, String> properties, Duration socketTimeout) {
+        Map<String, String> settings = new HashMap<>(DEFAULTS);
+        settings.put(SOCKET_TIMEOUT, Long.toString(socketTimeout.toMillis()));
+        settings.putAll(properties);
+        return HTTPClient.builder(settings)
+                .uri(settings.get(CatalogProperties.URI))
+                .withHeaders(RESTUtil.configHeaders(settings))
+                .build();
+    }
+}

@@ -1,0 +1,179 @@
+package io.epochsink.table.commit;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Sets;
+import io.epochsink.protocol.v1.BadRecordPolicy;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.api.TableView;
+import io.epochsink.table.api.Watermark;
+import io.epochsink.table.definition.TableChecks;
+import io.epochsink.table.format.JobWatermark;
+import io.epochsink.table.format.Lineage;
+import io.epochsink.table.format.Summaries;
+import io.epochsink.table.format.TableLocations;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.util.PropertyUtil;
+
+/** The view of a table that exists. */
+public final class LoadedTable implements TableView {
+    private final String name;
+    private final TableMetadata metadata;
+    private final Lineage lineage;
+    private final long mainSequenceNumber;
+    private final Map<String, JobWatermark> watermarks = new TreeMap<>();
+    private final Map<String, String> watermarkErrors = new TreeMap<>();
+    private final Supplier<TableLocations> locations;
+    private final Supplier<TableLayout> layout = Suppliers.memoize(this::createLayout)::get;
+    private final Supplier<TableLayout> layoutWithDeadLetters =
+            Suppliers.memoize(this::createLayoutWithDeadLetters)::get;
+
+    LoadedTable(String name, TableMetadata metadata, Lineage lineage, long mainSequenceNumber) {
+        this.name = name;
+        this.metadata = metadata;
+        this.lineage = lineage;
+        this.mainSequenceNumber = mainSequenceNumber;
+        locations = Suppliers.memoize(() -> TableLocations.readFrom(metadata))::get;
+        PropertyUtil.propertiesWithPrefix(metadata.properties(), JobWatermark.PROPERTY_PREFIX)
+                .forEach((job, json) -> {
+                    try {
+                        watermarks.put(job, JobWatermark.parseJson(job, json));
+                    } catch (InvalidJobException e) {
+                        watermarkErrors.put(job, String.valueOf(e.getMessage()));
+                    }
+                });
+    }
+
+    @Override
+    public long getHeadSnapshotId() {
+        return metadata.currentSnapshot() == null
+                ? -1
+                : metadata.currentSnapshot().snapshotId();
+    }
+
+    @Override
+    public boolean isHeadExternal() {
+        return metadata.currentSnapshot() != null && !Summaries.isOwnSnapshot(metadata.currentSnapshot());
+    }
+
+    /** Throws {@link InvalidJobException} if the property is unreadable, because to ignore it would restart the job. */
+    @Override
+    public Optional<Watermark> findWatermark(String job) {
+        String error = watermarkErrors.get(job);
+        if (error != null) {
+            throw new InvalidJobException(error);
+        }
+        return Optional.ofNullable(watermarks.get(job))
+                .map(watermark -> new Watermark(
+                        watermark.jobUuid(),
+                        watermark.epoch(),
+                        watermark.decodeDigest(),
+                        watermark.ledger(),
+                        findLastEpochOnMain(job, watermark)));
+    }
+
+    @Override
+    public TableLayout getLayout(JobSpec spec) {
+        TableChecks.checkEventTimeColumn(spec, metadata.schema());
+        return spec.getBadRecordPolicy() == BadRecordPolicy.BAD_RECORD_POLICY_DEAD_LETTER
+                ? layoutWithDeadLetters.get()
+                : layout.get();
+    }
+
+    /** Returns the layout without the dead-letter table. Throws {@link InvalidJobException} if it is not writable. */
+    public TableLayout getDataLayout() {
+        return layout.get();
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    public TableMetadata getMetadata() {
+        return metadata;
+    }
+
+    public Lineage getLineage() {
+        return lineage;
+    }
+
+    public TableLocations getLocations() {
+        return locations.get();
+    }
+
+    /** Returns the readable watermarks, by job name. */
+    public Map<String, JobWatermark> getWatermarks() {
+        return Collections.unmodifiableMap(watermarks);
+    }
+
+    /** Returns the names of the jobs that have a watermark, readable or not. */
+    public Set<String> getJobNames() {
+        return new TreeSet<>(Sets.union(watermarks.keySet(), watermarkErrors.keySet()));
+    }
+
+    /** Returns whether {@code main} descends from epochsink's snapshot with this sequence number. */
+    public boolean isOnMain(long sequenceNumber) {
+        return lineage.isAncestor(sequenceNumber, mainSequenceNumber);
+    }
+
+    /** Returns the sequence number of epochsink's latest snapshot from which {@code main} descends. */
+    long getMainSequenceNumber() {
+        return mainSequenceNumber;
+    }
+
+    private long findLastEpochOnMain(String job, JobWatermark watermark) {
+        if (watermark.epoch() == 0 || isOnMain(watermark.sequenceNumber())) {
+            return watermark.epoch();
+        }
+        return metadata.snapshots().stream()
+                .filter(snapshot -> isOnMain(snapshot.sequenceNumber()))
+                .flatMapToLong(snapshot -> Summaries.findEpoch(snapshot, job).stream())
+                .filter(epoch -> epoch < watermark.epoch())
+                .max()
+                .orElse(0);
+    }
+
+    private TableLayout createLayout() {
+        TableChecks.checkWritable(name, metadata);
+        TableLayout.Builder result = TableLayout.newBuilder()
+                .setTableUuid(metadata.uuid())
+                .setFormatVersion(metadata.formatVersion())
+                .setSchemaJson(SchemaParser.toJson(metadata.schema()))
+                .setPartitionSpecJson(PartitionSpecParser.toJson(metadata.spec()))
+                .setDataLocation(getLocations().data())
+                .putWriteProperties(TableLocations.LAYOUT_KEY, getLocations().toJson());
+        new TreeMap<>(metadata.properties()).forEach((key, value) -> {
+            if (key.startsWith("write.parquet.")
+                    || key.startsWith("write.metadata.metrics.")
+                    || key.equals(TableProperties.WRITE_TARGET_FILE_SIZE_BYTES)) {
+                result.putWriteProperties(key, value);
+            }
+        });
+        return result.build();
+    }
+
+    private TableLayout createLayoutWithDeadLetters() {
+        String json = metadata.properties().get(TableLocations.DEAD_LETTER_PROPERTY);
+        if (json == null) {
+            throw new InvalidJobException(
+                    "Table %s has no property %s: the table was recreated, or the property was removed"
+                            .formatted(name, TableLocations.DEAD_LETTER_PROPERTY));
+        }
+        return layout.get().toBuilder()
+                .setDeadLetterDataLocation(TableLocations.parseJson(TableLocations.DEAD_LETTER_PROPERTY, json)
+                        .data())
+                .putWriteProperties(TableLocations.DEAD_LETTER_PROPERTY, json)
+                .build();
+    }
+}

@@ -1,0 +1,31 @@
+package io.epochsink.table.commit;
+
+import io.epochsink.table.api.CommitRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+
+/** A request whose metadata files are stored. Its requirements hold for at most one commit. */
+public final class PinnedRequest implements CommitRequest {
+    private final String operationId;
+    private final UpdateTableRequest body;
+    private final Runnable onRefusal;
+
+    PinnedRequest(String operationId, UpdateTableRequest body, Runnable onRefusal) {
+        this.operationId = operationId;
+        this.body = body;
+        this.onRefusal = onRefusal;
+    }
+
+    @Override
+    public String getOperationId() {
+        return operationId;
+    }
+
+    UpdateTableRequest getBody() {
+        return body;
+    }
+
+    /** The catalog answered with an error that may mean that it does not support a request of this form. */
+    void markRefused() {
+        onRefusal.run();
+    }
+}

@@ -1,0 +1,103 @@
+package io.epochsink.table.commit;
+
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.storage.ObjectStorageFileIO;
+import io.epochsink.table.api.CallOutcome;
+import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.api.TableView;
+import io.epochsink.table.catalog.CatalogClient;
+import io.epochsink.table.catalog.CatalogException;
+import io.epochsink.table.catalog.CatalogTable;
+import io.epochsink.table.definition.TableChecks;
+import io.epochsink.table.definition.TableDefinition;
+import io.epochsink.table.format.Lineage;
+import io.epochsink.table.format.ManifestLists;
+import io.epochsink.table.v1.ManifestInfo;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.jspecify.annotations.Nullable;
+
+/** Loads one table and sends requests to it. Methods are thread-safe and block. */
+public final class TableClient {
+    private static final int CONFLICT = 409;
+    private static final Set<Integer> THROTTLING_STATUSES = Set.of(429, 503);
+    private static final Set<Integer> REFUSAL_STATUSES = Set.of(400, 422, 500, 501);
+
+    private final CatalogClient catalog;
+    private final TableIdentifier identifier;
+    private final ManifestLists manifestLists;
+    private final MainLocator mainLocator;
+    private volatile @Nullable Load lastLoad;
+
+    private record Load(CatalogTable response, LoadedTable view) {}
+
+    public TableClient(CatalogClient catalog, ObjectStorage storage, String table) {
+        this.catalog = catalog;
+        identifier = TableDefinition.parseIdentifier(table);
+        manifestLists = new ManifestLists(storage);
+        mainLocator = new MainLocator(new ObjectStorageFileIO(storage), manifestLists);
+    }
+
+    /** Returns a {@link LoadedTable} or a {@link MissingTable}; the same instance while the table is unchanged. */
+    public TableView loadTable() {
+        Load previous = lastLoad;
+        Optional<CatalogTable> response = catalog.loadTable(identifier, previous == null ? null : previous.response());
+        if (response.isEmpty()) {
+            return new MissingTable(identifier.toString());
+        }
+        TableMetadata metadata = response.get().metadata();
+        if (previous != null && isSameVersion(previous.response().metadata(), metadata)) {
+            return previous.view();
+        }
+        Lineage lineage = Lineage.readFrom(metadata);
+        LoadedTable view =
+                new LoadedTable(identifier.toString(), metadata, lineage, mainLocator.locateMain(metadata, lineage));
+        lastLoad = new Load(response.get(), view);
+        return view;
+    }
+
+    /** Returns the manifests of the head of {@code main}. */
+    public List<ManifestInfo> readManifests(LoadedTable view) {
+        return manifestLists.readList(view.getMetadata().currentSnapshot());
+    }
+
+    /** Throws {@link InvalidJobException} if no snapshot can be added to the table. */
+    public RequestBuilder startRequest(LoadedTable base) {
+        TableChecks.checkCommittable(base.getName(), base.getMetadata());
+        return new RequestBuilder(base, manifestLists, catalog.getCurrentTimeMillis());
+    }
+
+    public CallOutcome sendRequest(PinnedRequest request) {
+        try {
+            catalog.updateTable(identifier, request.getBody());
+            return new CallOutcome.Acknowledged();
+        } catch (CatalogException e) {
+            if (e.getHttpStatus() == CONFLICT) {
+                return new CallOutcome.Conflict();
+            }
+            if (THROTTLING_STATUSES.contains(e.getHttpStatus())) {
+                // Iceberg's HTTP client has already waited for any Retry-After, and sent the request again.
+                return new CallOutcome.Throttled(Duration.ZERO);
+            }
+            if (REFUSAL_STATUSES.contains(e.getHttpStatus())) {
+                request.markRefused();
+            }
+            return new CallOutcome.Failed(String.valueOf(e.getMessage()));
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // The catalog client returns the previous instance after HTTP 304.
+    private static boolean isSameVersion(TableMetadata previous, TableMetadata current) {
+        // Some catalogs keep the metadata in a database, and return a location that does not change with each commit.
+        return previous == current
+                || (current.metadataFileLocation() != null
+                        && current.metadataFileLocation().equals(previous.metadataFileLocation())
+                        && current.lastUpdatedMillis() == previous.lastUpdatedMillis()
+                        && current.refs().equals(previous.refs())
+                        && current.properties().equals(previous.properties()));
+    }
+}

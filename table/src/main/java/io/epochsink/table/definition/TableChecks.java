@@ -1,0 +1,153 @@
+package io.epochsink.table.definition;
+
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.storage.DeadLetterTable;
+import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.format.Manifests;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.transforms.UnknownTransform;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
+
+/** Checks that epochsink can write a table correctly. Each method throws {@link InvalidJobException} if it cannot. */
+public final class TableChecks {
+    private static final List<String> CODECS = List.of("zstd", "gzip", "snappy", "uncompressed");
+    private static final Set<Type.TypeID> VERSION_3_TYPES = Set.of(
+            Type.TypeID.TIMESTAMP_NANO,
+            Type.TypeID.VARIANT,
+            Type.TypeID.GEOMETRY,
+            Type.TypeID.GEOGRAPHY,
+            Type.TypeID.UNKNOWN);
+
+    private TableChecks() {}
+
+    /** Checks that snapshots can be added to the table. */
+    public static void checkCommittable(String table, TableMetadata metadata) {
+        checkFormatVersion(table, Integer.toString(metadata.formatVersion()));
+        checkEncryption(table, metadata.properties());
+    }
+
+    /** Checks that data files can be written for the table, whatever the job. */
+    public static void checkWritable(String table, TableMetadata metadata) {
+        checkCommittable(table, metadata);
+        checkProperties(table, metadata.properties());
+        checkColumnTypes(table, metadata.schema());
+        for (PartitionField field : metadata.spec().fields()) {
+            if (field.transform() instanceof UnknownTransform) {
+                throw refuseTable(table, "its partition transform " + field.transform() + " is unknown");
+            }
+        }
+    }
+
+    /** Accepts columns that match any schema of the table's history, so that schema evolution does not stop a job. */
+    public static void checkJobColumns(TableDefinition definition, TableMetadata metadata) {
+        Type columns = definition.schema().asStruct();
+        if (metadata.schemas().stream()
+                .allMatch(schema -> findMismatch("", columns, schema.asStruct()).isPresent())) {
+            throw refuseTable(
+                    definition.identifier().toString(),
+                    findMismatch("", columns, metadata.schema().asStruct()).orElseThrow()
+                            + "; change the job's columns, or the table's schema");
+        }
+    }
+
+    /** Checks that the files and manifests that are written for dead letters fit the table. */
+    public static void checkDeadLetterTable(String table, TableMetadata metadata) {
+        checkCommittable(table, metadata);
+        PartitionSpec firstSpec = metadata.spec(0);
+        if (firstSpec == null
+                || !firstSpec.fields().isEmpty()
+                || !DeadLetterTable.SCHEMA.columns().stream().allMatch(expected -> {
+                    Types.NestedField actual = metadata.schema().findField(expected.fieldId());
+                    return actual != null && actual.type().equals(expected.type());
+                })) {
+            throw refuseTable(table, "it is not an unpartitioned table with the dead-letter columns; rename it");
+        }
+    }
+
+    public static void checkEventTimeColumn(JobSpec job, Schema schema) {
+        if (job.getEventTimeColumn().isEmpty()) {
+            return;
+        }
+        Type type = schema.findType(job.getEventTimeColumn());
+        if (type == null || type.typeId() != Type.TypeID.TIMESTAMP) {
+            throw refuseTable(
+                    job.getTable(),
+                    "the event time column '%s' must be a timestamp or timestamptz, but is %s"
+                            .formatted(job.getEventTimeColumn(), type == null ? "missing" : type));
+        }
+    }
+
+    static void checkFormatVersion(String table, String version) {
+        if (!version.equals(Integer.toString(Manifests.TABLE_FORMAT_VERSION))) {
+            throw refuseTable(table, "its format-version is " + version + ", and only version 2 is supported");
+        }
+    }
+
+    static void checkProperties(String table, Map<String, String> properties) {
+        checkEncryption(table, properties);
+        String codec = properties.getOrDefault(TableProperties.PARQUET_COMPRESSION, CODECS.get(0));
+        if (!CODECS.contains(codec.toLowerCase(Locale.ROOT))) {
+            throw refuseTable(
+                    table, TableProperties.PARQUET_COMPRESSION + " is '" + codec + "', expected one of " + CODECS);
+        }
+    }
+
+    static void checkColumnTypes(String table, Schema schema) {
+        new TreeMap<>(TypeUtil.indexById(schema.asStruct())).forEach((id, field) -> {
+            if (VERSION_3_TYPES.contains(field.type().typeId())) {
+                throw refuseTable(
+                        table,
+                        "column '%s' has type %s, which needs format-version 3"
+                                .formatted(schema.findColumnName(id), field.type()));
+            }
+            if (field.type() instanceof Types.DecimalType decimal && decimal.scale() > decimal.precision()) {
+                throw refuseTable(
+                        table,
+                        "column '%s' has type %s, whose scale exceeds its precision"
+                                .formatted(schema.findColumnName(id), decimal));
+            }
+        });
+    }
+
+    private static void checkEncryption(String table, Map<String, String> properties) {
+        if (properties.containsKey(TableProperties.ENCRYPTION_TABLE_KEY)) {
+            throw refuseTable(
+                    table, "Iceberg table encryption (" + TableProperties.ENCRYPTION_TABLE_KEY + ") is not supported");
+        }
+    }
+
+    private static Optional<String> findMismatch(String path, Type jobType, Type tableType) {
+        if (jobType.isNestedType() && jobType.typeId() == tableType.typeId()) {
+            for (Types.NestedField field : jobType.asNestedType().fields()) {
+                String fieldPath = path.isEmpty() ? field.name() : path + "." + field.name();
+                Type actual = tableType.asNestedType().fieldType(field.name());
+                Optional<String> mismatch = actual == null
+                        ? Optional.of("it has no column '" + fieldPath + "'")
+                        : findMismatch(fieldPath, field.type(), actual);
+                if (mismatch.isPresent()) {
+                    return mismatch;
+                }
+            }
+            return Optional.empty();
+        }
+        return tableType.isPrimitiveType() && TypeUtil.isPromotionAllowed(jobType, tableType.asPrimitiveType())
+                ? Optional.empty()
+                : Optional.of("column '%s' is %s in the table and %s in the job".formatted(path, tableType, jobType));
+    }
+
+    private static InvalidJobException refuseTable(String table, String reason) {
+        return new InvalidJobException("Cannot write to table " + table + ": " + reason);
+    }
+}

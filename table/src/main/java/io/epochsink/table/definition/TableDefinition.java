@@ -1,0 +1,131 @@
+package io.epochsink.table.definition;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Splitter;
+import io.epochsink.protocol.v1.Column;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.storage.DeadLetterTable;
+import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.format.JobWatermark;
+import io.epochsink.table.format.Lineage;
+import io.epochsink.table.format.Manifests;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.ValidationException;
+import org.apache.iceberg.rest.requests.CreateTableRequest;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
+
+/**
+ * A table as a job defines it.
+ *
+ * @param schema has no columns if the job relies on an existing table
+ */
+public record TableDefinition(
+        TableIdentifier identifier, Schema schema, PartitionSpec spec, Map<String, String> properties) {
+    private static final Map<String, String> DEFAULT_PROPERTIES = Map.of(
+            TableProperties.FORMAT_VERSION, Integer.toString(Manifests.TABLE_FORMAT_VERSION),
+            // Other clients' commits must land between several of ours a second.
+            TableProperties.COMMIT_NUM_RETRIES, "20",
+            TableProperties.COMMIT_MAX_RETRY_WAIT_MS, "1000",
+            TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED, "true");
+
+    /**
+     * Parses and checks the table section of a job, without I/O.
+     *
+     * @throws InvalidJobException naming the invalid value
+     */
+    public static TableDefinition parse(JobSpec job) {
+        TableIdentifier identifier = parseIdentifier(job.getTable());
+        Schema schema = parseSchema(job.getColumnsList());
+        Map<String, String> properties = new TreeMap<>(DEFAULT_PROPERTIES);
+        properties.putAll(job.getTablePropertiesMap());
+        for (String key : job.getTablePropertiesMap().keySet()) {
+            if (key.startsWith(JobWatermark.PROPERTY_PREFIX) || key.equals(Lineage.PROPERTY)) {
+                throw new InvalidJobException("The table property " + key + " is reserved");
+            }
+        }
+        TableChecks.checkFormatVersion(job.getTable(), properties.getOrDefault(TableProperties.FORMAT_VERSION, ""));
+        TableChecks.checkProperties(job.getTable(), properties);
+        if (schema.columns().isEmpty()) {
+            return new TableDefinition(identifier, schema, PartitionSpec.unpartitioned(), properties);
+        }
+        TableChecks.checkColumnTypes(job.getTable(), schema);
+        TableChecks.checkEventTimeColumn(job, schema);
+        return new TableDefinition(identifier, schema, parseSpec(schema, job.getPartitionByList()), properties);
+    }
+
+    /** Returns the definition of the dead-letter table of {@code table}. */
+    public static TableDefinition defineDeadLetterTable(String table) {
+        return new TableDefinition(
+                parseIdentifier(DeadLetterTable.getTableName(table)),
+                DeadLetterTable.SCHEMA,
+                PartitionSpec.unpartitioned(),
+                DEFAULT_PROPERTIES);
+    }
+
+    /** Throws {@link InvalidJobException} unless {@code table} is a namespace and a name, separated by dots. */
+    public static TableIdentifier parseIdentifier(String table) {
+        List<String> parts = Splitter.on('.').splitToList(table);
+        if (parts.size() < 2 || !parts.stream().allMatch(part -> part.matches("[^\\s\\p{Cntrl}/\\\\]+"))) {
+            throw new InvalidJobException(
+                    "Invalid table '" + table + "': expected NAMESPACE.NAME, without white space or slashes");
+        }
+        return TableIdentifier.of(parts.toArray(String[]::new));
+    }
+
+    public CreateTableRequest toCreateRequest() {
+        if (schema.columns().isEmpty()) {
+            throw new InvalidJobException(
+                    "Table " + identifier + " does not exist, and the job has no columns from which to create it");
+        }
+        return CreateTableRequest.builder()
+                .withName(identifier.name())
+                .withSchema(schema)
+                .withPartitionSpec(spec)
+                .setProperties(properties)
+                .build();
+    }
+
+    private static Schema parseSchema(List<Column> columns) {
+        AtomicInteger lastFieldId = new AtomicInteger();
+        List<Types.NestedField> fields = new ArrayList<>();
+        for (Column column : columns) {
+            try {
+                checkArgument(!column.getName().isBlank(), "the name is empty");
+                Type type = TypeParser.parseType(column.getType(), lastFieldId::incrementAndGet);
+                fields.add(Types.NestedField.optional(lastFieldId.incrementAndGet(), column.getName(), type));
+            } catch (IllegalArgumentException e) {
+                throw new InvalidJobException("Invalid column '%s' of type '%s': %s"
+                        .formatted(column.getName(), column.getType(), e.getMessage()));
+            }
+        }
+        try {
+            Schema schema = new Schema(fields);
+            // Engines that ignore letter case cannot read a table whose names differ only in case.
+            TypeUtil.indexByLowerCaseName(schema.asStruct());
+            return schema;
+        } catch (ValidationException | IllegalArgumentException e) {
+            throw new InvalidJobException("Invalid columns: " + e.getMessage());
+        }
+    }
+
+    private static PartitionSpec parseSpec(Schema schema, List<String> transforms) {
+        PartitionSpec.Builder spec = PartitionSpec.builderFor(schema);
+        try {
+            transforms.forEach(transform -> PartitionParser.addField(spec, transform));
+            return spec.build();
+        } catch (ValidationException | IllegalArgumentException e) {
+            throw new InvalidJobException("Invalid partition_by " + transforms + ": " + e.getMessage());
+        }
+    }
+}

@@ -1,0 +1,162 @@
+package io.epochsink.table.ledger;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.ByteString;
+import io.epochsink.protocol.Limits;
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.protocol.v1.Report;
+import io.epochsink.protocol.v1.Slice;
+import io.epochsink.protocol.v1.SliceRange;
+import io.epochsink.protocol.v1.StagedFile;
+import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.storage.DeadLetterTable;
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.table.api.CompletedEpoch;
+import io.epochsink.table.format.StoredMessages;
+import io.epochsink.table.format.TableLocations;
+import io.epochsink.table.ledger.EpochManifestEncoder.EncodedManifest;
+import io.epochsink.table.v1.EpochManifest;
+import io.epochsink.table.v1.LedgerEntry;
+import io.epochsink.table.v1.LedgerOwner;
+import io.epochsink.table.v1.LedgerSlice;
+import io.epochsink.table.v1.StoreState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.jspecify.annotations.Nullable;
+
+/** Stores the manifests and the ledger entry of a completed epoch. */
+public final class EpochWriter {
+    private final ObjectStorage storage;
+    private final Executor executor;
+    private final Cache<TableLayout, Encoders> encodersByLayout =
+            CacheBuilder.newBuilder().maximumSize(Limits.MAX_JOBS).build();
+
+    private record Encoders(
+            EpochManifestEncoder data, @Nullable EpochManifestEncoder deadLetters) {}
+
+    public EpochWriter(ObjectStorage storage, Executor executor) {
+        this.storage = storage;
+        this.executor = executor;
+    }
+
+    /** Blocks until every object is stored. The objects are stored in parallel. */
+    public PreparedEpoch writeEpoch(CompletedEpoch epoch) {
+        Encoders encoders =
+                encodersByLayout.asMap().computeIfAbsent(epoch.job().getLayout(), EpochWriter::createEncoders);
+        LedgerEntry.Builder entry = describeEpoch(epoch, encoders.data().locations());
+        List<CompletableFuture<Void>> uploads = new ArrayList<>();
+        uploadManifest(epoch, encoders.data(), Report::getFilesList, uploads).ifPresent(entry::setData);
+        if (encoders.deadLetters() != null) {
+            uploadManifest(epoch, encoders.deadLetters(), Report::getDeadLetterFilesList, uploads)
+                    .ifPresent(entry::setDeadLetters);
+        }
+        LedgerEntry completeEntry = entry.build();
+        byte[] content = Ledger.encodeEntry(completeEntry);
+        ByteString digest = Ledger.computeDigest(content);
+        Checkpoint checkpoint = epoch.checkpoint().toBuilder()
+                .setDigest(digest)
+                .setStoreState(Ledger.computeState(completeEntry, digest).toByteString())
+                .build();
+        storage.putObject(Ledger.getEntryLocation(checkpoint), content);
+        uploads.forEach(CompletableFuture::join);
+        return PreparedEpoch.newBuilder()
+                .setCheckpoint(checkpoint)
+                .setPreviousDigest(epoch.previous().getDigest())
+                .setClosedAtUnixMs(epoch.closedAtUnixMillis())
+                .setManifest(completeEntry.getData().toByteString())
+                .build();
+    }
+
+    private Optional<EpochManifest> uploadManifest(
+            CompletedEpoch epoch,
+            EpochManifestEncoder encoder,
+            Function<Report, List<StagedFile>> selectFiles,
+            List<CompletableFuture<Void>> uploads) {
+        List<StagedFile> files =
+                epoch.reports().stream().map(selectFiles).flatMap(List::stream).toList();
+        Optional<EncodedManifest> encoded =
+                encoder.encodeManifest(epoch.job().getUuid(), epoch.checkpoint().getEpoch(), files);
+        encoded.ifPresent(manifest -> uploads.add(CompletableFuture.runAsync(
+                () -> storage.putObject(
+                        manifest.description().getManifest().getLocation(),
+                        manifest.content().toByteArray()),
+                executor)));
+        return encoded.map(EncodedManifest::description);
+    }
+
+    private static LedgerEntry.Builder describeEpoch(CompletedEpoch epoch, TableLocations locations) {
+        JobState job = epoch.job();
+        Checkpoint checkpoint = epoch.checkpoint();
+        StoreState previousState = epoch.previous().getEpoch() > 0
+                ? Ledger.parseState(epoch.previous())
+                : StoreState.newBuilder()
+                        .setFormatVersion(StoredMessages.FORMAT_VERSION)
+                        .setDirectory(locations.getLedgerDirectory(job.getUuid()))
+                        .build();
+        LedgerEntry.Builder entry = LedgerEntry.newBuilder()
+                .setFormatVersion(StoredMessages.FORMAT_VERSION)
+                .setJob(job.getSpec().getName())
+                .setJobUuid(job.getUuid())
+                .setEpoch(checkpoint.getEpoch())
+                .setPreviousDigest(epoch.previous().getDigest())
+                .setPreviousState(previousState)
+                .setClosedAtUnixMs(epoch.closedAtUnixMillis())
+                .setClusterUuid(job.getRound().getClusterUuid())
+                .setTerm(job.getRound().getTerm())
+                .setRoundNumber(job.getRound().getNumber())
+                .setTotalRowCount(checkpoint.getTotalRowCount())
+                .setTotalDeadLetterCount(checkpoint.getTotalDeadLetterCount());
+        if (checkpoint.hasSourceTimeMicros()) {
+            entry.setSourceTimeMicros(checkpoint.getSourceTimeMicros());
+        }
+        epoch.reports().forEach(report -> entry.addOwners(toOwner(report)));
+        for (Slice slice : job.getSlicesList()) {
+            entry.addSlices(LedgerSlice.newBuilder()
+                    .setName(slice.getName())
+                    .setIdentity(slice.getIdentity())
+                    .setStartOffset(slice.getStartOffset()));
+        }
+        return entry;
+    }
+
+    private static LedgerOwner toOwner(Report report) {
+        LedgerOwner.Builder owner = LedgerOwner.newBuilder().setWriterId(report.getWriterId());
+        for (SliceRange range : report.getRangesList()) {
+            owner.addSlices(range.getSlice())
+                    .addStartOffsets(range.getStartOffset())
+                    .addRangeLengths(range.getEndOffset() - range.getStartOffset())
+                    .addRecordCounts(range.getRecordCount());
+        }
+        return owner.build();
+    }
+
+    private static Encoders createEncoders(TableLayout layout) {
+        Schema schema = SchemaParser.fromJson(layout.getSchemaJson());
+        EpochManifestEncoder data = new EpochManifestEncoder(
+                readLocations(layout, TableLocations.LAYOUT_KEY),
+                PartitionSpecParser.fromJson(schema, layout.getPartitionSpecJson()));
+        if (layout.getDeadLetterDataLocation().isEmpty()) {
+            return new Encoders(data, null);
+        }
+        return new Encoders(
+                data,
+                new EpochManifestEncoder(
+                        readLocations(layout, TableLocations.DEAD_LETTER_PROPERTY),
+                        PartitionSpec.builderFor(DeadLetterTable.SCHEMA).build()));
+    }
+
+    private static TableLocations readLocations(TableLayout layout, String key) {
+        return TableLocations.parseJson(key, layout.getWritePropertiesOrThrow(key));
+    }
+}

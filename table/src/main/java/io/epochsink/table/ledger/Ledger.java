@@ -1,0 +1,188 @@
+package io.epochsink.table.ledger;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.format.StoredMessages;
+import io.epochsink.table.v1.EntryReference;
+import io.epochsink.table.v1.LedgerEntry;
+import io.epochsink.table.v1.LedgerFloor;
+import io.epochsink.table.v1.StoreState;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.HexFormat;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.apache.iceberg.exceptions.NotFoundException;
+
+/**
+ * One job's ledger directory. An entry's name holds its epoch and digest, so entries of epochs that were never
+ * committed lie beside the chain without being part of it.
+ */
+public final class Ledger {
+    private static final int SKIP_BITS = 6;
+    private static final int SKIP_LEVELS = 3;
+    private static final int NAME_DIGEST_BYTES = 12;
+    private static final String FLOOR_NAME = "floor";
+    private static final Pattern ENTRY_NAME = Pattern.compile("([0-9]{12})-[0-9a-f]+\\.pb\\.gz");
+
+    private final ObjectStorage storage;
+    private final String directory;
+
+    public Ledger(ObjectStorage storage, String directory) {
+        this.storage = storage;
+        this.directory = directory;
+    }
+
+    /** Returns the ledger that holds the entry at {@code entryLocation}. */
+    public static Ledger openAt(ObjectStorage storage, String entryLocation) {
+        return new Ledger(storage, entryLocation.substring(0, entryLocation.lastIndexOf('/') + 1));
+    }
+
+    public static EntryReference createReference(long epoch, ByteString digest) {
+        return EntryReference.newBuilder().setEpoch(epoch).setDigest(digest).build();
+    }
+
+    public static StoreState parseState(Checkpoint checkpoint) {
+        return StoredMessages.parseMessage(
+                "the store state of epoch " + checkpoint.getEpoch(),
+                checkpoint.getStoreState(),
+                StoreState.parser(),
+                StoreState::getFormatVersion);
+    }
+
+    /** Returns the location of the entry of an epoch after 0. */
+    public static String getEntryLocation(Checkpoint checkpoint) {
+        return getEntryLocation(
+                parseState(checkpoint).getDirectory(), createReference(checkpoint.getEpoch(), checkpoint.getDigest()));
+    }
+
+    /** Returns the store state after {@code entry}, whose digest is {@code digest}. */
+    public static StoreState computeState(LedgerEntry entry, ByteString digest) {
+        StoreState.Builder state = entry.getPreviousState().toBuilder();
+        EntryReference self = createReference(entry.getEpoch(), digest);
+        if (entry.hasDeadLetters()) {
+            state.setLastDeadLetters(self);
+        }
+        int multipleCount = Math.min(SKIP_LEVELS, Long.numberOfTrailingZeros(entry.getEpoch()) / SKIP_BITS);
+        for (int level = 0; level < multipleCount; level++) {
+            if (level < state.getSkipReferencesCount()) {
+                state.setSkipReferences(level, self);
+            } else {
+                state.addSkipReferences(self);
+            }
+        }
+        return state.build();
+    }
+
+    public static byte[] encodeEntry(LedgerEntry entry) {
+        ByteArrayOutputStream content = new ByteArrayOutputStream();
+        try (GZIPOutputStream gzip = new FastGzipStream(content)) {
+            gzip.write(entry.toByteArray());
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot encode the ledger entry of epoch " + entry.getEpoch(), e);
+        }
+        return content.toByteArray();
+    }
+
+    public static ByteString computeDigest(byte[] encodedEntry) {
+        return ByteString.copyFrom(Hashing.sha256().hashBytes(encodedEntry).asBytes());
+    }
+
+    public String getDirectory() {
+        return directory;
+    }
+
+    public String getEntryLocation(EntryReference reference) {
+        return getEntryLocation(directory, reference);
+    }
+
+    /** Returns the epoch in the name of an entry, or nothing if {@code location} is not an entry of this ledger. */
+    public OptionalLong parseEpoch(String location) {
+        Matcher name = ENTRY_NAME.matcher(location.substring(location.startsWith(directory) ? directory.length() : 0));
+        return name.matches() ? OptionalLong.of(Long.parseLong(name.group(1))) : OptionalLong.empty();
+    }
+
+    /** Throws {@link InvalidJobException} if the entry is missing or does not match its digest. */
+    public LedgerEntry readEntry(EntryReference reference) {
+        String location = getEntryLocation(reference);
+        String description = "the ledger entry of epoch " + reference.getEpoch() + " at " + location;
+        byte[] content;
+        try {
+            content = storage.getObject(location);
+        } catch (NotFoundException e) {
+            throw new InvalidJobException("Cannot read " + description + ": it is missing");
+        }
+        if (!computeDigest(content).equals(reference.getDigest())) {
+            throw new InvalidJobException("Cannot read " + description + ": it does not match its digest");
+        }
+        try (InputStream gzip = new GZIPInputStream(new ByteArrayInputStream(content))) {
+            return StoredMessages.parseMessage(
+                    description, ByteString.readFrom(gzip), LedgerEntry.parser(), LedgerEntry::getFormatVersion);
+        } catch (IOException e) {
+            throw new InvalidJobException("Cannot read " + description + ": " + e.getMessage());
+        }
+    }
+
+    /** Returns the first epoch whose entry must exist. */
+    public long readFloor() {
+        String location = directory + FLOOR_NAME;
+        try {
+            return StoredMessages.parseMessage(
+                            location,
+                            ByteString.copyFrom(storage.getObject(location)),
+                            LedgerFloor.parser(),
+                            LedgerFloor::getFormatVersion)
+                    .getFirstEpoch();
+        } catch (NotFoundException e) {
+            return 1;
+        }
+    }
+
+    public void writeFloor(long firstEpoch) {
+        LedgerFloor floor = LedgerFloor.newBuilder()
+                .setFormatVersion(StoredMessages.FORMAT_VERSION)
+                .setFirstEpoch(firstEpoch)
+                .build();
+        storage.putObject(directory + FLOOR_NAME, floor.toByteArray());
+    }
+
+    /** Returns the reference that the chain of {@code start} has at {@code epoch}, in O(log distance) reads. */
+    public EntryReference findAncestor(EntryReference start, long epoch) {
+        EntryReference reference = start;
+        while (reference.getEpoch() > epoch) {
+            LedgerEntry entry = readEntry(reference);
+            reference = createReference(entry.getEpoch() - 1, entry.getPreviousDigest());
+            for (EntryReference skip : entry.getPreviousState().getSkipReferencesList()) {
+                if (skip.getEpoch() >= epoch) {
+                    reference = skip;
+                }
+            }
+        }
+        return reference;
+    }
+
+    private static String getEntryLocation(String directory, EntryReference reference) {
+        return directory
+                + com.google.common.base.Strings.padStart(Long.toString(reference.getEpoch()), 12, '0')
+                + "-"
+                + HexFormat.of().formatHex(reference.getDigest().toByteArray(), 0, NAME_DIGEST_BYTES)
+                + ".pb.gz";
+    }
+
+    private static final class FastGzipStream extends GZIPOutputStream {
+        FastGzipStream(ByteArrayOutputStream output) throws IOException {
+            super(output, 8192);
+            def.setLevel(Deflater.BEST_SPEED);
+        }
+    }
+}

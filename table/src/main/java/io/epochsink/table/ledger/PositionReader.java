@@ -1,0 +1,70 @@
+package io.epochsink.table.ledger;
+
+import com.google.protobuf.ByteString;
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.Slice;
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.api.JobPosition;
+import io.epochsink.table.api.TableStore;
+import io.epochsink.table.api.Watermark;
+import io.epochsink.table.v1.EntryReference;
+import io.epochsink.table.v1.LedgerEntry;
+import io.epochsink.table.v1.LedgerOwner;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Recovers a job's position from its watermark and the ledger. */
+public final class PositionReader {
+    private PositionReader() {}
+
+    /** See {@link TableStore#readPosition}. An ancestor that has passed the ledger's retention is accepted. */
+    public static JobPosition readPosition(ObjectStorage storage, Watermark watermark, Checkpoint ancestor) {
+        if (ancestor.getEpoch() > watermark.epoch()) {
+            throw new InvalidJobException("The table's watermark is at epoch %d, before the saved epoch %d"
+                    .formatted(watermark.epoch(), ancestor.getEpoch()));
+        }
+        if (watermark.epoch() == 0) {
+            return new JobPosition(Checkpoint.getDefaultInstance(), List.of());
+        }
+        Ledger ledger = Ledger.openAt(storage, watermark.ledgerLocation());
+        EntryReference head = Ledger.createReference(watermark.epoch(), watermark.digest());
+        if (ancestor.getEpoch() > 0
+                && ancestor.getEpoch() >= ledger.readFloor()
+                && !ledger.findAncestor(head, ancestor.getEpoch()).getDigest().equals(ancestor.getDigest())) {
+            throw new InvalidJobException(
+                    "The table's epoch %d does not descend from the saved epoch %d: their digests differ"
+                            .formatted(watermark.epoch(), ancestor.getEpoch()));
+        }
+        LedgerEntry entry = ledger.readEntry(head);
+        List<Slice> slices = entry.getSlicesList().stream()
+                .map(slice -> Slice.newBuilder()
+                        .setName(slice.getName())
+                        .setIdentity(slice.getIdentity())
+                        .setStartOffset(slice.getStartOffset())
+                        .build())
+                .toList();
+        return new JobPosition(toCheckpoint(entry, watermark.digest()), slices);
+    }
+
+    private static Checkpoint toCheckpoint(LedgerEntry entry, ByteString digest) {
+        Map<Integer, Long> endOffsets = new TreeMap<>();
+        for (LedgerOwner owner : entry.getOwnersList()) {
+            for (int index = 0; index < owner.getSlicesCount(); index++) {
+                endOffsets.put(owner.getSlices(index), owner.getStartOffsets(index) + owner.getRangeLengths(index));
+            }
+        }
+        Checkpoint.Builder checkpoint = Checkpoint.newBuilder()
+                .setEpoch(entry.getEpoch())
+                .setDigest(digest)
+                .addAllEndOffsets(endOffsets.values())
+                .setTotalRowCount(entry.getTotalRowCount())
+                .setTotalDeadLetterCount(entry.getTotalDeadLetterCount())
+                .setStoreState(Ledger.computeState(entry, digest).toByteString());
+        if (entry.hasSourceTimeMicros()) {
+            checkpoint.setSourceTimeMicros(entry.getSourceTimeMicros());
+        }
+        return checkpoint.build();
+    }
+}

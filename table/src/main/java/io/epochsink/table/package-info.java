@@ -1,0 +1,2 @@
+/** The implementation of {@link io.epochsink.table.api} on Apache Iceberg. */
+package io.epochsink.table;

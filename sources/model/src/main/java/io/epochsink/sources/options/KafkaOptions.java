@@ -12,11 +12,12 @@ import java.util.regex.Pattern;
  * @param bootstrapServers empty if the process's client properties name the brokers
  * @param groupId the consumer group to which saved offsets are mirrored; empty for {@code epochsink-JOB}
  * @param startsAtLatest whether the partitions that exist when the job first starts are read from their end
+ * @param skipsTombstones whether a record with a null value is skipped; otherwise it is a bad record
  */
 public record KafkaOptions(
-        String topic, Optional<String> bootstrapServers, Optional<String> groupId, boolean startsAtLatest)
+        String topic, Optional<String> bootstrapServers, Optional<String> groupId, boolean startsAtLatest, boolean skipsTombstones)
         implements SourceOptions {
-    private static final List<String> KEYS = List.of("topic", "bootstrap_servers", "group_id", "start_from");
+    private static final List<String> KEYS = List.of("topic", "bootstrap_servers", "group_id", "start_from", "on_tombstone");
     private static final Pattern TOPIC = Pattern.compile("[A-Za-z0-9._-]{1,249}");
     private static final Pattern SERVER = Pattern.compile("[A-Za-z0-9._%:\\[\\]-]+:\\d{1,5}");
 
@@ -35,11 +36,9 @@ public record KafkaOptions(
             // The value is omitted because it may be a URL with a password.
             throw reader.createError("bootstrap_servers", "expected HOST:PORT[,HOST:PORT...]");
         }
-        String startFrom = reader.readText("start_from").orElse("earliest");
-        if (!List.of("earliest", "latest").contains(startFrom)) {
-            throw reader.createError("start_from", "expected earliest or latest, found \"" + startFrom + "\"");
-        }
-        return new KafkaOptions(topic, servers, reader.readText("group_id"), startFrom.equals("latest"));
+return new KafkaOptions(topic, servers, reader.readText("group_id"),
+reader.readChoice("start_from", List.of("earliest", "latest")).equals("latest"),
+reader.readChoice("on_tombstone", List.of("bad_record", "skip")).equals("skip"));
     }
 
     private static boolean isServerList(String text) {

@@ -46,6 +46,15 @@ final class OptionReader {
         });
     }
 
+    /** The first of {@code choices} is the default. */
+    String readChoice(String key, List<String> choices) {
+        String choice = readText(key).orElse(choices.get(0));
+        if (!choices.contains(choice)) {
+            throw createError(key, "expected one of " + choices + ", found \"" + choice + "\"");
+        }
+        return choice;
+    }
+
     Optional<Long> readLong(String key, long min, long max) {
         return findValue(key).map(value -> {
             boolean isLong = value.isIntegralNumber() && value.canConvertToLong();

@@ -1,0 +1,99 @@
+package io.epochsink.sources;
+
+import io.epochsink.protocol.v1.Refusal;
+import io.epochsink.protocol.v1.SourceSpec;
+import io.epochsink.sources.spi.JobFailures;
+import io.epochsink.sources.spi.Source;
+import io.epochsink.writer.Assignment;
+import io.epochsink.writer.SavedEpoch;
+import io.epochsink.writer.SliceWriter;
+import io.epochsink.writer.Writer;
+import io.epochsink.writer.WriterClient;
+import io.epochsink.writer.WriterListener;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Connects this process's writers of one job to the job's source, which it opens at the first assignment. */
+final class HostedJob implements AutoCloseable {
+    private record OpenSource(String jobUuid, SourceSpec spec, Source source) {}
+
+    private final String jobName;
+    private final SourceFactory factory;
+    private final @Nullable HistoryFile history;
+    private volatile @Nullable OpenSource openSource;
+
+    HostedJob(String jobName, SourceFactory factory, @Nullable HistoryFile history) {
+        this.jobName = jobName;
+        this.factory = factory;
+        this.history = history;
+    }
+
+    Writer startWriter(WriterClient client, String writerId) {
+        Listener listener = new Listener(Optional.ofNullable(history).map(file -> file.forWriter(jobName, writerId)));
+        Writer writer = client.startWriter(jobName, writerId, listener);
+        listener.writer.complete(writer);
+        return writer;
+    }
+
+    @Override
+    public synchronized void close() {
+        findSource().ifPresent(Source::close);
+        openSource = null;
+    }
+
+    /** A job that was deleted and submitted again gets a new source. */
+    private synchronized Source getOrOpenSource(Assignment assignment) {
+        OpenSource current = openSource;
+        SourceSpec spec = assignment.spec().getSource();
+        if (current == null || !current.jobUuid.equals(assignment.jobUuid()) || !current.spec.equals(spec)) {
+            close();
+            current = new OpenSource(assignment.jobUuid(), spec, factory.openSource(assignment));
+            openSource = current;
+        }
+        return current.source;
+    }
+
+    private Optional<Source> findSource() {
+        return Optional.ofNullable(openSource).map(OpenSource::source);
+    }
+
+    private final class Listener implements WriterListener {
+        /** A future, because the first callback can run before {@link WriterClient#startWriter} has returned. */
+        final CompletableFuture<Writer> writer = new CompletableFuture<>();
+
+        final Optional<HistoryFile.WriterHistory> writerHistory;
+
+        Listener(Optional<HistoryFile.WriterHistory> writerHistory) {
+            this.writerHistory = writerHistory;
+        }
+
+        @Override
+        public void onAssigned(Assignment assignment) {
+            writerHistory.ifPresent(entries -> entries.recordAssignment(assignment));
+            try {
+                getOrOpenSource(assignment).onAssigned(writer.join(), assignment);
+            } catch (RuntimeException e) {
+                JobFailures.failJob(writer.join(), e);
+            }
+        }
+
+        @Override
+        public void onSaved(SavedEpoch epoch) {
+            writerHistory.ifPresent(entries -> entries.recordSaved(epoch));
+            findSource().ifPresent(source -> source.onSaved(epoch));
+        }
+
+        @Override
+        public void onRefused(Refusal refusal) {
+            writerHistory.ifPresent(entries -> entries.recordRefusal(refusal));
+        }
+
+        @Override
+        public String describeRecord(SliceWriter slice, long offset) {
+            return findSource()
+                    .map(source -> source.describeRecord(slice, offset))
+                    .orElseGet(() -> WriterListener.super.describeRecord(slice, offset));
+        }
+    }
+}

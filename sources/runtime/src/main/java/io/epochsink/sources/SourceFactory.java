@@ -1,0 +1,53 @@
+package io.epochsink.sources;
+
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.sources.generator.GeneratorSource;
+import io.epochsink.sources.jsonl.JsonlSource;
+import io.epochsink.sources.kafka.KafkaClusters;
+import io.epochsink.sources.options.GeneratorOptions;
+import io.epochsink.sources.options.JsonlOptions;
+import io.epochsink.sources.options.KafkaOptions;
+import io.epochsink.sources.options.SourceOptions;
+import io.epochsink.sources.options.SourceSpecs;
+import io.epochsink.sources.spi.PollLoop;
+import io.epochsink.sources.spi.Source;
+import io.epochsink.sources.spi.SourceException;
+import io.epochsink.writer.Assignment;
+import java.time.Clock;
+import java.util.Map;
+
+/** Opens the source that a job names, and owns the threads and clients that the sources of a process share. */
+final class SourceFactory implements AutoCloseable {
+    private final PollLoop generatorLoop;
+    private final PollLoop fileLoop;
+    private final KafkaClusters kafkaClusters;
+
+    SourceFactory(Map<String, String> kafkaProperties, int threadCount) {
+        this.generatorLoop = new PollLoop("generator", threadCount, GeneratorSource.POLL_INTERVAL);
+        this.fileLoop = new PollLoop("jsonl", threadCount, JsonlSource.POLL_INTERVAL);
+        this.kafkaClusters = new KafkaClusters(kafkaProperties, threadCount);
+    }
+
+    synchronized Source openSource(Assignment assignment) {
+        JobSpec spec = assignment.spec();
+        SourceOptions options = SourceSpecs.parseOptions(spec.getSource());
+        if (options instanceof GeneratorOptions) {
+            return new GeneratorSource(assignment, generatorLoop, Clock.systemUTC());
+        }
+        if (options instanceof JsonlOptions jsonl) {
+            return new JsonlSource(jsonl, fileLoop, JsonlSource.DEFAULT_GRACE_PERIOD);
+        }
+        if (options instanceof KafkaOptions kafka) {
+            return kafkaClusters.openSource(spec.getName(), kafka);
+        }
+        throw new SourceException("The writer command cannot read a source of type "
+                + spec.getSource().getType() + "; only a program that embeds the writer library can join this job");
+    }
+
+    @Override
+    public synchronized void close() {
+        generatorLoop.close();
+        fileLoop.close();
+        kafkaClusters.close();
+    }
+}

@@ -1,0 +1,82 @@
+package io.epochsink.sources.jsonl;
+
+import io.epochsink.protocol.v1.Slice;
+import io.epochsink.sources.spi.GracePeriod;
+import io.epochsink.sources.spi.SourceException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Finds the {@code *.jsonl} files of a directory that are not slices yet. */
+final class DirectoryScanner {
+    private final Path directory;
+    private final GracePeriod unreadablePeriod;
+
+    DirectoryScanner(Path directory, Duration gracePeriod) {
+        this.directory = directory;
+        this.unreadablePeriod = new GracePeriod(gracePeriod);
+    }
+
+    List<Slice> findNewSlices(List<Slice> jobSlices) {
+        try {
+            List<Slice> newSlices = scanDirectory(jobSlices);
+            unreadablePeriod.reset();
+            return newSlices;
+        } catch (IOException | DirectoryIteratorException e) {
+            if (!unreadablePeriod.recordFault()) {
+                return List.of();
+            }
+            throw new SourceException(
+                    e instanceof NoSuchFileException
+                            ? "The source path " + e.getMessage() + " does not exist"
+                            : "Cannot read the source directory " + directory + ": " + e);
+        }
+    }
+
+    private List<Slice> scanDirectory(List<Slice> jobSlices) throws IOException {
+        Map<String, Path> pathsByName = listFiles();
+        Set<String> knownNames = jobSlices.stream().map(Slice::getName).collect(Collectors.toSet());
+        if (!pathsByName.keySet().containsAll(knownNames)) {
+            // A renamed file would be read twice. The follower of the missing file stops the job.
+            return List.of();
+        }
+        List<Slice> newSlices = new ArrayList<>();
+        for (Map.Entry<String, Path> entry : pathsByName.entrySet()) {
+            if (!knownNames.contains(entry.getKey()) && Files.isRegularFile(entry.getValue())) {
+                try (FileChannel file = FileChannel.open(entry.getValue())) {
+                    FileIdentity.computeIdentity(file)
+                            .ifPresent(identity -> newSlices.add(Slice.newBuilder()
+                                    .setName(entry.getKey())
+                                    .setIdentity(identity)
+                                    .build()));
+                }
+            }
+        }
+        return newSlices;
+    }
+
+    private Map<String, Path> listFiles() throws IOException {
+        Map<String, Path> pathsByName = new TreeMap<>();
+        try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory)) {
+            for (Path path : paths) {
+                String name = String.valueOf(path.getFileName());
+                if (!name.startsWith(".") && name.toLowerCase(Locale.ROOT).endsWith(".jsonl")) {
+                    pathsByName.put(name, path);
+                }
+            }
+        }
+        return pathsByName;
+    }
+}

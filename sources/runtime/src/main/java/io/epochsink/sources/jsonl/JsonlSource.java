@@ -1,0 +1,85 @@
+package io.epochsink.sources.jsonl;
+
+import io.epochsink.sources.options.JsonlOptions;
+import io.epochsink.sources.spi.PollLoop;
+import io.epochsink.sources.spi.PollLoop.PollResult;
+import io.epochsink.sources.spi.PolledSlices;
+import io.epochsink.sources.spi.SliceDiscovery;
+import io.epochsink.sources.spi.Source;
+import io.epochsink.sources.spi.SourceException;
+import io.epochsink.writer.Assignment;
+import io.epochsink.writer.SliceWriter;
+import io.epochsink.writer.Writer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/** The JSON Lines source of one job. */
+public final class JsonlSource implements Source {
+    /** An idle file costs one {@code stat} call per interval. */
+    public static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    /** How long a file or directory may be unreadable before the job stops. */
+    public static final Duration DEFAULT_GRACE_PERIOD = Duration.ofSeconds(5);
+
+    private static final Duration SCAN_INTERVAL = Duration.ofMillis(500);
+
+    private final Path directory;
+    private final Duration gracePeriod;
+    private final PolledSlices slices;
+    private final DirectoryScanner scanner;
+    private final SliceDiscovery discovery = new SliceDiscovery();
+    private volatile long nextScanNanos = System.nanoTime();
+    private volatile boolean isClosed;
+
+    public JsonlSource(JsonlOptions options, PollLoop loop, Duration gracePeriod) {
+        this.directory = options.directory();
+        this.gracePeriod = gracePeriod;
+        this.slices = new PolledSlices(loop);
+        this.scanner = new DirectoryScanner(directory, gracePeriod);
+        loop.addTask(this::scanIfDue);
+    }
+
+    @Override
+    public void onAssigned(Writer writer, Assignment assignment) {
+        slices.startReaders(
+                writer, assignment.slices(), slice -> new FileFollower(resolveFile(slice), slice, gracePeriod));
+        discovery.onAssigned(writer, assignment);
+        nextScanNanos = System.nanoTime();
+    }
+
+    @Override
+    public String describeRecord(SliceWriter slice, long offset) {
+        Path file = resolveFile(slice);
+        try {
+            return "file " + file + ", line " + Lines.findLineNumber(file, offset);
+        } catch (IOException e) {
+            return "file " + file + ", byte offset " + offset;
+        }
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        slices.close();
+    }
+
+    private PollResult scanIfDue() {
+        if (isClosed) {
+            return PollResult.FINISHED;
+        }
+        if (System.nanoTime() - nextScanNanos >= 0) {
+            nextScanNanos = System.nanoTime() + SCAN_INTERVAL.toNanos();
+            discovery.discoverSlices(scanner::findNewSlices);
+        }
+        return PollResult.IDLE;
+    }
+
+    /** Any member can add a slice, so its name must not lead out of the directory. */
+    private Path resolveFile(SliceWriter slice) {
+        Path file = directory.resolve(slice.getName()).normalize();
+        if (!directory.equals(file.getParent())) {
+            throw new SourceException("Slice " + slice.getName() + " is not a file in the directory " + directory);
+        }
+        return file;
+    }
+}

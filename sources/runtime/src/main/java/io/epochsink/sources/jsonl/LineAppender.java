@@ -1,0 +1,106 @@
+package io.epochsink.sources.jsonl;
+
+import io.epochsink.sources.spi.PolledSlices.ReadResult;
+import io.epochsink.writer.AppendResult;
+import io.epochsink.writer.Payload;
+import io.epochsink.writer.SliceWriter;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+
+/** Splits a file into lines and appends them to its slice. A record's offset is the position of its first byte. */
+final class LineAppender {
+    private static final int BUFFER_BYTES = 256 << 10;
+    /** One buffer per polling thread, so that memory does not grow with the number of files. */
+    private static final ThreadLocal<byte[]> BUFFERS = ThreadLocal.withInitial(() -> new byte[BUFFER_BYTES]);
+
+    private final SliceWriter slice;
+    /** The start of the first line that was not appended. */
+    private long offset;
+    /** If higher than {@link #offset}, the file has no terminator between the two. */
+    private long scannedOffset;
+
+    LineAppender(SliceWriter slice) {
+        this.slice = slice;
+        this.offset = slice.getNextOffset();
+    }
+
+    long getOffset() {
+        return offset;
+    }
+
+    /** Appends the lines of up to one buffer. */
+    ReadResult appendBatch(FileChannel file) throws IOException {
+        byte[] buffer = BUFFERS.get();
+        if (scannedOffset > offset) {
+            return continueLongLine(file, buffer);
+        }
+        long bufferOffset = offset;
+        int length = FileBytes.readInto(file, bufferOffset, buffer, buffer.length);
+        int start = 0;
+        for (int end = Lines.findTerminator(buffer, 0, length);
+                end >= 0;
+                end = Lines.findTerminator(buffer, start, length)) {
+            boolean isCrLf = buffer[end] == '\r' && end + 1 < length && buffer[end + 1] == '\n';
+            int nextStart = end + (isCrLf ? 2 : 1);
+            if (!appendLine(buffer, start, end, bufferOffset + nextStart)) {
+                return ReadResult.REFUSED;
+            }
+            start = nextStart;
+        }
+        if (length < buffer.length) {
+            return appendUnterminatedLine(buffer, start, length);
+        }
+        if (start == 0) {
+            scannedOffset = offset + length;
+        }
+        return ReadResult.MORE_AVAILABLE;
+    }
+
+    /** Looks for the end of a line that exceeds the buffer, and holds its bytes only if it is within the size limit. */
+    private ReadResult continueLongLine(FileChannel file, byte[] buffer) throws IOException {
+        int length = FileBytes.readInto(file, scannedOffset, buffer, buffer.length);
+        int end = Lines.findTerminator(buffer, 0, length);
+        scannedOffset += end < 0 ? length : end;
+        if (end < 0 && length == buffer.length) {
+            return ReadResult.MORE_AVAILABLE;
+        }
+        long lineLength = scannedOffset - offset;
+        if (lineLength <= Payload.MAX_BYTES) {
+            byte[] line = FileBytes.readRange(file, offset, (int) lineLength);
+            if (end < 0) {
+                return appendUnterminatedLine(line, 0, line.length);
+            }
+            return appendLine(line, 0, line.length, scannedOffset + 1) ? ReadResult.MORE_AVAILABLE : ReadResult.REFUSED;
+        }
+        if (end < 0) {
+            return ReadResult.CAUGHT_UP;
+        }
+        String reason = "The line has " + lineLength + " bytes; the limit is " + Payload.MAX_BYTES;
+        Payload payload = Payload.ofRejected(reason, buffer, 0, FileBytes.readInto(file, offset, buffer, buffer.length));
+        boolean isAppended = moveOffset(slice.tryAppend(offset, scannedOffset + 1, payload), scannedOffset + 1);
+        return isAppended ? ReadResult.MORE_AVAILABLE : ReadResult.REFUSED;
+    }
+
+    /** The last line is a record only if it is a complete object. Its terminator later reads as a blank line. */
+    private ReadResult appendUnterminatedLine(byte[] bytes, int start, int end) {
+        boolean isRefused = start < end
+                && Lines.isCompleteObject(bytes, start, end)
+                && !appendLine(bytes, start, end, offset + end - start);
+        return isRefused ? ReadResult.REFUSED : ReadResult.CAUGHT_UP;
+    }
+
+    private boolean appendLine(byte[] bytes, int start, int end, long nextOffset) {
+        return moveOffset(
+                Lines.isBlank(bytes, start, end)
+                        ? slice.tryAdvance(nextOffset)
+                        : slice.tryAppend(offset, nextOffset, Payload.ofJson(bytes, start, end - start)),
+                nextOffset);
+    }
+
+    private boolean moveOffset(AppendResult result, long nextOffset) {
+        if (result == AppendResult.APPENDED) {
+            offset = nextOffset;
+        }
+        return result == AppendResult.APPENDED;
+    }
+}

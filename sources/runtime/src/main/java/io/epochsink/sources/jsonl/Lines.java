@@ -1,0 +1,73 @@
+package io.epochsink.sources.jsonl;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** The line syntax of a JSON Lines file. LF, CRLF and CR each end a line; ranges are half-open. */
+final class Lines {
+    private static final JsonFactory JSON = new JsonFactory();
+
+    private Lines() {}
+
+    static boolean isTerminator(byte value) {
+        return value == '\n' || value == '\r';
+    }
+
+    /** Returns the index of the first terminator in the range, or -1. */
+    static int findTerminator(byte[] bytes, int start, int end) {
+        for (int index = start; index < end; index++) {
+            if (isTerminator(bytes[index])) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    /** Returns whether the range holds only spaces and tabs, after an optional byte order mark. */
+    static boolean isBlank(byte[] bytes, int start, int end) {
+        boolean hasByteOrderMark = end - start >= 3
+                && bytes[start] == (byte) 0xEF
+                && bytes[start + 1] == (byte) 0xBB
+                && bytes[start + 2] == (byte) 0xBF;
+        for (int index = hasByteOrderMark ? start + 3 : start; index < end; index++) {
+            if (bytes[index] != ' ' && bytes[index] != '\t') {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns whether the range holds exactly one JSON object, which no further bytes of its line could extend. */
+    static boolean isCompleteObject(byte[] bytes, int start, int end) {
+        try (JsonParser parser = JSON.createParser(bytes, start, end - start)) {
+            return parser.nextToken() == JsonToken.START_OBJECT
+                    && parser.skipChildren().nextToken() == null;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    /** Returns the number, counted from 1, of the line that starts at {@code offset}. */
+    static long findLineNumber(Path file, long offset) throws IOException {
+        long lineNumber = 1;
+        byte previous = 0;
+        byte[] buffer = new byte[64 << 10];
+        try (InputStream input = Files.newInputStream(file)) {
+            for (long remaining = offset; remaining > 0; remaining -= buffer.length) {
+                int count = input.readNBytes(buffer, 0, (int) Math.min(remaining, buffer.length));
+                for (int index = 0; index < count; index++) {
+                    if (buffer[index] == '\r' || (buffer[index] == '\n' && previous != '\r')) {
+                        lineNumber++;
+                    }
+                    previous = buffer[index];
+                }
+            }
+        }
+        return lineNumber;
+    }
+}

@@ -1,0 +1,61 @@
+package io.epochsink.sources.kafka;
+
+import io.epochsink.sources.spi.SourceException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+
+/** The user's Kafka client properties, combined with the settings on which exactly-once delivery depends. */
+final class ClientProperties {
+    private static final Map<String, String> REQUIRED_CONSUMER_SETTINGS = Map.of(
+            ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed",
+            ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false",
+            ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none",
+            ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false",
+            // This consumer updates its metadata on the polling thread, which TopicIdCheck relies on.
+            ConsumerConfig.GROUP_PROTOCOL_CONFIG, "classic");
+
+    /** Records are saved once per epoch, so fetches are batched for 25 ms rather than returned one by one. */
+    private static final Map<String, String> DEFAULT_CONSUMER_SETTINGS = Map.of(
+            ConsumerConfig.FETCH_MIN_BYTES_CONFIG, "262144",
+            ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, "25",
+            ConsumerConfig.FETCH_MAX_BYTES_CONFIG, "4194304",
+            ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "4000",
+            ConsumerConfig.RECEIVE_BUFFER_CONFIG, "-1");
+
+    private static final Map<String, String> DEFAULT_SETTINGS =
+            Map.of(CommonClientConfigs.ENABLE_METRICS_PUSH_CONFIG, "false");
+
+    private final Map<String, String> userProperties;
+
+    ClientProperties(Map<String, String> userProperties) {
+        this.userProperties = Map.copyOf(userProperties);
+    }
+
+    /** Returns the job's brokers if it names any, and otherwise those of the process. */
+    String resolveBootstrapServers(Optional<String> jobServers) {
+        return jobServers
+                .or(() -> Optional.ofNullable(userProperties.get(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG)))
+                .orElseThrow(() -> new SourceException("No Kafka brokers are configured: set source.bootstrap_servers"
+                        + " in the job file, or bootstrap.servers in the writer's --kafka-properties"));
+    }
+
+    Map<String, Object> createAdminConfig(String bootstrapServers) {
+        Map<String, Object> config = new HashMap<>(DEFAULT_SETTINGS);
+        config.putAll(userProperties);
+        config.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers);
+        return config;
+    }
+
+    /** The consumer joins no group: its partitions and offsets come from the alignment. */
+    Map<String, Object> createConsumerConfig(String bootstrapServers) {
+        Map<String, Object> config = new HashMap<>(DEFAULT_CONSUMER_SETTINGS);
+        config.putAll(createAdminConfig(bootstrapServers));
+        config.putAll(REQUIRED_CONSUMER_SETTINGS);
+        config.remove(ConsumerConfig.GROUP_ID_CONFIG);
+        config.remove(ConsumerConfig.GROUP_INSTANCE_ID_CONFIG);
+        return config;
+    }
+}

@@ -1,0 +1,112 @@
+package io.epochsink.sources.kafka;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.base.Throwables;
+import io.epochsink.sources.spi.SourceException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The admin requests of the Kafka source. It is thread-safe. The client is created on first use, since that resolves
+ * host names and may log in.
+ */
+final class KafkaAdmin {
+    private static final int TIMEOUT_MS = 5_000;
+
+    private final Map<String, Object> config;
+    private @Nullable Admin client;
+    private boolean isClosed;
+
+    KafkaAdmin(Map<String, Object> config) {
+        this.config = config;
+    }
+
+    /** Returns whether the same request can succeed later without an operator's action. */
+    static boolean isTransient(RuntimeException error) {
+        // Kafka reports a failed DNS lookup of the brokers as a configuration error.
+        return error instanceof RetriableException
+                || (error.getCause() instanceof ConfigException cause
+                        && String.valueOf(cause.getMessage()).startsWith("No resolvable bootstrap urls"));
+    }
+
+    static SourceException describeFailure(String topic, RuntimeException error) {
+        return new SourceException("Cannot read Kafka topic " + topic + ": " + Throwables.getRootCause(error));
+    }
+
+    /** Blocks, and throws the {@link KafkaException} with which the request failed. */
+    TopicDescription describeTopic(String topic) {
+        DescribeTopicsOptions options = new DescribeTopicsOptions().timeoutMs(TIMEOUT_MS);
+        return Objects.requireNonNull(
+                awaitResult(getClient().describeTopics(List.of(topic), options).allTopicNames())
+                        .get(topic));
+    }
+
+    /** Blocks, and throws the {@link KafkaException} with which the request failed. */
+    Map<TopicPartition, Long> fetchOffsets(Collection<TopicPartition> partitions, OffsetSpec spec) {
+        Map<TopicPartition, Long> offsets = new HashMap<>();
+        awaitResult(requestOffsets(partitions, spec).all())
+                .forEach((partition, result) -> offsets.put(partition, result.offset()));
+        return offsets;
+    }
+
+    /** The latest offset is the last stable one, at which a {@code read_committed} consumer stops. */
+    ListOffsetsResult requestOffsets(Collection<TopicPartition> partitions, OffsetSpec spec) {
+        Map<TopicPartition, OffsetSpec> specs = new HashMap<>();
+        partitions.forEach(partition -> specs.put(partition, spec));
+        return getClient()
+                .listOffsets(specs, new ListOffsetsOptions(IsolationLevel.READ_COMMITTED).timeoutMs(TIMEOUT_MS));
+    }
+
+    KafkaFuture<Void> commitGroupOffsets(String groupId, Map<TopicPartition, OffsetAndMetadata> offsets) {
+        return getClient()
+                .alterConsumerGroupOffsets(groupId, offsets, new AlterConsumerGroupOffsetsOptions().timeoutMs(TIMEOUT_MS))
+                .all();
+    }
+
+    /** Waits up to {@code timeout} for the requests in flight. */
+    synchronized void close(Duration timeout) {
+        isClosed = true;
+        if (client != null) {
+            client.close(timeout);
+        }
+    }
+
+    private synchronized Admin getClient() {
+        if (isClosed) {
+            throw new TimeoutException("The Kafka admin client is closed");
+        }
+        if (client == null) {
+            client = Admin.create(config);
+        }
+        return client;
+    }
+
+    private static <T> T awaitResult(KafkaFuture<T> future) {
+        try {
+            return Uninterruptibles.getUninterruptibly(future);
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof KafkaException cause ? cause : new KafkaException(e);
+        }
+    }
+}

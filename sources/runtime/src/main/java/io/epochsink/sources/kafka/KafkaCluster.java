@@ -1,0 +1,76 @@
+package io.epochsink.sources.kafka;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+
+/** One process's clients of one Kafka cluster: an admin client, a thread for periodic requests, and a few consumers. */
+final class KafkaCluster implements AutoCloseable {
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
+
+    private final String bootstrapServers;
+    private final ClientProperties properties;
+    private final int maxConsumerCount;
+    private final KafkaAdmin admin;
+    private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor(
+            new ThreadFactoryBuilder().setDaemon(true).setNameFormat("kafka-monitor-%d").build());
+    private final List<PartitionFetcher> fetchers = new ArrayList<>();
+    /** For each fetcher, the job for which it reads each topic. */
+    private final Map<PartitionFetcher, Map<String, String>> jobsByTopic = new HashMap<>();
+
+    KafkaCluster(String bootstrapServers, ClientProperties properties, int maxConsumerCount) {
+        this.bootstrapServers = bootstrapServers;
+        this.properties = properties;
+        this.maxConsumerCount = maxConsumerCount;
+        this.admin = new KafkaAdmin(properties.createAdminConfig(bootstrapServers));
+    }
+
+    KafkaAdmin getAdmin() {
+        return admin;
+    }
+
+    ScheduledExecutorService getScheduler() {
+        return scheduler;
+    }
+
+    /** A consumer has one position per partition, so two jobs that read one topic never share one. */
+    PartitionFetcher selectFetcher(String jobName, String topic) {
+        for (PartitionFetcher fetcher : fetchers) {
+            if (jobName.equals(getJobsByTopic(fetcher).get(topic))) {
+                return fetcher;
+            }
+        }
+        Optional<PartitionFetcher> shared = fetchers.stream()
+                .filter(fetcher -> !getJobsByTopic(fetcher).containsKey(topic))
+                .min(Comparator.comparingInt(fetcher -> getJobsByTopic(fetcher).size()));
+        PartitionFetcher fetcher =
+                shared.filter(unused -> fetchers.size() >= maxConsumerCount).orElseGet(this::startFetcher);
+        getJobsByTopic(fetcher).put(topic, jobName);
+        return fetcher;
+    }
+
+    @Override
+    public void close() {
+        scheduler.shutdownNow();
+        fetchers.forEach(fetcher -> fetcher.close(CLOSE_TIMEOUT));
+        admin.close(CLOSE_TIMEOUT);
+    }
+
+    private Map<String, String> getJobsByTopic(PartitionFetcher fetcher) {
+        return jobsByTopic.computeIfAbsent(fetcher, unused -> new HashMap<>());
+    }
+
+    private PartitionFetcher startFetcher() {
+        PartitionFetcher fetcher = new PartitionFetcher(
+                "kafka-fetcher-" + fetchers.size(), properties.createConsumerConfig(bootstrapServers), admin);
+        fetchers.add(fetcher);
+        return fetcher;
+    }
+}

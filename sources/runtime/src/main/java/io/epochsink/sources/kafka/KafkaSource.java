@@ -1,0 +1,126 @@
+package io.epochsink.sources.kafka;
+
+import io.epochsink.protocol.v1.SliceRange;
+import io.epochsink.sources.options.KafkaOptions;
+import io.epochsink.sources.spi.SliceDiscovery;
+import io.epochsink.sources.spi.Source;
+import io.epochsink.writer.Assignment;
+import io.epochsink.writer.SavedEpoch;
+import io.epochsink.writer.SliceWriter;
+import io.epochsink.writer.Writer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The Kafka source of one job. Its requests are made once for all the job's writers in this process. */
+final class KafkaSource implements Source {
+    private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);
+    private static final Duration MONITOR_INTERVAL = Duration.ofSeconds(2);
+
+    private final KafkaOptions options;
+    private final KafkaCluster cluster;
+    private final PartitionFetcher fetcher;
+    private final PartitionScanner scanner;
+    private final OffsetMirror mirror;
+    private final SliceDiscovery discovery = new SliceDiscovery();
+    private final Map<Integer, PartitionSlice> slicesByIndex = new ConcurrentHashMap<>();
+    private final AtomicBoolean isMonitorRequested = new AtomicBoolean();
+    private final Future<?> monitorTask;
+
+    KafkaSource(String jobName, KafkaOptions options, KafkaCluster cluster) {
+        this.options = options;
+        this.cluster = cluster;
+        this.fetcher = cluster.selectFetcher(jobName, options.topic());
+        this.scanner = new PartitionScanner(options, cluster.getAdmin());
+        this.mirror = new OffsetMirror(options.groupId().orElse("epochsink-" + jobName), cluster.getAdmin());
+        long intervalMs = MONITOR_INTERVAL.toMillis();
+        this.monitorTask = cluster.getScheduler()
+                .scheduleWithFixedDelay(this::monitorTopic, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public void onAssigned(Writer writer, Assignment assignment) {
+        List<PartitionSlice> addedSlices = new ArrayList<>();
+        for (SliceWriter slice : assignment.slices()) {
+            PartitionSlice previous = slicesByIndex.get(slice.getSlice());
+            if (previous != null && previous.getSlice().equals(slice) && previous.isActive()) {
+                continue;
+            }
+            if (previous != null) {
+                previous.stop();
+            }
+            PartitionSlice added = new PartitionSlice(writer, slice, options);
+            slicesByIndex.put(slice.getSlice(), added);
+            addedSlices.add(added);
+        }
+        fetcher.addSlices(addedSlices);
+        discovery.onAssigned(writer, assignment);
+        if (!isMonitorRequested.getAndSet(true)) {
+            cluster.getScheduler().execute(this::monitorTopic);
+        }
+    }
+
+    @Override
+    public void onSaved(SavedEpoch epoch) {
+        for (SliceRange range : epoch.ranges()) {
+            PartitionSlice slice = slicesByIndex.get(range.getSlice());
+            if (slice != null) {
+                mirror.recordSavedOffset(slice.getPartition(), range.getEndOffset());
+            }
+        }
+    }
+
+    @Override
+    public String describeRecord(SliceWriter slice, long offset) {
+        return "Kafka partition " + slice.getName() + ", offset " + offset;
+    }
+
+    @Override
+    public void close() {
+        monitorTask.cancel(false);
+        slicesByIndex.values().forEach(PartitionSlice::stop);
+        mirror.sendOffsets();
+    }
+
+    private void monitorTopic() {
+        isMonitorRequested.set(false);
+        try {
+            markCaughtUpSlices();
+            mirror.sendOffsetsIfIdle();
+        } catch (RuntimeException e) {
+            LOG.warn("Cannot request the offsets of Kafka topic {}: {}", options.topic(), e.toString());
+        }
+        discovery.discoverSlices(scanner::findNewSlices);
+    }
+
+    /**
+     * A partition without records and one whose broker is unreachable look the same to a consumer. Only the first may
+     * become idle for the source-time watermark, so this asks the brokers.
+     */
+    private void markCaughtUpSlices() {
+        List<PartitionSlice> slices =
+                slicesByIndex.values().stream().filter(PartitionSlice::isActive).toList();
+        if (slices.isEmpty()) {
+            return;
+        }
+        ListOffsetsResult endOffsets = cluster.getAdmin()
+                .requestOffsets(
+                        slices.stream().map(PartitionSlice::getPartition).toList(), OffsetSpec.latest());
+        for (PartitionSlice slice : slices) {
+            endOffsets.partitionResult(slice.getPartition()).whenComplete((end, error) -> {
+                if (error == null && slice.getSlice().getNextOffset() >= end.offset()) {
+                    slice.getSlice().markCaughtUp();
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package io.epochsink.sources.kafka;
+
+import io.epochsink.protocol.v1.Slice;
+import io.epochsink.sources.options.KafkaOptions;
+import io.epochsink.sources.spi.GracePeriod;
+import io.epochsink.sources.spi.SourceException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds the partitions of a topic that are not slices yet, and detects that the topic was deleted or recreated. */
+final class PartitionScanner {
+    private static final Logger LOG = LoggerFactory.getLogger(PartitionScanner.class);
+
+    private final KafkaOptions options;
+    private final KafkaAdmin admin;
+    /** A broker whose metadata lags may not know a topic that exists. */
+    private final GracePeriod missingPeriod = new GracePeriod(Duration.ofSeconds(10));
+
+    PartitionScanner(KafkaOptions options, KafkaAdmin admin) {
+        this.options = options;
+        this.admin = admin;
+    }
+
+    List<Slice> findNewSlices(List<Slice> jobSlices) {
+        try {
+            TopicDescription topic = admin.describeTopic(options.topic());
+            missingPeriod.reset();
+            return createNewSlices(topic, jobSlices);
+        } catch (UnknownTopicOrPartitionException e) {
+            if (missingPeriod.recordFault()) {
+                throw new SourceException(
+                        "Kafka topic " + options.topic() + (jobSlices.isEmpty() ? " does not exist" : " was deleted"));
+            }
+        } catch (KafkaException e) {
+            if (!KafkaAdmin.isTransient(e)) {
+                throw KafkaAdmin.describeFailure(options.topic(), e);
+            }
+            LOG.warn("Cannot describe Kafka topic {}; retrying: {}", options.topic(), e.toString());
+        }
+        return List.of();
+    }
+
+    private List<Slice> createNewSlices(TopicDescription topic, List<Slice> jobSlices) {
+        String topicId = topic.topicId().toString();
+        jobSlices.forEach(slice -> TopicIdCheck.checkTopicId(topic.name(), slice.getIdentity(), topicId));
+        Set<String> knownNames = jobSlices.stream().map(Slice::getName).collect(Collectors.toSet());
+        List<TopicPartition> newPartitions = topic.partitions().stream()
+                .map(info -> new TopicPartition(topic.name(), info.partition()))
+                .filter(partition -> !knownNames.contains(PartitionSlice.formatSliceName(partition)))
+                .toList();
+        // A partition that is added to a running job starts at 0, so that records already deleted from it are noticed.
+        Map<TopicPartition, Long> startOffsets = jobSlices.isEmpty()
+                ? admin.fetchOffsets(
+                        newPartitions, options.startsAtLatest() ? OffsetSpec.latest() : OffsetSpec.earliest())
+                : Map.of();
+        return newPartitions.stream()
+                .map(partition -> Slice.newBuilder()
+                        .setName(PartitionSlice.formatSliceName(partition))
+                        .setIdentity(topicId)
+                        .setStartOffset(startOffsets.getOrDefault(partition, 0L))
+                        .build())
+                .toList();
+    }
+}

@@ -1,0 +1,54 @@
+package io.epochsink.sources.kafka;
+
+import io.epochsink.sources.spi.SourceException;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.common.ClusterResource;
+import org.apache.kafka.common.ClusterResourceListener;
+import org.apache.kafka.common.serialization.ByteBufferDeserializer;
+
+/**
+ * Proves that fetched records are not from a topic that was recreated under the same name.
+ *
+ * <p>A consumer follows a recreated topic silently at its old position, and does not expose topic ids. But it fetches
+ * by topic id, and it changes that id only in a metadata update, of which it notifies its deserializers. So one lookup
+ * after an update covers every record until the next update.
+ */
+final class TopicIdCheck {
+    private final KafkaAdmin admin;
+    private final Map<String, String> topicIdsSinceUpdate = new HashMap<>();
+
+    TopicIdCheck(KafkaAdmin admin) {
+        this.admin = admin;
+    }
+
+    static void checkTopicId(String topic, String expectedId, String actualId) {
+        if (!actualId.equals(expectedId)) {
+            throw new SourceException("Kafka topic " + topic + " was deleted and recreated: the job's offsets belong to"
+                    + " topic id " + expectedId + ", but the topic now has the id " + actualId);
+        }
+    }
+
+    /** Returns the deserializer through which the consumer reports its metadata updates. */
+    ByteBufferDeserializer createDeserializer() {
+        return new UpdateListener();
+    }
+
+    /** Call it after a poll and before using its result. It blocks if the topic id must be looked up. */
+    void checkSlice(PartitionSlice slice) {
+        String topic = slice.getPartition().topic();
+        String expectedId = slice.getSlice().getIdentity();
+        if (!expectedId.equals(topicIdsSinceUpdate.get(topic))) {
+            String actualId = admin.describeTopic(topic).topicId().toString();
+            topicIdsSinceUpdate.put(topic, actualId);
+            checkTopicId(topic, expectedId, actualId);
+        }
+    }
+
+    private final class UpdateListener extends ByteBufferDeserializer implements ClusterResourceListener {
+        @Override
+        public void onUpdate(ClusterResource cluster) {
+            topicIdsSinceUpdate.clear();
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package io.epochsink.sources.spi;
+
+import io.epochsink.sources.spi.PollLoop.PollResult;
+import io.epochsink.writer.SliceWriter;
+import io.epochsink.writer.Writer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one {@link SliceReader} for each slice of a job on a {@link PollLoop}, with backpressure and error handling. */
+public final class PolledSlices implements AutoCloseable {
+    public enum ReadResult {
+        MORE_AVAILABLE,
+        CAUGHT_UP,
+        /** The slice writer refused a record. */
+        REFUSED,
+        /** The source is unavailable for now, so it is not known whether the slice has more records. */
+        UNAVAILABLE
+    }
+
+    /** Reads one slice. It is never called concurrently. */
+    public interface SliceReader {
+        /** Appends a bounded batch of records. An exception stops the job. */
+        ReadResult readBatch();
+    }
+
+    private final PollLoop loop;
+    private final Map<Writer, List<SliceTask>> tasksByWriter = new HashMap<>();
+
+    public PolledSlices(PollLoop loop) {
+        this.loop = loop;
+    }
+
+    /** Creates a reader for each of {@code slices} that has no running one. */
+    public void startReaders(Writer writer, List<SliceWriter> slices, Function<SliceWriter, SliceReader> factory) {
+        Map<SliceWriter, SliceTask> previousTasks = new HashMap<>();
+        tasksByWriter.getOrDefault(writer, List.of()).forEach(task -> previousTasks.put(task.slice, task));
+        List<SliceTask> tasks = new ArrayList<>();
+        for (SliceWriter slice : slices) {
+            SliceTask task = previousTasks.get(slice);
+            if (task == null || task.isStopped) {
+                task = new SliceTask(writer, slice, factory.apply(slice));
+                loop.addTask(task);
+            }
+            tasks.add(task);
+        }
+        tasksByWriter.put(writer, tasks);
+    }
+
+    /** Reads one batch of each slice of {@code writer} on the calling thread. */
+    public void pollNow(Writer writer) {
+        tasksByWriter.getOrDefault(writer, List.of()).forEach(SliceTask::poll);
+    }
+
+    /** No reader appends after this returns. */
+    @Override
+    public void close() {
+        tasksByWriter.values().forEach(tasks -> tasks.forEach(SliceTask::stop));
+    }
+
+    private static final class SliceTask implements PollLoop.Task {
+        final Writer writer;
+        final SliceWriter slice;
+        final SliceReader reader;
+        volatile boolean isStopped;
+
+        @Nullable
+        CompletableFuture<Void> writable;
+
+        SliceTask(Writer writer, SliceWriter slice, SliceReader reader) {
+            this.writer = writer;
+            this.slice = slice;
+            this.reader = reader;
+        }
+
+        synchronized void stop() {
+            isStopped = true;
+        }
+
+        @Override
+        public synchronized PollResult poll() {
+            if (isStopped || slice.isRevoked()) {
+                return PollResult.FINISHED;
+            }
+            if (writable != null && !writable.isDone()) {
+                return PollResult.IDLE;
+            }
+            try {
+                ReadResult result = reader.readBatch();
+                writable = result == ReadResult.REFUSED ? slice.whenWritable() : null;
+                if (result == ReadResult.CAUGHT_UP) {
+                    slice.markCaughtUp();
+                }
+                return result == ReadResult.MORE_AVAILABLE ? PollResult.BUSY : PollResult.IDLE;
+            } catch (RuntimeException e) {
+                isStopped = true;
+                JobFailures.failJob(writer, e);
+                return PollResult.FINISHED;
+            }
+        }
+    }
+}

@@ -26,6 +26,7 @@
     <module>admin</module>
     <module>testing/support</module>
     <module>testing/table-sim</module>
+    <module>testing/kafka-broker</module>
     <module>testing/harness</module>
     <module>cli</module>
     <module>dist</module>
@@ -152,6 +153,11 @@
       <dependency>
         <groupId>io.epochsink</groupId>
         <artifactId>epochsink-table-sim</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochsink</groupId>
+        <artifactId>epochsink-kafka-broker</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -104,7 +104,9 @@ final class HistoryFile implements AutoCloseable {
         }
 
         void recordRefusal(Refusal refusal) {
-            writeEntry("refusal", json -> json.writeStringField("code", refusal.getCode().name()));
+            writeEntry(
+                    "refusal",
+                    json -> json.writeStringField("code", refusal.getCode().name()));
         }
 
         void recordAssignment(Assignment assignment) {

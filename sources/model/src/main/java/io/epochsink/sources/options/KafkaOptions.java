@@ -15,9 +15,14 @@ import java.util.regex.Pattern;
  * @param skipsTombstones whether a record with a null value is skipped; otherwise it is a bad record
  */
 public record KafkaOptions(
-        String topic, Optional<String> bootstrapServers, Optional<String> groupId, boolean startsAtLatest, boolean skipsTombstones)
+        String topic,
+        Optional<String> bootstrapServers,
+        Optional<String> groupId,
+        boolean startsAtLatest,
+        boolean skipsTombstones)
         implements SourceOptions {
-    private static final List<String> KEYS = List.of("topic", "bootstrap_servers", "group_id", "start_from", "on_tombstone");
+    private static final List<String> KEYS =
+            List.of("topic", "bootstrap_servers", "group_id", "start_from", "on_tombstone");
     private static final Pattern TOPIC = Pattern.compile("[A-Za-z0-9._-]{1,249}");
     private static final Pattern SERVER = Pattern.compile("[A-Za-z0-9._%:\\[\\]-]+:\\d{1,5}");
 
@@ -36,9 +41,12 @@ public record KafkaOptions(
             // The value is omitted because it may be a URL with a password.
             throw reader.createError("bootstrap_servers", "expected HOST:PORT[,HOST:PORT...]");
         }
-return new KafkaOptions(topic, servers, reader.readText("group_id"),
-reader.readChoice("start_from", List.of("earliest", "latest")).equals("latest"),
-reader.readChoice("on_tombstone", List.of("bad_record", "skip")).equals("skip"));
+        return new KafkaOptions(
+                topic,
+                servers,
+                reader.readText("group_id"),
+                reader.readChoice("start_from", List.of("earliest", "latest")).equals("latest"),
+                reader.readChoice("on_tombstone", List.of("bad_record", "skip")).equals("skip"));
     }
 
     private static boolean isServerList(String text) {

@@ -76,7 +76,8 @@ final class LineAppender {
             return ReadResult.CAUGHT_UP;
         }
         String reason = "The line has " + lineLength + " bytes; the limit is " + Payload.MAX_BYTES;
-        Payload payload = Payload.ofRejected(reason, buffer, 0, FileBytes.readInto(file, offset, buffer, buffer.length));
+        Payload payload =
+                Payload.ofRejected(reason, buffer, 0, FileBytes.readInto(file, offset, buffer, buffer.length));
         boolean isAppended = moveOffset(slice.tryAppend(offset, scannedOffset + 1, payload), scannedOffset + 1);
         return isAppended ? ReadResult.MORE_AVAILABLE : ReadResult.REFUSED;
     }

@@ -1,7 +1,7 @@
 package io.epochsink.sources.kafka;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochsink.sources.spi.SourceException;
 import java.time.Duration;
 import java.util.Collection;
@@ -80,7 +80,8 @@ final class KafkaAdmin {
 
     KafkaFuture<Void> commitGroupOffsets(String groupId, Map<TopicPartition, OffsetAndMetadata> offsets) {
         return getClient()
-                .alterConsumerGroupOffsets(groupId, offsets, new AlterConsumerGroupOffsetsOptions().timeoutMs(TIMEOUT_MS))
+                .alterConsumerGroupOffsets(
+                        groupId, offsets, new AlterConsumerGroupOffsetsOptions().timeoutMs(TIMEOUT_MS))
                 .all();
     }
 
@@ -104,7 +105,7 @@ final class KafkaAdmin {
 
     private static <T> T awaitResult(KafkaFuture<T> future) {
         try {
-            return Uninterruptibles.getUninterruptibly(future);
+            return Objects.requireNonNull(Uninterruptibles.getUninterruptibly(future));
         } catch (ExecutionException e) {
             throw e.getCause() instanceof KafkaException cause ? cause : new KafkaException(e);
         }

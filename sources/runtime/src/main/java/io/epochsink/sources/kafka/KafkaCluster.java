@@ -19,8 +19,11 @@ final class KafkaCluster implements AutoCloseable {
     private final ClientProperties properties;
     private final int maxConsumerCount;
     private final KafkaAdmin admin;
-    private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor(
-            new ThreadFactoryBuilder().setDaemon(true).setNameFormat("kafka-monitor-%d").build());
+    private final ScheduledExecutorService scheduler =
+            Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
+                    .setDaemon(true)
+                    .setNameFormat("kafka-monitor-%d")
+                    .build());
     private final List<PartitionFetcher> fetchers = new ArrayList<>();
     /** For each fetcher, the job for which it reads each topic. */
     private final Map<PartitionFetcher, Map<String, String>> jobsByTopic = new HashMap<>();

@@ -118,7 +118,8 @@ final class PartitionFetcher {
     private Map<TopicPartition, PartitionSlice> takeStartedSlices() {
         pausedSlices
                 .entrySet()
-                .removeIf(entry -> !entry.getKey().isActive() || (entry.getValue().isDone() && addedSlices.add(entry.getKey())));
+                .removeIf(entry ->
+                        !entry.getKey().isActive() || (entry.getValue().isDone() && addedSlices.add(entry.getKey())));
         Map<TopicPartition, PartitionSlice> startedSlices = new HashMap<>();
         for (PartitionSlice slice = addedSlices.poll(); slice != null; slice = addedSlices.poll()) {
             if (slice.isActive()) {

@@ -1,0 +1,206 @@
+package io.epochsink.kafkabroker;
+
+import java.io.IOException;
+import java.io.Writer;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A one-node Kafka cluster on loopback, in a child JVM with this JVM's class path. Besides its plaintext listener it has
+ * one named {@code SECURE}, which is plaintext too unless the settings give it another protocol.
+ */
+public final class KafkaBroker implements AutoCloseable {
+    private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+
+    private final Path directory;
+    private final String bootstrapServers;
+    private final String secureBootstrapServers;
+    private final Admin admin;
+    private @Nullable Process process;
+
+    private KafkaBroker(Path directory, String bootstrapServers, String secureBootstrapServers) {
+        this.directory = directory;
+        this.bootstrapServers = bootstrapServers;
+        this.secureBootstrapServers = secureBootstrapServers;
+        this.admin = Admin.create(Map.of(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers));
+    }
+
+    /** Formats {@code directory}, which must not hold an earlier broker's data, and waits until the broker serves. */
+    public static KafkaBroker start(Path directory, Map<String, String> settings)
+            throws IOException, InterruptedException {
+        Files.createDirectories(directory);
+        List<String> addresses = findFreeAddresses();
+        KafkaBroker broker = new KafkaBroker(directory, addresses.get(0), addresses.get(1));
+        try {
+            broker.writeConfig(addresses.get(2), settings);
+            broker.formatStorage();
+            broker.restart();
+            return broker;
+        } catch (IOException | InterruptedException | RuntimeException e) {
+            broker.close();
+            throw e;
+        }
+    }
+
+    public String getBootstrapServers() {
+        return bootstrapServers;
+    }
+
+    public String getSecureBootstrapServers() {
+        return secureBootstrapServers;
+    }
+
+    /** Returns a client that this broker closes. */
+    public Admin getAdmin() {
+        return admin;
+    }
+
+    public ProcessHandle getProcess() {
+        if (process == null) {
+            throw new IllegalStateException("Cannot get the process of the broker in " + directory + ": it is stopped");
+        }
+        return process.toHandle();
+    }
+
+    public void createTopic(String topic, int partitionCount, Map<String, String> settings)
+            throws IOException, InterruptedException {
+        try {
+            admin.createTopics(List.of(new NewTopic(topic, partitionCount, (short) 1).configs(settings)))
+                    .all()
+                    .get();
+        } catch (ExecutionException e) {
+            throw new IOException("Cannot create the Kafka topic " + topic, e);
+        }
+    }
+
+    /** Sends SIGKILL, and waits for the process to end. */
+    public void kill() {
+        if (process != null) {
+            process.destroyForcibly().onExit().join();
+            process = null;
+        }
+    }
+
+    /** Kills the broker if it runs, starts it with the same data and ports, and waits until it serves. */
+    public void restart() throws IOException, InterruptedException {
+        kill();
+        Process started = startJava("kafka.Kafka", getConfigFile().toString());
+        process = started;
+        long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
+        while (!isServing()) {
+            if (!started.isAlive() || System.nanoTime() - deadlineNanos > 0) {
+                throw new IOException("The Kafka broker did not start; see " + getLogFile());
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        admin.close(Duration.ZERO);
+        kill();
+    }
+
+    private boolean isServing() throws InterruptedException {
+        try {
+            admin.describeCluster(new DescribeClusterOptions().timeoutMs(1_000))
+                    .clusterId()
+                    .get();
+            return true;
+        } catch (ExecutionException e) {
+            return false;
+        }
+    }
+
+    private void writeConfig(String controllerAddress, Map<String, String> settings) throws IOException {
+        Map<String, String> values = new HashMap<>();
+        values.put("process.roles", "broker,controller");
+        values.put("node.id", "1");
+        values.put("controller.quorum.voters", "1@" + controllerAddress);
+        values.put("controller.listener.names", "CONTROLLER");
+        values.put("inter.broker.listener.name", "PLAINTEXT");
+        values.put(
+                "listeners",
+                "PLAINTEXT://%s,SECURE://%s,CONTROLLER://%s"
+                        .formatted(bootstrapServers, secureBootstrapServers, controllerAddress));
+        values.put("listener.security.protocol.map", "PLAINTEXT:PLAINTEXT,SECURE:PLAINTEXT,CONTROLLER:PLAINTEXT");
+        values.put("log.dirs", directory.resolve("data").toAbsolutePath().toString());
+        values.put("log.index.size.max.bytes", "262144");
+        values.put("log.cleaner.dedupe.buffer.size", "4194304");
+        values.put("auto.create.topics.enable", "false");
+        values.put("offsets.topic.replication.factor", "1");
+        values.put("offsets.topic.num.partitions", "1");
+        values.put("transaction.state.log.replication.factor", "1");
+        values.put("transaction.state.log.min.isr", "1");
+        values.put("transaction.state.log.num.partitions", "1");
+        values.putAll(settings);
+        Properties properties = new Properties();
+        properties.putAll(values);
+        try (Writer writer = Files.newBufferedWriter(getConfigFile())) {
+            properties.store(writer, null);
+        }
+    }
+
+    private void formatStorage() throws IOException, InterruptedException {
+        Process tool = startJava(
+                "kafka.tools.StorageTool",
+                "format",
+                "--cluster-id=" + Uuid.randomUuid(),
+                "--config=" + getConfigFile());
+        try {
+            if (!tool.waitFor(START_TIMEOUT.toSeconds(), TimeUnit.SECONDS) || tool.exitValue() != 0) {
+                throw new IOException("Cannot format the Kafka broker's storage; see " + getLogFile());
+            }
+        } finally {
+            tool.destroyForcibly();
+        }
+    }
+
+    private Process startJava(String... arguments) throws IOException {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx1g",
+                "-XX:+UseParallelGC",
+                "-XX:ParallelGCThreads=2"));
+        command.addAll(List.of(arguments));
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        return builder.start();
+    }
+
+    private Path getConfigFile() {
+        return directory.resolve("server.properties");
+    }
+
+    private Path getLogFile() {
+        return directory.resolve("broker.log");
+    }
+
+    private static List<String> findFreeAddresses() throws IOException {
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        try (ServerSocket first = new ServerSocket(0, 1, loopback);
+                ServerSocket second = new ServerSocket(0, 1, loopback);
+                ServerSocket third = new ServerSocket(0, 1, loopback)) {
+            return List.of(first, second, third).stream()
+                    .map(socket -> loopback.getHostAddress() + ":" + socket.getLocalPort())
+                    .toList();
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Kafka for tests and benchmarks, started from its Maven artifacts. */
+package io.epochsink.kafkabroker;

@@ -1,11 +1,12 @@
 # The programs that tests with the tag "external" need. Install them with:
-#   micromamba create -y -p .tools/env -f .ci/environment.yml
+#   micromamba create -y -p "$PWD/.tools/env" -f .ci/environment.yml
 channels:
   - conda-forge
 dependencies:
-  - python=3.12
+  - python=3.13
   - pyiceberg=0.11.1
   - pyarrow
+  - pyspark=4.1
   - minio-server
   - mypy
   - ruff

@@ -48,7 +48,7 @@ public final class EventProducer {
                 for (int slice = 0; slice < sliceCount; slice++) {
                     while (dueMicros[slice] <= nowMicros) {
                         long offset = nextOffsets[slice]++;
-                        producer.send(
+                        var unused = producer.send(
                                 new ProducerRecord<>(topic, slice, null, model.encodeJson(slice, offset)),
                                 createOffsetCheck(offset, firstError));
                         dueMicros[slice] = model.getScheduledMicros(slice, offset + 1);
@@ -82,14 +82,21 @@ public final class EventProducer {
     private static Producer<byte[], byte[]> createProducer(String bootstrapServers) {
         return new KafkaProducer<>(
                 Map.of(
-                        ProducerConfig.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers,
-                        ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, true,
+                        ProducerConfig.BOOTSTRAP_SERVERS_CONFIG,
+                        bootstrapServers,
+                        ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG,
+                        true,
                         // A new partition's leader accepts any first sequence number, so a retry could be overtaken.
-                        ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION, 1,
-                        ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG, Integer.MAX_VALUE,
-                        ProducerConfig.MAX_BLOCK_MS_CONFIG, 600_000,
-                        ProducerConfig.MAX_REQUEST_SIZE_CONFIG, 8 << 20,
-                        ProducerConfig.BUFFER_MEMORY_CONFIG, 128 << 20),
+                        ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION,
+                        1,
+                        ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG,
+                        Integer.MAX_VALUE,
+                        ProducerConfig.MAX_BLOCK_MS_CONFIG,
+                        600_000,
+                        ProducerConfig.MAX_REQUEST_SIZE_CONFIG,
+                        8 << 20,
+                        ProducerConfig.BUFFER_MEMORY_CONFIG,
+                        128 << 20),
                 new ByteArraySerializer(),
                 new ByteArraySerializer());
     }

@@ -116,7 +116,7 @@ final class KafkaSource implements Source {
                 .requestOffsets(
                         slices.stream().map(PartitionSlice::getPartition).toList(), OffsetSpec.latest());
         for (PartitionSlice slice : slices) {
-            endOffsets.partitionResult(slice.getPartition()).whenComplete((end, error) -> {
+            var unused = endOffsets.partitionResult(slice.getPartition()).whenComplete((end, error) -> {
                 if (error == null && slice.getSlice().getNextOffset() >= end.offset()) {
                     slice.getSlice().markCaughtUp();
                 }

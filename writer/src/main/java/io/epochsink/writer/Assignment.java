@@ -11,6 +11,7 @@ import java.util.List;
  *
  * @param jobUuid changes if the job is deleted and another one is created with the same name
  * @param round the alignment round
+ * @param joinSequence the sequence of the Join that the round answered
  * @param spec the job's settings, including its source options
  * @param layout the table's schema and partition spec
  * @param jobSlices all discovered slices of the job, by index; empty if {@code spec} has a fixed slice count
@@ -24,6 +25,7 @@ import java.util.List;
 public record Assignment(
         String jobUuid,
         RoundId round,
+        long joinSequence,
         JobSpec spec,
         TableLayout layout,
         List<Slice> jobSlices,

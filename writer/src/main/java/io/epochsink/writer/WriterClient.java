@@ -2,6 +2,8 @@ package io.epochsink.writer;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 
 /**
  * Hosts any number of writers, of any number of jobs. They share one stream to each coordinator node and a fixed number
@@ -16,9 +18,16 @@ public interface WriterClient extends AutoCloseable {
      *
      * @throws IOException if the data directory cannot be created, or another client has locked it
      */
-    @SuppressWarnings("DoNotCallSuggester") // Until the session layer exists.
     static WriterClient open(WriterClientConfig config) throws IOException {
-        throw new UnsupportedOperationException("The session layer is not implemented yet");
+        String description = Objects.requireNonNullElse(System.getenv("HOSTNAME"), "process") + ":"
+                + ProcessHandle.current().pid();
+        return create(ProcessResources.open(config), config.coordinators(), config.maxLogBytes(), description);
+    }
+
+    /** Creates a client on the given ports, for a test or a simulation. {@code description} is shown in job status. */
+    static WriterClient create(
+            WriterEnvironment environment, List<String> coordinators, long maxLogBytes, String description) {
+        return new DefaultWriterClient(environment, coordinators, maxLogBytes, description);
     }
 
     /**

@@ -1,12 +1,14 @@
 package io.epochsink.writer;
 
 import io.epochsink.protocol.v1.Refusal;
+import io.epochsink.protocol.v1.Report;
+import java.time.Instant;
 import java.util.List;
 
 /**
  * Receives the events of one writer, in order.
  *
- * <p>The listeners of all writers of a client share one callback thread, so a method must not block. If one throws, the
+ * <p>The {@code on} methods of all writers of a client share one callback thread, so they must not block. If one throws, the
  * exception is logged.
  */
 public interface WriterListener {
@@ -25,7 +27,22 @@ public interface WriterListener {
     /** The coordinator refused the writer, for example because it is a standby. The writer retries by itself. */
     default void onRefused(Refusal refusal) {}
 
-    /** Returns where a bad record is in the source, such as a file and line, for the message of the failed job. */
+    /**
+     * An epoch is about to close, so a source that batches can append what it holds, without blocking. It runs on a log
+     * thread, and delays the epoch.
+     */
+    default void beforeEpochClose() {}
+
+    /** A Join is about to be sent. For tracing: it runs on the thread that sends heartbeats, and must be quick. */
+    default void beforeJoin(long sequence) {}
+
+    /** A Report is about to be sent. For tracing: it runs on the thread that sends heartbeats, and must be quick. */
+    default void beforeReport(Report report, Instant scheduledCloseTime) {}
+
+    /**
+     * Returns where a bad record is in the source, such as a file and line, for the message of the failed job. It runs
+     * on a log thread, and may read the source.
+     */
     default String describeRecord(SliceWriter slice, long offset) {
         return "slice " + slice.getName() + ", offset " + offset;
     }

@@ -1,0 +1,96 @@
+package io.epochsink.writer;
+
+import io.epochsink.writer.log.AppendStatus;
+import io.epochsink.writer.log.SliceAppender;
+import java.util.concurrent.CompletableFuture;
+
+/** The public view of a slice's appender. */
+final class DefaultSliceWriter implements SliceWriter {
+    private final SliceAppender appender;
+    private final String name;
+    private final String identity;
+
+    DefaultSliceWriter(SliceAppender appender, String name, String identity) {
+        this.appender = appender;
+        this.name = name;
+        this.identity = identity;
+    }
+
+    @Override
+    public int getSlice() {
+        return appender.getSlice();
+    }
+
+    @Override
+    public String getName() {
+        return name;
+    }
+
+    @Override
+    public String getIdentity() {
+        return identity;
+    }
+
+    @Override
+    public long getNextOffset() {
+        return appender.getNextOffset();
+    }
+
+    @Override
+    public long getSavedOffset() {
+        return appender.getSavedOffset();
+    }
+
+    @Override
+    public boolean isRevoked() {
+        return appender.isClosed();
+    }
+
+    @Override
+    public AppendResult tryAppend(long offset, long nextOffset, Payload payload) {
+        return toResult(
+                appender.tryAppend(offset, nextOffset, payload.encoding, payload.bytes, payload.start, payload.length));
+    }
+
+    @Override
+    public boolean append(long offset, long nextOffset, Payload payload) throws InterruptedException {
+        return appender.append(offset, nextOffset, payload.encoding, payload.bytes, payload.start, payload.length)
+                == AppendStatus.APPENDED;
+    }
+
+    @Override
+    public AppendResult tryAdvance(long nextOffset) {
+        return toResult(appender.tryAdvance(nextOffset));
+    }
+
+    @Override
+    public void markCaughtUp() {
+        appender.markCaughtUp();
+    }
+
+    @Override
+    public CompletableFuture<Void> whenWritable() {
+        return appender.whenWritable();
+    }
+
+    @Override
+    public CompletableFuture<Void> whenSaved(long offset) {
+        return appender.whenSaved(offset)
+                .thenCompose(isSaved -> isSaved
+                        ? CompletableFuture.completedFuture(null)
+                        : CompletableFuture.failedFuture(new SliceRevokedException(getSlice(), getSavedOffset())));
+    }
+
+    @Override
+    public String toString() {
+        return "SliceWriter[" + name + "]";
+    }
+
+    private static AppendResult toResult(AppendStatus status) {
+        return switch (status) {
+            case APPENDED -> AppendResult.APPENDED;
+            case LOG_FULL -> AppendResult.LOG_FULL;
+            case REVOKED -> AppendResult.REVOKED;
+        };
+    }
+}

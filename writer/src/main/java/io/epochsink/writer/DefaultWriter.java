@@ -1,0 +1,116 @@
+package io.epochsink.writer;
+
+import io.epochsink.protocol.runtime.EventLoop;
+import io.epochsink.protocol.v1.Slice;
+import io.epochsink.writer.log.LogStatistics;
+import io.epochsink.writer.log.WriterLog;
+import io.epochsink.writer.session.SessionCounters;
+import io.epochsink.writer.session.SessionHost;
+import io.epochsink.writer.session.WriterSession;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Passes an application's calls to the writer's session on the event loop. */
+final class DefaultWriter implements Writer {
+    private final WriterEnvironment environment;
+    private final EventLoop loop;
+    private final SessionHost host;
+    private final WriterSession session;
+    private final WriterLog log;
+    private final Runnable onClosed;
+    // Whether the appended records were saved before the timeout of a close.
+    private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
+    private @Nullable CompletableFuture<Boolean> closed;
+
+    DefaultWriter(
+            WriterEnvironment environment, SessionHost host, WriterSession session, WriterLog log, Runnable onClosed) {
+        this.environment = environment;
+        this.host = host;
+        this.session = session;
+        this.log = log;
+        this.onClosed = onClosed;
+        loop = environment.session().loop();
+    }
+
+    @Override
+    public String getJobName() {
+        return session.getJobName();
+    }
+
+    @Override
+    public String getWriterId() {
+        return session.getWriterId();
+    }
+
+    @Override
+    public void addSlices(List<Slice> slices) {
+        List<Slice> copy = List.copyOf(slices);
+        loop.execute(() -> session.addSlices(copy));
+    }
+
+    @Override
+    public void failJob(String reason) {
+        loop.execute(() -> session.failJob(reason));
+    }
+
+    @Override
+    public WriterStatistics getStatistics() {
+        LogStatistics logStatistics = log.getStatistics();
+        SessionCounters counters = session.getCounters();
+        return new WriterStatistics(
+                counters.isMember.get(),
+                logStatistics.sliceCount(),
+                counters.savedEpoch.get(),
+                logStatistics.bytes(),
+                logStatistics.maxBytes(),
+                logStatistics.appendedRecordCount(),
+                logStatistics.appendedBytes(),
+                logStatistics.fullCount(),
+                counters.savedRecordCount.get(),
+                counters.deadLetterCount.get(),
+                counters.stagedFileCount.get(),
+                counters.stagedBytes.get(),
+                counters.joinCount.get(),
+                counters.roundCount.get(),
+                counters.refusalCount.get());
+    }
+
+    @Override
+    public CompletableFuture<Boolean> close(Duration timeout) {
+        synchronized (this) {
+            if (closed != null) {
+                return closed.copy();
+            }
+        }
+        return drain(timeout).thenComposeAsync(ignored -> leave(), loop);
+    }
+
+    /** Stops appends, and returns a future that completes when they are saved, or after {@code timeout}. */
+    CompletableFuture<Boolean> drain(Duration timeout) {
+        CompletableFuture<Boolean> saved = log.stopAppends();
+        loop.whenComplete(saved, drained::complete, drained::completeExceptionally);
+        loop.schedule(timeout, () -> drained.complete(saved.getNow(false)));
+        return drained;
+    }
+
+    /** Leaves the job and closes the log, once. It runs on the event loop, after {@link #drain}. */
+    synchronized CompletableFuture<Boolean> leave() {
+        if (closed == null) {
+            host.removeSession(session);
+            closed = session.closeLog()
+                    .thenApplyAsync(
+                            ignored -> {
+                                onClosed.run();
+                                return drained.join();
+                            },
+                            environment.callbackExecutor());
+        }
+        return closed;
+    }
+
+    void syncLog() {
+        log.sync();
+    }
+}

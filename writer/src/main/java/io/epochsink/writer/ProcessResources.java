@@ -1,0 +1,70 @@
+package io.epochsink.writer;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.epochsink.protocol.runtime.ThreadEventLoop;
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.writer.log.FileLogDisk;
+import io.epochsink.writer.session.SessionContext;
+import io.epochsink.writer.staging.ParquetEpochStager;
+import io.epochsink.writer.transport.GrpcTransport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** The threads, sockets and files of a client in production. Their number does not depend on that of its writers. */
+final class ProcessResources {
+    private static final int MAX_LOG_THREAD_COUNT = 4;
+    private static final Duration LEAVE_DELIVERY_TIMEOUT = Duration.ofSeconds(1);
+
+    private ProcessResources() {}
+
+    static WriterEnvironment open(WriterClientConfig config) throws IOException {
+        config.coordinators().forEach(config.security()::checkAddress);
+        DataDirectory directory = DataDirectory.lock(config.dataDirectory());
+        ObjectStorage storage;
+        try {
+            storage = ObjectStorage.create(config.storageProperties());
+        } catch (RuntimeException error) {
+            directory.close();
+            throw error;
+        }
+        ParquetEpochStager stager = ParquetEpochStager.create(storage);
+        ThreadEventLoop loop = new ThreadEventLoop("epochsink-session");
+        GrpcTransport transport = new GrpcTransport(loop, config.security());
+        // At least two, so that one writer's recovery or large epoch does not delay all others.
+        int logThreadCount = Math.max(2, Math.min(MAX_LOG_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
+        ExecutorService logExecutor = createExecutor("epochsink-log-%d", logThreadCount);
+        ExecutorService callbackExecutor = createExecutor("epochsink-callback-%d", 1);
+        ExecutorService syncExecutor = createExecutor("epochsink-sync-%d", 1);
+        return new WriterEnvironment(
+                new SessionContext(loop, transport, stager, logExecutor, new SplittableRandom()),
+                (jobName, writerId) -> new FileLogDisk(directory.getLogDirectory(jobName, writerId)),
+                callbackExecutor,
+                syncExecutor,
+                () -> {
+                    transport.close(LEAVE_DELIVERY_TIMEOUT);
+                    loop.close();
+                    stager.close();
+                    storage.close();
+                    logExecutor.shutdown();
+                    callbackExecutor.shutdown();
+                    syncExecutor.shutdown();
+                    directory.close();
+                });
+    }
+
+    private static ExecutorService createExecutor(String nameFormat, int threadCount) {
+        return new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                new ThreadFactoryBuilder().setNameFormat(nameFormat).setDaemon(true).build(),
+                new ThreadPoolExecutor.DiscardPolicy());
+    }
+}

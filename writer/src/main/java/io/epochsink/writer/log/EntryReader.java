@@ -1,0 +1,159 @@
+package io.epochsink.writer.log;
+
+import io.epochsink.writer.staging.RecordEncoding;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the frames of a list of extents, in the format of {@link FrameBuilder}. Bad bytes cause an IOException. */
+final class EntryReader implements Closeable {
+    private static final RecordEncoding[] ENCODINGS = RecordEncoding.values();
+
+    // The current entry.
+    int slice;
+    long startOffset;
+    long offset;
+    long endOffset;
+    private int kind;
+    private int payloadStart;
+
+    private final LogDisk disk;
+    private final List<Extent> extents;
+    private final byte[] frameHeader = new byte[FrameBuilder.HEADER_BYTES];
+    private int extentIndex = -1;
+    private long framePosition;
+    private LogDisk.@Nullable FileReader file;
+    private byte[] body = new byte[0];
+    private ByteBuffer payload = ByteBuffer.wrap(body);
+    private int bodyLength;
+    private int bodyIndex;
+
+    EntryReader(LogDisk disk, List<Extent> extents) {
+        this.disk = disk;
+        this.extents = extents;
+    }
+
+    /** Loads and verifies the next frame, and returns false if there is none. */
+    boolean nextFrame() throws IOException {
+        if (!hasNextFrame()) {
+            return false;
+        }
+        if (extentIndex < 0 || framePosition == extents.get(extentIndex).end()) {
+            close();
+            framePosition = extents.get(++extentIndex).start();
+        }
+        Extent extent = extents.get(extentIndex);
+        readBytes(extent, framePosition, frameHeader, frameHeader.length);
+        ByteBuffer header = ByteBuffer.wrap(frameHeader);
+        int length = header.getInt();
+        long bodyPosition = framePosition + frameHeader.length;
+        if (length <= 0 || length > FrameBuilder.MAX_BODY_BYTES || length > extent.end() - bodyPosition) {
+            throw createError("an invalid length of " + length);
+        }
+        if (body.length < length) {
+            body = new byte[length + length / 8];
+            payload = ByteBuffer.wrap(body);
+        }
+        readBytes(extent, bodyPosition, body, length);
+        if (header.getInt() != FrameBuilder.computeChecksum(extent.header(), body, 0, length)) {
+            throw createError("a wrong checksum");
+        }
+        framePosition = bodyPosition + length;
+        bodyLength = length;
+        bodyIndex = 0;
+        return true;
+    }
+
+    boolean hasNextFrame() {
+        return extentIndex + 1 < extents.size()
+                || (extentIndex >= 0 && framePosition < extents.get(extentIndex).end());
+    }
+
+    /** Moves to the next entry of the current frame, and returns false if there is none. */
+    boolean nextEntry() throws IOException {
+        if (bodyIndex == bodyLength) {
+            return false;
+        }
+        slice = (int) readVarint(Integer.MAX_VALUE);
+        kind = (int) readVarint(ENCODINGS.length);
+        startOffset = readVarint(Long.MAX_VALUE);
+        offset = startOffset + readVarint(Long.MAX_VALUE - startOffset);
+        endOffset = offset + readVarint(Long.MAX_VALUE - offset);
+        int payloadLength = (int) readVarint(Integer.MAX_VALUE);
+        if (endOffset == offset || payloadLength > bodyLength - bodyIndex) {
+            throw createError("an invalid entry");
+        }
+        payloadStart = bodyIndex;
+        bodyIndex += payloadLength;
+        return true;
+    }
+
+    boolean isHole() {
+        return kind == FrameBuilder.HOLE_KIND;
+    }
+
+    RecordEncoding getEncoding() {
+        return ENCODINGS[kind - 1];
+    }
+
+    int getPayloadLength() {
+        return bodyIndex - payloadStart;
+    }
+
+    ByteBuffer getPayload() {
+        return payload.limit(bodyIndex).position(payloadStart);
+    }
+
+    /** Returns the index of the extent of the current frame, or -1 before the first. */
+    int getExtentIndex() {
+        return extentIndex;
+    }
+
+    /** Returns the position after the current frame in its segment. */
+    long getFrameEnd() {
+        return framePosition;
+    }
+
+    @Override
+    public void close() throws IOException {
+        LogDisk.FileReader openFile = file;
+        file = null;
+        if (openFile != null) {
+            openFile.close();
+        }
+    }
+
+    private void readBytes(Extent extent, long position, byte[] target, int length) throws IOException {
+        ByteBuffer memoryFrame = extent.memoryFrame();
+        if (memoryFrame != null) {
+            memoryFrame.get((int) (position - extent.start()), target, 0, length);
+            return;
+        }
+        if (file == null) {
+            file = disk.openFile(Segment.getFileName(extent.segmentId()));
+        }
+        file.readFully(position, target, length);
+    }
+
+    private long readVarint(long maxValue) throws IOException {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE - 1 && bodyIndex < bodyLength; shift += 7) {
+            byte part = body[bodyIndex++];
+            value |= (long) (part & 0x7F) << shift;
+            if (part >= 0) {
+                if (value > maxValue) {
+                    break;
+                }
+                return value;
+            }
+        }
+        throw createError("an invalid varint");
+    }
+
+    private IOException createError(String problem) {
+        String name = Segment.getFileName(extents.get(extentIndex).segmentId());
+        return new IOException("Log segment " + name + " has a frame with " + problem + " near byte " + framePosition);
+    }
+}

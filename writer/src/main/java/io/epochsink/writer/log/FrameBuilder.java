@@ -1,0 +1,109 @@
+package io.epochsink.writer.log;
+
+import io.epochsink.writer.staging.RecordEncoding;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects entries into a frame, the unit of writing, checksumming and cutting epochs.
+ *
+ * <p>A frame is the length of its body (4 bytes, big-endian), the body's CRC-32C XOR the segment header's checksum (4),
+ * and the body. The body is a sequence of entries, each made of six unsigned varints and a payload: the slice, the kind
+ * (0 for a hole, otherwise the encoding's ordinal plus 1), the start offset of the entry's range, the distance from there
+ * to the record's offset, the distance from there to the range's end, and the payload's length.
+ */
+final class FrameBuilder {
+    static final int HEADER_BYTES = 8;
+    static final int MAX_ENTRY_HEADER_BYTES = 5 + 1 + 9 + 9 + 9 + 5;
+    static final int TARGET_BYTES = 64 << 10;
+    static final int MAX_BODY_BYTES = TARGET_BYTES + MAX_ENTRY_HEADER_BYTES + WriterLog.MAX_PAYLOAD_BYTES;
+    static final int HOLE_KIND = 0;
+
+    // An epoch of one frame stays within the limit on files per report, even with a partition for each record.
+    private static final int MAX_ENTRY_COUNT = 512;
+    private static final int INITIAL_CAPACITY = 1 << 10;
+    private static final int MAX_RETAINED_CAPACITY = 2 * TARGET_BYTES;
+
+    private final int targetBytes;
+    private byte[] bytes = new byte[INITIAL_CAPACITY];
+    private int size = HEADER_BYTES;
+    private int entryCount;
+
+    FrameBuilder(long segmentBytes) {
+        targetBytes = (int) Math.min(TARGET_BYTES, segmentBytes);
+    }
+
+    static int computeChecksum(SegmentHeader header, byte[] body, int start, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(body, start, length);
+        return (int) crc.getValue() ^ header.checksum();
+    }
+
+    /** Adds a record, or a hole if {@code encoding} is null, and returns by how many bytes {@link #getSize} grew. */
+    int addEntry(
+            int slice,
+            long startOffset,
+            long offset,
+            long endOffset,
+            @Nullable RecordEncoding encoding,
+            byte[] payload,
+            int start,
+            int length) {
+        int previousSize = getSize();
+        int capacity = size + MAX_ENTRY_HEADER_BYTES + length;
+        if (capacity > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Math.max(capacity, Math.min(2 * bytes.length, MAX_RETAINED_CAPACITY)));
+        }
+        putVarint(slice);
+        putVarint(getKind(encoding));
+        putVarint(startOffset);
+        putVarint(offset - startOffset);
+        putVarint(endOffset - offset);
+        putVarint(length);
+        System.arraycopy(payload, start, bytes, size, length);
+        size += length;
+        entryCount++;
+        return size - previousSize;
+    }
+
+    boolean isFull() {
+        return size >= targetBytes || entryCount >= MAX_ENTRY_COUNT;
+    }
+
+    /** Returns the size of the frame, or 0 if it has no entry. */
+    int getSize() {
+        return entryCount == 0 ? 0 : size;
+    }
+
+    /** Fills in the frame's header, and returns an array whose first {@link #getSize} bytes are the frame. */
+    byte[] finishFrame(SegmentHeader header) {
+        int bodyLength = size - HEADER_BYTES;
+        ByteBuffer.wrap(bytes).putInt(bodyLength).putInt(computeChecksum(header, bytes, HEADER_BYTES, bodyLength));
+        return bytes;
+    }
+
+    void clear() {
+        if (bytes.length > MAX_RETAINED_CAPACITY) {
+            bytes = new byte[INITIAL_CAPACITY];
+        }
+        size = HEADER_BYTES;
+        entryCount = 0;
+    }
+
+    @SuppressWarnings("EnumOrdinal") // RecordEncoding guarantees stable ordinals, and a stored fixture tests them.
+    private static int getKind(@Nullable RecordEncoding encoding) {
+        return encoding == null ? HOLE_KIND : encoding.ordinal() + 1;
+    }
+
+    private void putVarint(long value) {
+        int index = size;
+        long remainder = value;
+        for (; remainder >= 0x80; remainder >>>= 7) {
+            bytes[index++] = (byte) (remainder | 0x80);
+        }
+        bytes[index] = (byte) remainder;
+        size = index + 1;
+    }
+}

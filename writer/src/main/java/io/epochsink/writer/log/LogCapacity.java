@@ -1,0 +1,34 @@
+package io.epochsink.writer.log;
+
+/**
+ * Decides whether a log has space for an entry.
+ *
+ * <p>Any slice may use the first three quarters. The rest is divided equally, so that a busy slice that takes all freed
+ * space cannot starve the others, and a slice that is gained by a writer with a full log is read at once.
+ */
+record LogCapacity(long maxBytes) {
+    private static final long MAX_SEGMENT_BYTES = 4 << 20;
+    private static final long MAX_MEMORY_BYTES = 1 << 20;
+    private static final int MAX_OVERHEAD_BYTES =
+            SegmentHeader.BYTES + FrameBuilder.HEADER_BYTES + FrameBuilder.MAX_ENTRY_HEADER_BYTES;
+
+    /** Returns the size at which a segment is sealed. Saved records in the active segment take less than this. */
+    long getSegmentBytes() {
+        return Math.min(MAX_SEGMENT_BYTES, maxBytes / 8);
+    }
+
+    boolean hasSpace(SegmentStore store, long sliceBytes, int sliceCount, int payloadLength) {
+        if (store.getMemoryBytes() >= MAX_MEMORY_BYTES) {
+            // The disk is failing. Twice the limit leaves each slice a share here too.
+            return store.getMemoryBytes() < 2 * MAX_MEMORY_BYTES
+                    && sliceBytes < MAX_MEMORY_BYTES / sliceCount
+                    && store.getTotalBytes() + MAX_OVERHEAD_BYTES + payloadLength <= maxBytes;
+        }
+        long reservedBytes = maxBytes / 4;
+        long newTotalBytes = store.getTotalBytes() + MAX_OVERHEAD_BYTES + payloadLength;
+        return newTotalBytes <= maxBytes - reservedBytes
+                || (newTotalBytes <= maxBytes && sliceBytes <= reservedBytes / sliceCount)
+                // Waiting frees nothing in this case, so a record that is larger than the log is admitted.
+                || store.getTotalBytes() < getSegmentBytes();
+    }
+}

@@ -1,0 +1,39 @@
+package io.epochsink.writer.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.epochsink.protocol.v1.Align;
+import io.epochsink.protocol.v1.Slice;
+
+/**
+ * What the slice indexes of a segment refer to.
+ *
+ * <p>The job UUID is not enough: a slice that was added but never committed is forgotten when coordinator state is lost,
+ * and its index may then be given to another file. So a segment also holds a digest of the slice list.
+ */
+record LogIdentity(String jobUuid, int sliceCount, long sliceDigest) {
+    static LogIdentity of(Align align) {
+        return of(align, align.getSlicesCount());
+    }
+
+    private static LogIdentity of(Align align, int sliceCount) {
+        Hasher hasher = Hashing.murmur3_128().newHasher().putInt(align.getSpec().getFixedSliceCount());
+        for (Slice slice : align.getSlicesList().subList(0, sliceCount)) {
+            putText(hasher, slice.getName());
+            putText(hasher, slice.getIdentity());
+        }
+        return new LogIdentity(align.getJobUuid(), sliceCount, hasher.hash().asLong());
+    }
+
+    /** Returns whether {@code align} is of the same job, and its slice list starts with this one. */
+    boolean isPrefixOf(Align align) {
+        return sliceCount >= 0 && sliceCount <= align.getSlicesCount() && equals(of(align, sliceCount));
+    }
+
+    private static void putText(Hasher hasher, String text) {
+        byte[] bytes = text.getBytes(UTF_8);
+        hasher.putInt(bytes.length).putBytes(bytes);
+    }
+}

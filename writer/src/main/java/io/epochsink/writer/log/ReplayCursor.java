@@ -1,0 +1,64 @@
+package io.epochsink.writer.log;
+
+import io.epochsink.writer.staging.RecordCursor;
+import io.epochsink.writer.staging.RecordEncoding;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** Returns the records of a list of extents that continue each slice from its start offset. */
+final class ReplayCursor implements RecordCursor {
+    private final EntryReader reader;
+    private final SliceOffsets offsets;
+
+    ReplayCursor(LogDisk disk, List<Extent> extents, SliceOffsets startOffsets) {
+        reader = new EntryReader(disk, extents);
+        offsets = startOffsets.copy();
+    }
+
+    @Override
+    public boolean next() {
+        try {
+            do {
+                while (reader.nextEntry()) {
+                    if (offsets.followEntry(reader) >= 0) {
+                        return true;
+                    }
+                }
+            } while (reader.nextFrame());
+            return false;
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+    }
+
+    @Override
+    public int getSlice() {
+        return reader.slice;
+    }
+
+    @Override
+    public long getOffset() {
+        return reader.offset;
+    }
+
+    @Override
+    public RecordEncoding getEncoding() {
+        return reader.getEncoding();
+    }
+
+    @Override
+    public ByteBuffer getPayload() {
+        return reader.getPayload();
+    }
+
+    @Override
+    public void close() {
+        try {
+            reader.close();
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+    }
+}

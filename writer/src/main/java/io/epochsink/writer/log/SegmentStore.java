@@ -1,0 +1,185 @@
+package io.epochsink.writer.log;
+
+import io.epochsink.writer.staging.RecordEncoding;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The segments of a log, oldest first, and the frame that is being filled. It is guarded by the log's lock. */
+final class SegmentStore {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentStore.class);
+
+    private final String writerName;
+    private final LogDisk disk;
+    private final long segmentBytes;
+    private final List<Segment> segments = new ArrayList<>();
+    private final FrameBuilder frame;
+    private @Nullable SegmentHeader header;
+    private @Nullable Segment active;
+    private long nextSegmentId;
+    private long totalBytes;
+    private long memoryBytes;
+    private boolean isListed;
+    private boolean isDiskFailing;
+
+    SegmentStore(String writerName, LogDisk disk, long segmentBytes) {
+        this.writerName = writerName;
+        this.disk = disk;
+        this.segmentBytes = segmentBytes;
+        frame = new FrameBuilder(segmentBytes);
+    }
+
+    /** Loads the segments of an earlier process. They get no further frames, so a torn end is never overwritten. */
+    void recoverSegments() {
+        try {
+            long[] ids = disk.listFiles().stream()
+                    .flatMapToLong(name -> Segment.parseFileName(name).stream())
+                    .sorted()
+                    .toArray();
+            isListed = true;
+            for (long id : ids) {
+                nextSegmentId = id + 1;
+                recoverSegment(id);
+            }
+        } catch (IOException error) {
+            LOG.warn("{} cannot list its log, and reads its source again: {}", writerName, error.toString());
+        }
+    }
+
+    private void recoverSegment(long id) {
+        try {
+            Segment segment = Segment.recover(disk, id);
+            segments.add(segment);
+            totalBytes += segment.getSize();
+        } catch (IOException error) {
+            LOG.warn("{} deletes unreadable segment {}: {}", writerName, Segment.getFileName(id), error.toString());
+            deleteFile(id);
+        }
+    }
+
+    /** Ends the active segment. Later segments belong to {@code identity}. */
+    void switchIdentity(LogIdentity identity) {
+        sealActiveSegment();
+        header = SegmentHeader.of(identity);
+    }
+
+    void sealActiveSegment() {
+        flushFrame();
+        active = null;
+    }
+
+    /** Adds an entry that starts at the appender's next offset. A null {@code encoding} makes it a hole. */
+    void addEntry(
+            SliceAppender appender,
+            long offset,
+            long endOffset,
+            @Nullable RecordEncoding encoding,
+            byte[] payload,
+            int start,
+            int length) {
+        Segment segment = active != null ? active : startSegment();
+        OffsetRun run = appender.run;
+        if (run == null || run.segmentId != segment.id) {
+            run = segment.startRun(appender.getSlice(), appender.nextOffset);
+            appender.run = run;
+        }
+        int size = frame.addEntry(run.slice, run.endOffset, offset, endOffset, encoding, payload, start, length);
+        run.endOffset = endOffset;
+        run.byteCount += size;
+        appender.nextOffset = endOffset;
+        appender.logBytes += size;
+        totalBytes += size;
+        if (frame.isFull()) {
+            flushFrame();
+        }
+    }
+
+    private Segment startSegment() {
+        Segment segment = new Segment(nextSegmentId++, Objects.requireNonNull(header));
+        if (!isListed) {
+            deleteFile(segment.id);
+        }
+        segments.add(segment);
+        totalBytes += SegmentHeader.BYTES;
+        active = segment;
+        return segment;
+    }
+
+    /** Writes the current frame. A frame that the disk refuses stays in memory until it is saved. */
+    void flushFrame() {
+        Segment segment = active;
+        int size = frame.getSize();
+        if (segment == null || size == 0) {
+            return;
+        }
+        try {
+            segment.writeFrame(disk, frame.finishFrame(segment.header), size);
+            isDiskFailing = false;
+        } catch (IOException error) {
+            if (!isDiskFailing) {
+                LOG.warn("{} cannot write its log, and continues with backpressure: {}", writerName, error.toString());
+            }
+            isDiskFailing = true;
+            memoryBytes += size;
+        }
+        frame.clear();
+        if (isDiskFailing || segment.getSize() >= segmentBytes) {
+            active = null;
+        }
+    }
+
+    /** Returns all written frames after {@code start}. */
+    List<Extent> getExtents(LogPosition start) {
+        List<Extent> extents = new ArrayList<>();
+        for (Segment segment : segments) {
+            if (segment.id >= start.segmentId()) {
+                segment.addExtents(segment.id == start.segmentId() ? start.position() : SegmentHeader.BYTES, extents);
+            }
+        }
+        return extents;
+    }
+
+    /** Deletes the sealed segments that {@code isGarbage} accepts, which is called once for each, oldest first. */
+    boolean deleteSegments(Predicate<Segment> isGarbage) {
+        List<Segment> candidates = List.copyOf(segments);
+        segments.clear();
+        for (Segment segment : candidates) {
+            if (segment != active && isGarbage.test(segment)) {
+                totalBytes -= segment.getSize();
+                memoryBytes -= segment.getMemoryBytes();
+                deleteFile(segment.id);
+            } else {
+                segments.add(segment);
+            }
+        }
+        return segments.size() < candidates.size();
+    }
+
+    List<Segment> getSegments() {
+        return segments;
+    }
+
+    long getTotalBytes() {
+        return totalBytes;
+    }
+
+    /** Returns the size of the frames that the disk refused. */
+    long getMemoryBytes() {
+        return memoryBytes;
+    }
+
+    private void deleteFile(long id) {
+        try {
+            disk.delete(Segment.getFileName(id));
+        } catch (IOException error) {
+            if (!isDiskFailing) {
+                LOG.warn("{} cannot delete segment {}: {}", writerName, Segment.getFileName(id), error.toString());
+            }
+        }
+    }
+}

@@ -1,0 +1,186 @@
+package io.epochsink.writer.log;
+
+import io.epochsink.writer.staging.RecordEncoding;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The only way to extend one slice in a log. It is thread-safe: the log's lock guards its fields. */
+public final class SliceAppender {
+    private static final byte[] NO_BYTES = {};
+    // A source that has stopped confirming the end of a slice may be disconnected, so the slice is no longer idle.
+    private static final Duration MIN_CAUGHT_UP_VALIDITY = Duration.ofSeconds(10);
+
+    long nextOffset;
+    long logBytes;
+
+    @Nullable
+    OffsetRun run;
+
+    private final WriterLog log;
+    private final int slice;
+    private final LogIdentity identity;
+    private final CompletableFuture<Void> firstRead = new CompletableFuture<>();
+    private final NavigableMap<Long, CompletableFuture<Boolean>> savedFutures = new TreeMap<>();
+    private @Nullable CompletableFuture<Void> writable;
+    private long savedOffset;
+    private boolean isRevoked;
+    private boolean isCaughtUp;
+    private long firstCaughtUpNanos;
+    private long lastCaughtUpNanos;
+
+    SliceAppender(WriterLog log, LogIdentity identity, int slice, long nextOffset) {
+        this.log = log;
+        this.identity = identity;
+        this.slice = slice;
+        this.nextOffset = nextOffset;
+    }
+
+    public int getSlice() {
+        return slice;
+    }
+
+    public long getNextOffset() {
+        synchronized (log) {
+            return nextOffset;
+        }
+    }
+
+    public long getSavedOffset() {
+        synchronized (log) {
+            return savedOffset;
+        }
+    }
+
+    /** Returns whether appends are refused for good. */
+    public boolean isClosed() {
+        synchronized (log) {
+            return isRevoked || log.isStopped();
+        }
+    }
+
+    public AppendStatus tryAppend(
+            long offset, long endOffset, RecordEncoding encoding, byte[] payload, int start, int length) {
+        synchronized (log) {
+            if (isClosed()) {
+                return AppendStatus.REVOKED;
+            }
+            if (offset < nextOffset || endOffset <= offset || length > WriterLog.MAX_PAYLOAD_BYTES) {
+                throw new IllegalArgumentException("Cannot append " + length + " bytes at offset " + offset
+                        + " with next offset " + endOffset + " to slice " + slice + ", which continues at offset "
+                        + nextOffset);
+            }
+            isCaughtUp = false;
+            return log.tryAddEntry(this, offset, endOffset, encoding, payload, start, length)
+                    ? AppendStatus.APPENDED
+                    : refuseAppend();
+        }
+    }
+
+    /** Like {@link #tryAppend}, but waits for space. */
+    public AppendStatus append(
+            long offset, long endOffset, RecordEncoding encoding, byte[] payload, int start, int length)
+            throws InterruptedException {
+        synchronized (log) {
+            AppendStatus status;
+            while ((status = tryAppend(offset, endOffset, encoding, payload, start, length)) == AppendStatus.LOG_FULL) {
+                log.wait();
+            }
+            return status;
+        }
+    }
+
+    /** Records that the slice has no record before {@code endOffset} that was not appended. */
+    public AppendStatus tryAdvance(long endOffset) {
+        synchronized (log) {
+            if (isClosed()) {
+                return AppendStatus.REVOKED;
+            }
+            return endOffset <= nextOffset || log.tryAddEntry(this, nextOffset, endOffset, null, NO_BYTES, 0, 0)
+                    ? AppendStatus.APPENDED
+                    : refuseAppend();
+        }
+    }
+
+    public void markCaughtUp() {
+        synchronized (log) {
+            lastCaughtUpNanos = log.getNanoTime();
+            if (!isCaughtUp) {
+                isCaughtUp = true;
+                firstCaughtUpNanos = lastCaughtUpNanos;
+            }
+        }
+        firstRead.complete(null);
+    }
+
+    /** Returns a future that completes when the slice is first caught up. */
+    public CompletableFuture<Void> whenFirstCaughtUp() {
+        return firstRead;
+    }
+
+    /** Returns a future that completes when space was freed after the last refused append. */
+    public CompletableFuture<Void> whenWritable() {
+        synchronized (log) {
+            return writable != null ? writable : CompletableFuture.completedFuture(null);
+        }
+    }
+
+    /** Returns a future of true when the saved offset exceeds {@code offset}, or of false if this is revoked first. */
+    public CompletableFuture<Boolean> whenSaved(long offset) {
+        synchronized (log) {
+            if (offset < savedOffset || isRevoked) {
+                return CompletableFuture.completedFuture(offset < savedOffset);
+            }
+            return savedFutures.computeIfAbsent(offset, key -> new CompletableFuture<>());
+        }
+    }
+
+    LogIdentity getIdentity() {
+        return identity;
+    }
+
+    boolean isIdle(Duration timeout) {
+        long nowNanos = log.getNanoTime();
+        return isCaughtUp
+                && nowNanos - firstCaughtUpNanos >= timeout.toNanos()
+                && nowNanos - lastCaughtUpNanos <= Math.max(timeout.toNanos(), MIN_CAUGHT_UP_VALIDITY.toNanos());
+    }
+
+    void markSaved(long offset) {
+        savedOffset = Math.max(savedOffset, offset);
+        completeSavedFutures(savedFutures.headMap(savedOffset, false), true);
+    }
+
+    void revoke() {
+        isRevoked = true;
+        completeSavedFutures(savedFutures, false);
+        signalWritable();
+    }
+
+    void signalWritable() {
+        CompletableFuture<Void> future = writable;
+        writable = null;
+        if (future != null) {
+            log.runCallback(() -> future.complete(null));
+        }
+    }
+
+    private AppendStatus refuseAppend() {
+        if (writable == null || writable.isDone()) {
+            writable = new CompletableFuture<>();
+        }
+        return AppendStatus.LOG_FULL;
+    }
+
+    private void completeSavedFutures(NavigableMap<Long, CompletableFuture<Boolean>> futures, boolean isSaved) {
+        if (!futures.isEmpty()) {
+            List<CompletableFuture<Boolean>> completed = new ArrayList<>(futures.values());
+            futures.clear();
+            log.runCallback(() -> completed.forEach(future -> future.complete(isSaved)));
+        }
+    }
+}

@@ -1,0 +1,228 @@
+package io.epochsink.writer.log;
+
+import io.epochsink.protocol.v1.Align;
+import io.epochsink.protocol.v1.WriterAssignment;
+import io.epochsink.writer.staging.RecordEncoding;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One writer's log. It is thread-safe; its monitor is the log's lock, and is held during disk writes. */
+public final class WriterLog {
+    public static final int MAX_JOB_UUID_BYTES = 64;
+    static final int MAX_PAYLOAD_BYTES = 4 << 20;
+
+    private static final Logger LOG = LoggerFactory.getLogger(WriterLog.class);
+
+    private final String writerName;
+    private final LogDisk disk;
+    private final LogCapacity capacity;
+    private final LongSupplier nanoClock;
+    private final Executor callbackExecutor;
+    private final SegmentStore store;
+    private final NavigableMap<Integer, SliceAppender> appenders = new TreeMap<>();
+    private boolean isStopped;
+    private long appendedRecordCount;
+    private long appendedBytes;
+    private long fullCount;
+
+    /**
+     * Creates a log without touching the disk. {@link #recover} is the first call.
+     *
+     * @param callbackExecutor completes the appenders' futures; it must not run a task on the calling thread
+     */
+    public WriterLog(
+            String writerName, LogDisk disk, long maxBytes, LongSupplier nanoClock, Executor callbackExecutor) {
+        this.writerName = writerName;
+        this.disk = disk;
+        this.capacity = new LogCapacity(maxBytes);
+        this.nanoClock = nanoClock;
+        this.callbackExecutor = callbackExecutor;
+        store = new SegmentStore(writerName, disk, capacity.getSegmentBytes());
+    }
+
+    /** Loads what is readable of an earlier process's log. */
+    public synchronized void recover() {
+        store.recoverSegments();
+    }
+
+    /**
+     * Follows each assigned slice through the log from its resume offset, and deletes the segments that add nothing. An
+     * appender is kept only if it continues exactly where that replay ends. Cutters of earlier rewinds become invalid.
+     */
+    public synchronized Rewind rewind(Align align, WriterAssignment assignment) {
+        int[] slices = assignment.getSlicesList().stream().mapToInt(Integer::intValue).toArray();
+        SliceOffsets resumeOffsets = new SliceOffsets(
+                slices, assignment.getResumeOffsetsList().stream().mapToLong(Long::longValue).toArray());
+        LogIdentity identity = LogIdentity.of(align);
+        store.switchIdentity(identity);
+
+        Map<LogIdentity, Boolean> compatibility = new HashMap<>(Map.of(identity, true));
+        SliceOffsets endOffsets = resumeOffsets.copy();
+        store.deleteSegments(segment ->
+                !isCompatible(segment.header.identity(), align, compatibility) || !followRuns(segment, endOffsets));
+
+        NavigableMap<Integer, SliceAppender> previous = new TreeMap<>(appenders);
+        List<SliceAppender> created = new ArrayList<>();
+        appenders.clear();
+        for (int index = 0; index < slices.length; index++) {
+            SliceAppender appender = previous.get(slices[index]);
+            if (appender != null && !isCompatible(appender.getIdentity(), align, compatibility)) {
+                appender = null;
+            }
+            if (appender != null) {
+                appender.markSaved(resumeOffsets.getOffset(index));
+            }
+            if (appender != null && appender.nextOffset == endOffsets.getOffset(index)) {
+                previous.remove(slices[index]);
+            } else {
+                appender = new SliceAppender(this, identity, slices[index], endOffsets.getOffset(index));
+                appender.markSaved(resumeOffsets.getOffset(index));
+                created.add(appender);
+            }
+            appenders.put(slices[index], appender);
+        }
+        previous.values().forEach(SliceAppender::revoke);
+        signalFreedSpace();
+
+        List<SliceAppender> assigned = List.copyOf(appenders.values());
+        EpochCutter cutter = new EpochCutter(this, store, disk, assigned, resumeOffsets);
+        return new Rewind(assigned, List.copyOf(created), List.copyOf(previous.values()), cutter);
+    }
+
+    /** Advances the saved offsets, and deletes the segments that end within {@code epoch} or before it. */
+    public synchronized void markSaved(LogEpoch epoch) {
+        epoch.markAppendersSaved();
+        LogPosition end = epoch.getEndPosition();
+        if (store.deleteSegments(segment -> segment.id < end.segmentId()
+                || (segment.id == end.segmentId() && segment.getSize() == end.position()))) {
+            signalFreedSpace();
+        }
+    }
+
+    /** Revokes and returns all appenders. The records stay, for a later rewind. */
+    public synchronized List<SliceAppender> revokeAppenders() {
+        List<SliceAppender> revoked = List.copyOf(appenders.values());
+        revoked.forEach(SliceAppender::revoke);
+        appenders.clear();
+        store.sealActiveSegment();
+        notifyAll();
+        return revoked;
+    }
+
+    /** Revokes and returns all appenders, and deletes all records. */
+    public synchronized List<SliceAppender> discardRecords() {
+        List<SliceAppender> revoked = revokeAppenders();
+        store.deleteSegments(segment -> true);
+        return revoked;
+    }
+
+    /** Refuses all further appends, and returns a future of whether the appenders' records are saved. */
+    public synchronized CompletableFuture<Boolean> stopAppends() {
+        isStopped = true;
+        signalFreedSpace();
+        List<CompletableFuture<Boolean>> futures = appenders.values().stream()
+                .map(appender -> appender.whenSaved(appender.nextOffset - 1))
+                .toList();
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
+                .thenApply(ignored -> futures.stream().allMatch(CompletableFuture::join));
+    }
+
+    /** Makes all appended records durable. No commit waits for this: it only saves a re-read after a power loss. */
+    public void sync() {
+        synchronized (this) {
+            store.flushFrame();
+        }
+        try {
+            disk.sync();
+        } catch (IOException error) {
+            LOG.warn("{} cannot sync its log: {}", writerName, error.toString());
+        }
+    }
+
+    /** Revokes and returns all appenders, and releases the disk. */
+    public synchronized List<SliceAppender> close() {
+        List<SliceAppender> revoked = revokeAppenders();
+        disk.close();
+        return revoked;
+    }
+
+    public synchronized LogStatistics getStatistics() {
+        return new LogStatistics(
+                appenders.size(),
+                store.getTotalBytes(),
+                capacity.maxBytes(),
+                appendedRecordCount,
+                appendedBytes,
+                fullCount);
+    }
+
+    /** Adds a record, or a hole if {@code encoding} is null, if there is space. The caller holds the lock. */
+    boolean tryAddEntry(
+            SliceAppender appender,
+            long offset,
+            long endOffset,
+            @Nullable RecordEncoding encoding,
+            byte[] payload,
+            int start,
+            int length) {
+        if (!capacity.hasSpace(store, appender.logBytes, appenders.size(), length)) {
+            fullCount++;
+            return false;
+        }
+        store.addEntry(appender, offset, endOffset, encoding, payload, start, length);
+        appendedRecordCount += encoding == null ? 0 : 1;
+        appendedBytes += length;
+        return true;
+    }
+
+    boolean isStopped() {
+        return isStopped;
+    }
+
+    long getNanoTime() {
+        return nanoClock.getAsLong();
+    }
+
+    void runCallback(Runnable callback) {
+        callbackExecutor.execute(callback);
+    }
+
+    private static boolean isCompatible(LogIdentity identity, Align align, Map<LogIdentity, Boolean> cache) {
+        return cache.computeIfAbsent(identity, key -> key.isPrefixOf(align));
+    }
+
+    private static boolean followRuns(Segment segment, SliceOffsets offsets) {
+        boolean hasMoved = false;
+        for (OffsetRun run : segment.runs) {
+            hasMoved |= offsets.followRange(run.slice, run.startOffset, run.endOffset);
+        }
+        return hasMoved;
+    }
+
+    private void signalFreedSpace() {
+        for (SliceAppender appender : appenders.values()) {
+            appender.logBytes = 0;
+            appender.signalWritable();
+        }
+        for (Segment segment : store.getSegments()) {
+            for (OffsetRun run : segment.runs) {
+                SliceAppender appender = appenders.get(run.slice);
+                if (appender != null) {
+                    appender.logBytes += run.byteCount;
+                }
+            }
+        }
+        notifyAll();
+    }
+}

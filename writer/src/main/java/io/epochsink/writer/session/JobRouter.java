@@ -1,0 +1,148 @@
+package io.epochsink.writer.session;
+
+import io.epochsink.protocol.v1.CoordinatorMessage;
+import io.epochsink.protocol.v1.JobOwner;
+import io.epochsink.protocol.v1.Refusal;
+import io.epochsink.protocol.v1.WatchJob;
+import io.epochsink.protocol.v1.WriterAssignment;
+import io.epochsink.protocol.v1.WriterMessage;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Follows the owner of one job, and passes that owner's messages to the process's sessions of the job. */
+final class JobRouter {
+    private static final Logger LOG = LoggerFactory.getLogger(JobRouter.class);
+
+    private record Route(long term, NodeConnection connection) {}
+
+    private final String jobName;
+    private final Collection<NodeConnection> connections;
+    private final Map<String, WriterSession> sessions = new LinkedHashMap<>();
+    // By the address of the open stream on which each was received.
+    private final Map<String, JobOwner> owners = new TreeMap<>();
+    private @Nullable Route route;
+    // A writer that is started again in this process must not accept an answer that was meant for its predecessor.
+    private long firstSequence = 1;
+
+    JobRouter(String jobName, Collection<NodeConnection> connections) {
+        this.jobName = jobName;
+        this.connections = connections;
+    }
+
+    void watchJob(NodeConnection connection) {
+        connection.send(WriterMessage.newBuilder()
+                .setJob(jobName)
+                .setWatchJob(WatchJob.getDefaultInstance())
+                .build());
+    }
+
+    void addSession(WriterSession session) {
+        sessions.put(session.getWriterId(), session);
+        session.start(firstSequence);
+        if (route != null) {
+            session.onOwnerConnected(route.connection());
+        }
+    }
+
+    void removeSession(WriterSession session) {
+        if (sessions.remove(session.getWriterId(), session)) {
+            firstSequence = Math.max(firstSequence, session.leave() + 1);
+        }
+    }
+
+    void onConnectionClosed(NodeConnection connection) {
+        owners.remove(connection.getAddress());
+        updateRoute();
+    }
+
+    void onMessage(NodeConnection connection, CoordinatorMessage message) {
+        if (message.hasJobOwner()) {
+            acceptJobOwner(connection, message.getJobOwner());
+        } else if (isRoutedTo(connection)) {
+            dispatchOwnerMessage(message);
+        } else if (message.hasRefusal() && message.getRefusal().getWriterId().isEmpty()) {
+            notifyRefusal(message.getRefusal());
+        }
+    }
+
+    /** Tells the applications of a refusal that changes no session. */
+    void notifyRefusal(Refusal refusal) {
+        sessions.values().forEach(session -> session.notifyRefusal(refusal));
+    }
+
+    private void acceptJobOwner(NodeConnection sender, JobOwner owner) {
+        boolean isFirst = owners.isEmpty();
+        owners.put(sender.getAddress(), owner);
+        if (isFirst && owner.getTerm() == 0) {
+            LOG.info("Job {} is not submitted or has no owner; waiting", jobName);
+        }
+        if (!updateRoute() && isRoutedTo(sender)) {
+            sessions.values().forEach(WriterSession::onOwnerConfirmed);
+        }
+    }
+
+    private void dispatchOwnerMessage(CoordinatorMessage message) {
+        switch (message.getBodyCase()) {
+            case ROUND_OPENED ->
+                sessions.values().forEach(session -> session.onRoundOpened(message.getRoundOpened().getRound()));
+            case PROGRESS -> sessions.values().forEach(session -> session.onProgress(message.getProgress()));
+            case ALIGN -> {
+                for (WriterAssignment assignment : message.getAlign().getAssignmentsList()) {
+                    WriterSession session = sessions.get(assignment.getWriterId());
+                    if (session != null) {
+                        session.onAlign(message.getAlign(), assignment);
+                    }
+                }
+            }
+            case REFUSAL -> {
+                Refusal refusal = message.getRefusal();
+                WriterSession session = sessions.get(refusal.getWriterId());
+                if (session != null) {
+                    session.onRefusal(refusal);
+                } else if (refusal.getWriterId().isEmpty()) {
+                    sessions.values().forEach(each -> each.onRefusal(refusal));
+                }
+            }
+            default -> LOG.debug("Ignoring {} for job {}", message.getBodyCase(), jobName);
+        }
+    }
+
+    private boolean isRoutedTo(NodeConnection connection) {
+        return route != null && route.connection() == connection;
+    }
+
+    /** Returns whether the route changed. */
+    private boolean updateRoute() {
+        Route selected = owners.values().stream()
+                .filter(owner -> owner.getTerm() > 0)
+                .max(Comparator.comparingLong(JobOwner::getTerm))
+                .flatMap(owner -> findConnection(owner).map(connection -> new Route(owner.getTerm(), connection)))
+                .orElse(null);
+        if (Objects.equals(selected, route)) {
+            return false;
+        }
+        route = selected;
+        sessions.values().forEach(WriterSession::onOwnerLost);
+        if (selected != null) {
+            LOG.info("Job {} is owned by {} in term {}", jobName, selected.connection().getAddress(), selected.term());
+            sessions.values().forEach(session -> session.onOwnerConnected(selected.connection()));
+        }
+        return true;
+    }
+
+    /** Finds a stream to the owner. A seed may be another address of that node; the stream in use is preferred. */
+    private Optional<NodeConnection> findConnection(JobOwner owner) {
+        return connections.stream()
+                .filter(connection -> connection.isOpenTo(owner.getNodeId())
+                        || (connection.isOpen() && connection.getAddress().equals(owner.getAddress())))
+                .max(Comparator.comparing(this::isRoutedTo));
+    }
+}

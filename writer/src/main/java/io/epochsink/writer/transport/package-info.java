@@ -1,0 +1,2 @@
+/** Carries the session protocol over gRPC. */
+package io.epochsink.writer.transport;

@@ -34,7 +34,8 @@ final class DefaultWriterClient implements WriterClient {
     private final Map<String, DefaultWriter> writers = new LinkedHashMap<>();
     private boolean isClosed;
 
-    DefaultWriterClient(WriterEnvironment environment, List<String> coordinators, long maxLogBytes, String description) {
+    DefaultWriterClient(
+            WriterEnvironment environment, List<String> coordinators, long maxLogBytes, String description) {
         this.environment = environment;
         this.maxLogBytes = maxLogBytes;
         loop = environment.session().loop();
@@ -84,7 +85,8 @@ final class DefaultWriterClient implements WriterClient {
             isClosed = true;
         }
         List<DefaultWriter> closing = getWriters();
-        // All leave together, so that the coordinator opens one round, and assigns no slice to a writer that is closing.
+        // All leave together, so that the coordinator opens one round, and assigns no slice to a writer that is
+        // closing.
         CompletableFuture<?> drained = CompletableFuture.allOf(
                 closing.stream().map(writer -> writer.drain(timeout)).toArray(CompletableFuture[]::new));
         CompletableFuture<List<CompletableFuture<Boolean>>> left = drained.thenApplyAsync(

@@ -3,15 +3,15 @@ package io.epochsink.writer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.epochsink.writer.staging.RecordEncoding;
-import java.util.Arrays;
+import io.epochsink.writer.staging.RecordLimits;
+import java.nio.ByteBuffer;
 import java.util.Objects;
 
 /** The content of one record. An append copies its bytes, so the caller may reuse the array afterwards. */
 public final class Payload {
     /** The size limit of a record. A larger one is a bad record, and is handled by the job's {@code on_bad_record}. */
-    public static final int MAX_BYTES = 4 << 20;
+    public static final int MAX_BYTES = RecordLimits.MAX_RECORD_BYTES;
 
-    private static final int MAX_REJECTED_PREFIX_BYTES = 64 << 10;
     private static final int MAX_REASON_LENGTH = 1_000;
 
     final RecordEncoding encoding;
@@ -48,13 +48,9 @@ public final class Payload {
 
     /** Returns a bad record with the given reason. Its first 64 KiB are kept for the dead-letter table. */
     public static Payload ofRejected(String reason, byte[] bytes, int start, int length) {
-        Objects.checkFromIndexSize(start, length, bytes.length);
-        byte[] reasonBytes = reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH))
-                .replace('\0', ' ')
-                .getBytes(UTF_8);
-        int prefixLength = Math.min(length, MAX_REJECTED_PREFIX_BYTES);
-        byte[] encoded = Arrays.copyOf(reasonBytes, reasonBytes.length + 1 + prefixLength);
-        System.arraycopy(bytes, start, encoded, reasonBytes.length + 1, prefixLength);
+        byte[] encoded = RecordLimits.encodeRejectedRecord(
+                reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)),
+                ByteBuffer.wrap(bytes, start, length));
         return new Payload(RecordEncoding.REJECTED, encoded, 0, encoded.length);
     }
 

@@ -2,7 +2,6 @@ package io.epochsink.writer;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.epochsink.protocol.runtime.ThreadEventLoop;
-import io.epochsink.storage.ObjectStorage;
 import io.epochsink.writer.log.FileLogDisk;
 import io.epochsink.writer.session.SessionContext;
 import io.epochsink.writer.staging.ParquetEpochStager;
@@ -25,18 +24,19 @@ final class ProcessResources {
     static WriterEnvironment open(WriterClientConfig config) throws IOException {
         config.coordinators().forEach(config.security()::checkAddress);
         DataDirectory directory = DataDirectory.lock(config.dataDirectory());
-        ObjectStorage storage;
+        ParquetEpochStager stager;
         try {
-            storage = ObjectStorage.create(config.storageProperties());
+            stager = ParquetEpochStager.create(config.storageProperties());
         } catch (RuntimeException error) {
             directory.close();
             throw error;
         }
-        ParquetEpochStager stager = ParquetEpochStager.create(storage);
+
         ThreadEventLoop loop = new ThreadEventLoop("epochsink-session");
         GrpcTransport transport = new GrpcTransport(loop, config.security());
         // At least two, so that one writer's recovery or large epoch does not delay all others.
-        int logThreadCount = Math.max(2, Math.min(MAX_LOG_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
+        int logThreadCount =
+                Math.max(2, Math.min(MAX_LOG_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
         ExecutorService logExecutor = createExecutor("epochsink-log-%d", logThreadCount);
         ExecutorService callbackExecutor = createExecutor("epochsink-callback-%d", 1);
         ExecutorService syncExecutor = createExecutor("epochsink-sync-%d", 1);
@@ -49,7 +49,7 @@ final class ProcessResources {
                     transport.close(LEAVE_DELIVERY_TIMEOUT);
                     loop.close();
                     stager.close();
-                    storage.close();
+
                     logExecutor.shutdown();
                     callbackExecutor.shutdown();
                     syncExecutor.shutdown();
@@ -64,7 +64,10 @@ final class ProcessResources {
                 0,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                new ThreadFactoryBuilder().setNameFormat(nameFormat).setDaemon(true).build(),
+                new ThreadFactoryBuilder()
+                        .setNameFormat(nameFormat)
+                        .setDaemon(true)
+                        .build(),
                 new ThreadPoolExecutor.DiscardPolicy());
     }
 }

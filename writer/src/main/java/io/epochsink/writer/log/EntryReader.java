@@ -35,11 +35,25 @@ final class EntryReader implements Closeable {
         this.extents = extents;
     }
 
-    /** Loads and verifies the next frame, and returns false if there is none. */
-    boolean nextFrame() throws IOException {
-        if (!hasNextFrame()) {
-            return false;
+    boolean hasNext() {
+        return bodyIndex < bodyLength
+                || extentIndex + 1 < extents.size()
+                || (extentIndex >= 0 && framePosition < extents.get(extentIndex).end());
+    }
+
+    /** Moves to the next entry, and returns false if there is none. */
+    boolean next() throws IOException {
+        if (bodyIndex == bodyLength) {
+            if (!hasNext()) {
+                return false;
+            }
+            loadFrame();
         }
+        parseEntry();
+        return true;
+    }
+
+    private void loadFrame() throws IOException {
         if (extentIndex < 0 || framePosition == extents.get(extentIndex).end()) {
             close();
             framePosition = extents.get(++extentIndex).start();
@@ -63,19 +77,9 @@ final class EntryReader implements Closeable {
         framePosition = bodyPosition + length;
         bodyLength = length;
         bodyIndex = 0;
-        return true;
     }
 
-    boolean hasNextFrame() {
-        return extentIndex + 1 < extents.size()
-                || (extentIndex >= 0 && framePosition < extents.get(extentIndex).end());
-    }
-
-    /** Moves to the next entry of the current frame, and returns false if there is none. */
-    boolean nextEntry() throws IOException {
-        if (bodyIndex == bodyLength) {
-            return false;
-        }
+    private void parseEntry() throws IOException {
         slice = (int) readVarint(Integer.MAX_VALUE);
         kind = (int) readVarint(ENCODINGS.length);
         startOffset = readVarint(Long.MAX_VALUE);
@@ -87,7 +91,6 @@ final class EntryReader implements Closeable {
         }
         payloadStart = bodyIndex;
         bodyIndex += payloadLength;
-        return true;
     }
 
     boolean isHole() {
@@ -106,14 +109,15 @@ final class EntryReader implements Closeable {
         return payload.limit(bodyIndex).position(payloadStart);
     }
 
-    /** Returns the index of the extent of the current frame, or -1 before the first. */
-    int getExtentIndex() {
-        return extentIndex;
-    }
-
     /** Returns the position after the current frame in its segment. */
     long getFrameEnd() {
         return framePosition;
+    }
+
+    /** Returns the point from which a replay with {@code offsets} continues after the current entry. */
+    ReplayPoint getReplayPoint(SliceOffsets offsets) {
+        long position = bodyIndex == bodyLength ? framePosition : framePosition - bodyLength - frameHeader.length;
+        return new ReplayPoint(extents.get(extentIndex).segmentId(), position, offsets);
     }
 
     @Override

@@ -12,35 +12,36 @@ import java.util.TreeSet;
 public final class EpochCutter {
     private static final long NOT_IDLE = -1;
 
+    private record Scan(ReplayPoint end, long recordCount, boolean hasBacklog) {}
+
     private final WriterLog log;
     private final SegmentStore store;
     private final LogDisk disk;
     private final List<SliceAppender> appenders;
-    private SliceOffsets offsets;
-    private LogPosition position = LogPosition.START;
+    private ReplayPoint nextStart;
 
     EpochCutter(WriterLog log, SegmentStore store, LogDisk disk, List<SliceAppender> appenders, SliceOffsets offsets) {
         this.log = log;
         this.store = store;
         this.disk = disk;
         this.appenders = appenders;
-        this.offsets = offsets;
+        nextStart = new ReplayPoint(-1, 0, offsets);
     }
 
     /**
-     * Takes the oldest frames that are in no epoch yet, up to the first that reaches {@code maxPayloadBytes}. Appends
-     * continue while it reads them.
+     * Takes the oldest records that are in no epoch yet. Appends continue while it reads them.
      *
      * @param idleTimeout how long a slice must have been caught up to count as idle
      * @throws IOException if the log is unreadable or corrupt
      */
-    public LogEpoch cutEpoch(long maxPayloadBytes, Duration idleTimeout) throws IOException {
+    public LogEpoch cutEpoch(CutLimits limits, Duration idleTimeout) throws IOException {
+        ReplayPoint start = nextStart;
         List<Extent> extents;
         LogStatistics statistics;
         long[] idleOffsets = new long[appenders.size()];
         synchronized (log) {
             store.flushFrame();
-            extents = store.getExtents(position);
+            extents = store.getExtents(start);
             statistics = log.getStatistics();
             for (int index = 0; index < idleOffsets.length; index++) {
                 SliceAppender appender = appenders.get(index);
@@ -48,62 +49,54 @@ public final class EpochCutter {
             }
         }
 
-        SliceOffsets startOffsets = offsets;
-        Scan scan = scanFrames(extents, maxPayloadBytes);
+        long[] recordCounts = new long[appenders.size()];
+        Scan scan = scanEntries(start, extents, limits, recordCounts);
+        nextStart = scan.end();
         List<SliceRange> ranges = new ArrayList<>();
         Set<Integer> idleSlices = new TreeSet<>();
         for (int index = 0; index < idleOffsets.length; index++) {
-            int slice = appenders.get(index).getSlice();
-            ranges.add(SliceRange.newBuilder()
-                    .setSlice(slice)
-                    .setStartOffset(startOffsets.getOffset(index))
-                    .setEndOffset(offsets.getOffset(index))
-                    .setRecordCount(scan.recordCounts[index])
-                    .build());
-            if (idleOffsets[index] == offsets.getOffset(index)) {
-                idleSlices.add(slice);
+            SliceRange range = SliceRange.newBuilder()
+                    .setSlice(appenders.get(index).getSlice())
+                    .setStartOffset(start.offsets().getOffset(index))
+                    .setEndOffset(scan.end().offsets().getOffset(index))
+                    .setRecordCount(recordCounts[index])
+                    .build();
+            ranges.add(range);
+            if (idleOffsets[index] == range.getEndOffset()) {
+                idleSlices.add(range.getSlice());
             }
         }
-        LogEpoch.Summary summary =
-                new LogEpoch.Summary(List.copyOf(ranges), idleSlices, scan.payloadBytes, scan.hasBacklog, statistics);
-        return new LogEpoch(summary, appenders, position, () -> new ReplayCursor(disk, scan.extents, startOffsets));
+        return new LogEpoch(
+                new LogEpoch.Summary(
+                        List.copyOf(ranges), idleSlices, scan.recordCount(), scan.hasBacklog(), statistics),
+                start,
+                scan.end(),
+                appenders,
+                () -> new ReplayCursor(disk, extents, start.offsets(), scan.recordCount()));
     }
 
-    /** Moves the offsets and the position over the next epoch. */
-    private Scan scanFrames(List<Extent> extents, long maxPayloadBytes) throws IOException {
-        Scan scan = new Scan(appenders.size());
-        SliceOffsets endOffsets = offsets.copy();
+    /** Undoes the cuts of {@code epoch} and of all later ones, none of which may be saved. */
+    public void restartAt(LogEpoch epoch) {
+        nextStart = epoch.start;
+    }
+
+    /** Finds the end of the epoch, and adds the records of each slice to {@code recordCounts}. */
+    private Scan scanEntries(ReplayPoint start, List<Extent> extents, CutLimits limits, long[] recordCounts)
+            throws IOException {
+        SliceOffsets offsets = start.offsets().copy();
+        long recordCount = 0;
+        long payloadBytes = 0;
         try (EntryReader reader = new EntryReader(disk, extents)) {
-            while (scan.payloadBytes < maxPayloadBytes && reader.nextFrame()) {
-                while (reader.nextEntry()) {
-                    int index = endOffsets.followEntry(reader);
-                    if (index >= 0) {
-                        scan.recordCounts[index]++;
-                        scan.payloadBytes += Math.max(1, reader.getPayloadLength());
-                    }
+            while (recordCount < limits.maxRecordCount() && payloadBytes < limits.maxPayloadBytes() && reader.next()) {
+                int index = offsets.followEntry(reader);
+                if (index >= 0) {
+                    recordCounts[index]++;
+                    recordCount++;
+                    payloadBytes += reader.getPayloadLength();
                 }
             }
-            scan.hasBacklog = reader.hasNextFrame();
-            int lastIndex = reader.getExtentIndex();
-            if (lastIndex >= 0) {
-                Extent last = extents.get(lastIndex).withEnd(reader.getFrameEnd());
-                scan.extents.addAll(extents.subList(0, lastIndex));
-                scan.extents.add(last);
-                position = new LogPosition(last.segmentId(), last.end());
-            }
-        }
-        offsets = endOffsets;
-        return scan;
-    }
-
-    private static final class Scan {
-        final List<Extent> extents = new ArrayList<>();
-        final long[] recordCounts;
-        long payloadBytes;
-        boolean hasBacklog;
-
-        Scan(int sliceCount) {
-            recordCounts = new long[sliceCount];
+            ReplayPoint end = extents.isEmpty() ? start : reader.getReplayPoint(offsets);
+            return new Scan(end, recordCount, reader.hasNext());
         }
     }
 }

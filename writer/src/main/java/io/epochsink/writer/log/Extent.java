@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param end the position after the last frame
  * @param memoryFrame the only frame, if it could not be written to the segment's file
  */
-record Extent(long segmentId, SegmentHeader header, long start, long end, @Nullable ByteBuffer memoryFrame) {
-    Extent withEnd(long position) {
-        return new Extent(segmentId, header, start, position, memoryFrame);
-    }
-}
+record Extent(
+        long segmentId,
+        SegmentHeader header,
+        long start,
+        long end,
+        @Nullable ByteBuffer memoryFrame) {}

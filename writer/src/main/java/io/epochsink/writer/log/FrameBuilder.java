@@ -1,13 +1,14 @@
 package io.epochsink.writer.log;
 
 import io.epochsink.writer.staging.RecordEncoding;
+import io.epochsink.writer.staging.RecordLimits;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects entries into a frame, the unit of writing, checksumming and cutting epochs.
+ * Collects entries into a frame, the unit of writing and checksumming.
  *
  * <p>A frame is the length of its body (4 bytes, big-endian), the body's CRC-32C XOR the segment header's checksum (4),
  * and the body. The body is a sequence of entries, each made of six unsigned varints and a payload: the slice, the kind
@@ -18,18 +19,15 @@ final class FrameBuilder {
     static final int HEADER_BYTES = 8;
     static final int MAX_ENTRY_HEADER_BYTES = 5 + 1 + 9 + 9 + 9 + 5;
     static final int TARGET_BYTES = 64 << 10;
-    static final int MAX_BODY_BYTES = TARGET_BYTES + MAX_ENTRY_HEADER_BYTES + WriterLog.MAX_PAYLOAD_BYTES;
+    static final int MAX_BODY_BYTES = TARGET_BYTES + MAX_ENTRY_HEADER_BYTES + RecordLimits.MAX_RECORD_BYTES;
     static final int HOLE_KIND = 0;
 
-    // An epoch of one frame stays within the limit on files per report, even with a partition for each record.
-    private static final int MAX_ENTRY_COUNT = 512;
     private static final int INITIAL_CAPACITY = 1 << 10;
     private static final int MAX_RETAINED_CAPACITY = 2 * TARGET_BYTES;
 
     private final int targetBytes;
     private byte[] bytes = new byte[INITIAL_CAPACITY];
     private int size = HEADER_BYTES;
-    private int entryCount;
 
     FrameBuilder(long segmentBytes) {
         targetBytes = (int) Math.min(TARGET_BYTES, segmentBytes);
@@ -64,17 +62,17 @@ final class FrameBuilder {
         putVarint(length);
         System.arraycopy(payload, start, bytes, size, length);
         size += length;
-        entryCount++;
+
         return size - previousSize;
     }
 
     boolean isFull() {
-        return size >= targetBytes || entryCount >= MAX_ENTRY_COUNT;
+        return size >= targetBytes;
     }
 
     /** Returns the size of the frame, or 0 if it has no entry. */
     int getSize() {
-        return entryCount == 0 ? 0 : size;
+        return size == HEADER_BYTES ? 0 : size;
     }
 
     /** Fills in the frame's header, and returns an array whose first {@link #getSize} bytes are the frame. */
@@ -89,7 +87,6 @@ final class FrameBuilder {
             bytes = new byte[INITIAL_CAPACITY];
         }
         size = HEADER_BYTES;
-        entryCount = 0;
     }
 
     @SuppressWarnings("EnumOrdinal") // RecordEncoding guarantees stable ordinals, and a stored fixture tests them.

@@ -13,26 +13,34 @@ public final class LogEpoch {
      *
      * @param ranges one for each assigned slice, by increasing index
      * @param idleSlices the slices that were idle, and have no record after this epoch
-     * @param payloadBytes the size of the epoch's records; 0 only if it has none
-     * @param hasBacklog whether the log held more than the epoch's limit
+     * @param recordCount the sum of the ranges' record counts
+     * @param hasBacklog whether the log held more than the epoch's limits
      * @param log the state of the log when the epoch was cut
      */
     public record Summary(
             List<SliceRange> ranges,
             Set<Integer> idleSlices,
-            long payloadBytes,
+            long recordCount,
             boolean hasBacklog,
             LogStatistics log) {}
 
+    final ReplayPoint start;
+    final ReplayPoint end;
+    final List<SliceAppender> appenders;
+
     private final Summary summary;
-    private final List<SliceAppender> appenders;
-    private final LogPosition endPosition;
     private final Supplier<RecordCursor> cursors;
 
-    LogEpoch(Summary summary, List<SliceAppender> appenders, LogPosition endPosition, Supplier<RecordCursor> cursors) {
+    LogEpoch(
+            Summary summary,
+            ReplayPoint start,
+            ReplayPoint end,
+            List<SliceAppender> appenders,
+            Supplier<RecordCursor> cursors) {
         this.summary = summary;
+        this.start = start;
+        this.end = end;
         this.appenders = appenders;
-        this.endPosition = endPosition;
         this.cursors = cursors;
     }
 
@@ -43,15 +51,5 @@ public final class LogEpoch {
     /** Opens a cursor, from any thread. It throws UncheckedIOException if the log is corrupt or was truncated. */
     public RecordCursor openCursor() {
         return cursors.get();
-    }
-
-    LogPosition getEndPosition() {
-        return endPosition;
-    }
-
-    void markAppendersSaved() {
-        for (int index = 0; index < appenders.size(); index++) {
-            appenders.get(index).markSaved(summary.ranges().get(index).getEndOffset());
-        }
     }
 }

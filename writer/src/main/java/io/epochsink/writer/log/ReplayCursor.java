@@ -7,12 +7,14 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** Returns the records of a list of extents that continue each slice from its start offset. */
+/** Returns the first records of a list of extents that continue each slice from its start offset. */
 final class ReplayCursor implements RecordCursor {
     private final EntryReader reader;
     private final SliceOffsets offsets;
+    private long remainingCount;
 
-    ReplayCursor(LogDisk disk, List<Extent> extents, SliceOffsets startOffsets) {
+    ReplayCursor(LogDisk disk, List<Extent> extents, SliceOffsets startOffsets, long recordCount) {
+        remainingCount = recordCount;
         reader = new EntryReader(disk, extents);
         offsets = startOffsets.copy();
     }
@@ -20,13 +22,15 @@ final class ReplayCursor implements RecordCursor {
     @Override
     public boolean next() {
         try {
-            do {
-                while (reader.nextEntry()) {
-                    if (offsets.followEntry(reader) >= 0) {
-                        return true;
-                    }
+            while (remainingCount > 0) {
+                if (!reader.next()) {
+                    throw new IOException("The log lacks " + remainingCount + " records of an epoch");
                 }
-            } while (reader.nextFrame());
+                if (offsets.followEntry(reader) >= 0) {
+                    remainingCount--;
+                    return true;
+                }
+            }
             return false;
         } catch (IOException error) {
             throw new UncheckedIOException(error);

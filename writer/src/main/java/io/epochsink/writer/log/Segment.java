@@ -64,18 +64,16 @@ final class Segment {
 
     private void recoverFrames(EntryReader reader) throws IOException {
         Map<Integer, OffsetRun> lastRuns = new HashMap<>();
-        while (reader.nextFrame()) {
-            // If an entry of a verified frame is invalid, reading the frame fails later too, which discards the log.
+        while (reader.next()) {
+            // If a later entry of this verified frame is invalid, a replay fails there too, which discards the log.
             fileEnd = reader.getFrameEnd();
-            while (reader.nextEntry()) {
-                OffsetRun run = lastRuns.get(reader.slice);
-                if (run == null || run.endOffset != reader.startOffset) {
-                    run = startRun(reader.slice, reader.startOffset);
-                    lastRuns.put(reader.slice, run);
-                }
-                run.endOffset = reader.endOffset;
-                run.byteCount += reader.getPayloadLength();
+            OffsetRun run = lastRuns.get(reader.slice);
+            if (run == null || run.endOffset != reader.startOffset) {
+                run = startRun(reader.slice, reader.startOffset);
+                lastRuns.put(reader.slice, run);
             }
+            run.endOffset = reader.endOffset;
+            run.byteCount += reader.getPayloadLength();
         }
     }
 

@@ -20,7 +20,8 @@ record SegmentHeader(LogIdentity identity, int checksum) {
     private static final int CHECKSUM_INDEX = BYTES - Integer.BYTES;
 
     static SegmentHeader of(LogIdentity identity) {
-        return new SegmentHeader(identity, computeChecksum(encodeFields(identity).array()));
+        return new SegmentHeader(
+                identity, computeChecksum(encodeFields(identity).array()));
     }
 
     static SegmentHeader read(LogDisk.FileReader file) throws IOException {

@@ -134,7 +134,7 @@ final class SegmentStore {
     }
 
     /** Returns all written frames after {@code start}. */
-    List<Extent> getExtents(LogPosition start) {
+    List<Extent> getExtents(ReplayPoint start) {
         List<Extent> extents = new ArrayList<>();
         for (Segment segment : segments) {
             if (segment.id >= start.segmentId()) {

@@ -1,6 +1,7 @@
 package io.epochsink.writer.log;
 
 import io.epochsink.writer.staging.RecordEncoding;
+import io.epochsink.writer.staging.RecordLimits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,7 +70,7 @@ public final class SliceAppender {
             if (isClosed()) {
                 return AppendStatus.REVOKED;
             }
-            if (offset < nextOffset || endOffset <= offset || length > WriterLog.MAX_PAYLOAD_BYTES) {
+            if (offset < nextOffset || endOffset <= offset || length > RecordLimits.MAX_RECORD_BYTES) {
                 throw new IllegalArgumentException("Cannot append " + length + " bytes at offset " + offset
                         + " with next offset " + endOffset + " to slice " + slice + ", which continues at offset "
                         + nextOffset);

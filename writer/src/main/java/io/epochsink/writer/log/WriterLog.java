@@ -20,7 +20,6 @@ import org.slf4j.LoggerFactory;
 /** One writer's log. It is thread-safe; its monitor is the log's lock, and is held during disk writes. */
 public final class WriterLog {
     public static final int MAX_JOB_UUID_BYTES = 64;
-    static final int MAX_PAYLOAD_BYTES = 4 << 20;
 
     private static final Logger LOG = LoggerFactory.getLogger(WriterLog.class);
 
@@ -61,9 +60,13 @@ public final class WriterLog {
      * appender is kept only if it continues exactly where that replay ends. Cutters of earlier rewinds become invalid.
      */
     public synchronized Rewind rewind(Align align, WriterAssignment assignment) {
-        int[] slices = assignment.getSlicesList().stream().mapToInt(Integer::intValue).toArray();
+        int[] slices =
+                assignment.getSlicesList().stream().mapToInt(Integer::intValue).toArray();
         SliceOffsets resumeOffsets = new SliceOffsets(
-                slices, assignment.getResumeOffsetsList().stream().mapToLong(Long::longValue).toArray());
+                slices,
+                assignment.getResumeOffsetsList().stream()
+                        .mapToLong(Long::longValue)
+                        .toArray());
         LogIdentity identity = LogIdentity.of(align);
         store.switchIdentity(identity);
 
@@ -102,8 +105,10 @@ public final class WriterLog {
 
     /** Advances the saved offsets, and deletes the segments that end within {@code epoch} or before it. */
     public synchronized void markSaved(LogEpoch epoch) {
-        epoch.markAppendersSaved();
-        LogPosition end = epoch.getEndPosition();
+        ReplayPoint end = epoch.end;
+        for (int index = 0; index < epoch.appenders.size(); index++) {
+            epoch.appenders.get(index).markSaved(end.offsets().getOffset(index));
+        }
         if (store.deleteSegments(segment -> segment.id < end.segmentId()
                 || (segment.id == end.segmentId() && segment.getSize() == end.position()))) {
             signalFreedSpace();

@@ -1,6 +1,5 @@
 package io.epochsink.writer.session;
 
-import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.runtime.EventLoop;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.Progress;
@@ -11,6 +10,7 @@ import io.epochsink.writer.log.EpochCutter;
 import io.epochsink.writer.log.LogEpoch;
 import io.epochsink.writer.log.Rewind;
 import io.epochsink.writer.log.SliceAppender;
+import io.epochsink.writer.staging.EpochTooLargeException;
 import io.epochsink.writer.staging.StagedEpoch;
 import io.epochsink.writer.staging.StagingRequest;
 import java.time.Duration;
@@ -47,9 +47,6 @@ final class EpochPipeline {
 
         /** The oldest unreported epoch cannot be cut or staged. The pipeline has stopped. */
         void onFailure(Throwable error);
-
-        /** The oldest unreported epoch does not fit one report. The pipeline has stopped. */
-        void onTooManyFiles(int fileCount);
     }
 
     private static final class OpenEpoch {
@@ -68,6 +65,8 @@ final class EpochPipeline {
         @Nullable
         Throwable error;
 
+        boolean isCancelled;
+
         OpenEpoch(long number, Instant scheduledCloseTime) {
             this.number = number;
             this.scheduledCloseTime = scheduledCloseTime;
@@ -82,11 +81,11 @@ final class EpochPipeline {
     private final LogWorker logWorker;
     private final Align align;
     private final WriterAssignment assignment;
-    private final EpochSizeLimit sizeLimit;
+    private final EpochSizeLimit sizeLimit = new EpochSizeLimit();
     private final Observer observer;
     private final SourceTimes reportedTimes;
     private final SourceTimes savedTimes;
-    // For each closed_epoch that has not been cut yet, when it was due.
+    // For each closed_epoch that has not been reported yet, when it was due.
     private final NavigableMap<Long, Instant> closeTimes = new TreeMap<>();
     private final Deque<OpenEpoch> unreported = new ArrayDeque<>();
     private final Deque<ReportedEpoch> unsaved = new ArrayDeque<>();
@@ -99,14 +98,13 @@ final class EpochPipeline {
             LogWorker logWorker,
             Align align,
             WriterAssignment assignment,
-            EpochSizeLimit sizeLimit,
             SourceTimes earlierSavedTimes,
             Observer observer) {
         this.context = context;
         this.logWorker = logWorker;
         this.align = align;
         this.assignment = assignment;
-        this.sizeLimit = sizeLimit;
+
         this.observer = observer;
         loop = context.loop();
         reportedTimes = earlierSavedTimes.copySlices(assignment.getSlicesList());
@@ -115,7 +113,7 @@ final class EpochPipeline {
     }
 
     void start() {
-        sizeLimit.startRound();
+
         loop.whenComplete(logWorker.rewind(align, assignment), this::awaitNewSlices, this::fail);
     }
 
@@ -131,7 +129,12 @@ final class EpochPipeline {
     /** Stops closing and reporting epochs. Those that were reported can still be saved. */
     void stop() {
         isStopped = true;
+        cancelUnreportedEpochs();
+    }
+
+    private void cancelUnreportedEpochs() {
         for (OpenEpoch epoch : unreported) {
+            epoch.isCancelled = true;
             if (epoch.staging != null) {
                 epoch.staging.cancel(false);
             }
@@ -170,28 +173,30 @@ final class EpochPipeline {
     }
 
     private void closeDueEpochs() {
-        Duration idleTimeout = Duration.ofMillis(Integer.toUnsignedLong(align.getSpec().getIdleSliceTimeoutMs()));
+        Duration idleTimeout =
+                Duration.ofMillis(Integer.toUnsignedLong(align.getSpec().getIdleSliceTimeoutMs()));
         while (cutter != null
                 && !isStopped
-                && !closeTimes.isEmpty()
+                && closeTimes.ceilingKey(nextEpoch) != null
                 && unreported.size() < MAX_STAGING_EPOCH_COUNT
                 && unreported.size() + unsaved.size() < MAX_UNSAVED_EPOCH_COUNT) {
-            OpenEpoch epoch = new OpenEpoch(nextEpoch++, closeTimes.firstEntry().getValue());
-            closeTimes.remove(epoch.number);
+            OpenEpoch epoch =
+                    new OpenEpoch(nextEpoch, closeTimes.ceilingEntry(nextEpoch).getValue());
+            nextEpoch++;
             unreported.addLast(epoch);
             loop.whenComplete(
-                    logWorker.cutEpoch(cutter, sizeLimit.takeNextLimit(), idleTimeout),
+                    logWorker.cutEpoch(cutter, sizeLimit.takeNextLimits(), idleTimeout),
                     records -> stageEpoch(epoch, records),
                     error -> failEpoch(epoch, error));
         }
     }
 
     private void stageEpoch(OpenEpoch epoch, LogEpoch records) {
-        if (isStopped) {
+        if (epoch.isCancelled) {
             return;
         }
         epoch.records = records;
-        if (records.getSummary().payloadBytes() == 0) {
+        if (records.getSummary().recordCount() == 0) {
             completeEpoch(epoch, NO_FILES);
             return;
         }
@@ -218,7 +223,9 @@ final class EpochPipeline {
     private void reportStagedEpochs() {
         while (!unreported.isEmpty()) {
             OpenEpoch epoch = unreported.getFirst();
-            if (epoch.error != null) {
+            if (epoch.error instanceof EpochTooLargeException tooLarge) {
+                cutAgain(epoch, tooLarge.getMaxRecordCount());
+            } else if (epoch.error != null) {
                 fail(epoch.error);
             } else if (epoch.staged != null) {
                 unreported.removeFirst();
@@ -230,15 +237,17 @@ final class EpochPipeline {
         closeDueEpochs();
     }
 
+    /** Returns the records of {@code epoch} and of all later ones to the log, and limits the next cut. */
+    private void cutAgain(OpenEpoch epoch, long maxRecordCount) {
+        cancelUnreportedEpochs();
+        logWorker.restartCutsAt(Objects.requireNonNull(cutter), Objects.requireNonNull(epoch.records));
+        sizeLimit.limitRecordCount(maxRecordCount);
+        nextEpoch = epoch.number;
+    }
+
     private void reportEpoch(OpenEpoch epoch, LogEpoch records, StagedEpoch staged) {
         LogEpoch.Summary summary = records.getSummary();
-        int fileCount = staged.files().size() + staged.deadLetterFiles().size();
-        sizeLimit.recordFileCount(summary.payloadBytes(), fileCount);
-        if (fileCount > Limits.MAX_FILES_PER_REPORT) {
-            stop();
-            observer.onTooManyFiles(fileCount);
-            return;
-        }
+        closeTimes.remove(epoch.number);
         Report.Builder builder = Report.newBuilder()
                 .setWriterId(assignment.getWriterId())
                 .setRound(align.getRound())

@@ -1,39 +1,29 @@
 package io.epochsink.writer.session;
 
-import io.epochsink.protocol.Limits;
+import io.epochsink.writer.log.CutLimits;
 
 /**
- * Limits the bytes that an epoch takes from the log.
+ * Limits what the epochs of one round take from the log.
  *
- * <p>The limit starts low in each round and doubles with each epoch, so that a round which lasts only seconds still
- * saves something of a large backlog. It also keeps the files of an epoch within the limit of one report.
+ * <p>The byte limit starts low and doubles with each epoch, so that a round which lasts only seconds still saves part
+ * of a large backlog. The record limit applies only after an epoch has had too many files for one report.
  */
 final class EpochSizeLimit {
     static final long INITIAL_BYTES = 4 << 20;
-    static final long MAX_BYTES = 128 << 20;
+    // The stager holds an epoch's compressed files in memory until they are stored.
+    static final long MAX_BYTES = 64 << 20;
 
-    private static final int TARGET_FILE_COUNT = Limits.MAX_FILES_PER_REPORT / 2;
+    private long maxBytes = INITIAL_BYTES;
+    private long maxRecordCount = Integer.MAX_VALUE;
 
-    private long nextBytes = INITIAL_BYTES;
-    private long fileCountLimitBytes = MAX_BYTES;
-
-    void startRound() {
-        nextBytes = INITIAL_BYTES;
+    CutLimits takeNextLimits() {
+        CutLimits limits = new CutLimits(maxBytes, maxRecordCount);
+        maxBytes = Math.min(2 * maxBytes, MAX_BYTES);
+        maxRecordCount = Math.min(maxRecordCount + maxRecordCount / 4 + 1, Integer.MAX_VALUE);
+        return limits;
     }
 
-    long takeNextLimit() {
-        long limit = Math.min(nextBytes, fileCountLimitBytes);
-        nextBytes = Math.min(2 * nextBytes, MAX_BYTES);
-        return limit;
-    }
-
-    /** Learns how many files {@code payloadBytes} of records became. */
-    void recordFileCount(long payloadBytes, int fileCount) {
-        if (fileCount > TARGET_FILE_COUNT) {
-            fileCountLimitBytes = Math.max(1, payloadBytes * TARGET_FILE_COUNT / fileCount);
-        } else if (fileCount > 0) {
-            long estimate = payloadBytes * TARGET_FILE_COUNT / fileCount;
-            fileCountLimitBytes = Math.min(MAX_BYTES, Math.max(fileCountLimitBytes, estimate));
-        }
+    void limitRecordCount(long recordCount) {
+        maxRecordCount = Math.max(1, Math.min(recordCount, Integer.MAX_VALUE));
     }
 }

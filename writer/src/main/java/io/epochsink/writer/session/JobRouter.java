@@ -92,7 +92,9 @@ final class JobRouter {
     private void dispatchOwnerMessage(CoordinatorMessage message) {
         switch (message.getBodyCase()) {
             case ROUND_OPENED ->
-                sessions.values().forEach(session -> session.onRoundOpened(message.getRoundOpened().getRound()));
+                sessions.values()
+                        .forEach(session ->
+                                session.onRoundOpened(message.getRoundOpened().getRound()));
             case PROGRESS -> sessions.values().forEach(session -> session.onProgress(message.getProgress()));
             case ALIGN -> {
                 for (WriterAssignment assignment : message.getAlign().getAssignmentsList()) {
@@ -132,7 +134,11 @@ final class JobRouter {
         route = selected;
         sessions.values().forEach(WriterSession::onOwnerLost);
         if (selected != null) {
-            LOG.info("Job {} is owned by {} in term {}", jobName, selected.connection().getAddress(), selected.term());
+            LOG.info(
+                    "Job {} is owned by {} in term {}",
+                    jobName,
+                    selected.connection().getAddress(),
+                    selected.term());
             sessions.values().forEach(session -> session.onOwnerConnected(selected.connection()));
         }
         return true;

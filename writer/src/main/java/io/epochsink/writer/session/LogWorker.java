@@ -5,6 +5,7 @@ import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.Refusal;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.WriterAssignment;
+import io.epochsink.writer.log.CutLimits;
 import io.epochsink.writer.log.EpochCutter;
 import io.epochsink.writer.log.LogEpoch;
 import io.epochsink.writer.log.Rewind;
@@ -39,22 +40,27 @@ final class LogWorker {
 
     /** Rewinds the log. The future completes when the application has received the assignment. */
     CompletableFuture<Rewind> rewind(Align align, WriterAssignment assignment) {
-        return CompletableFuture.supplyAsync(
-                        () -> {
+        return CompletableFuture.completedFuture(align)
+                .thenComposeAsync(
+                        ignored -> {
                             Rewind rewind = log.rewind(align, assignment);
                             notifyRevoked(rewind.revoked());
-                            return listener.onAssigned(align, assignment, rewind).thenApply(ignored -> rewind);
+                            return listener.onAssigned(align, assignment, rewind)
+                                    .thenApply(delivered -> rewind);
                         },
-                        executor)
-                .thenCompose(delivered -> delivered);
+                        executor);
     }
 
-    CompletableFuture<LogEpoch> cutEpoch(EpochCutter cutter, long maxPayloadBytes, Duration idleTimeout) {
+    void restartCutsAt(EpochCutter cutter, LogEpoch epoch) {
+        executor.execute(() -> cutter.restartAt(epoch));
+    }
+
+    CompletableFuture<LogEpoch> cutEpoch(EpochCutter cutter, CutLimits limits, Duration idleTimeout) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     listener.beforeEpochClose();
                     try {
-                        return cutter.cutEpoch(maxPayloadBytes, idleTimeout);
+                        return cutter.cutEpoch(limits, idleTimeout);
                     } catch (IOException error) {
                         throw new UncheckedIOException(error);
                     }

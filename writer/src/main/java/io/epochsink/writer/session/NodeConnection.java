@@ -63,7 +63,9 @@ final class NodeConnection {
     }
 
     boolean isOpenTo(String nodeId) {
-        return attempt != null && attempt.welcome != null && attempt.welcome.getNodeId().equals(nodeId);
+        return attempt != null
+                && attempt.welcome != null
+                && attempt.welcome.getNodeId().equals(nodeId);
     }
 
     void connect() {
@@ -151,7 +153,8 @@ final class NodeConnection {
                 } else if (message.hasRefusal() && message.getJob().isEmpty()) {
                     observer.onMessage(NodeConnection.this, message);
                     dropStream(
-                            message.getRefusal().getCode() + ": " + message.getRefusal().getReason(),
+                            message.getRefusal().getCode() + ": "
+                                    + message.getRefusal().getReason(),
                             Refusals.getRetryDelay(message.getRefusal(), MIN_REFUSAL_DELAY));
                 } else if (welcome != null) {
                     observer.onMessage(NodeConnection.this, message);

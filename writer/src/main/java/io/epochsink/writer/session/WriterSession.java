@@ -50,7 +50,7 @@ public final class WriterSession {
     private final SessionListener listener;
     private final LogWorker logWorker;
     private final SessionCounters counters = new SessionCounters();
-    private final EpochSizeLimit sizeLimit = new EpochSizeLimit();
+
     private final Backoff joinBackoff;
     private final Backoff failureBackoff;
     private State state = State.DISCONNECTED;
@@ -173,8 +173,7 @@ public final class WriterSession {
         lastRefusalCode = null;
         counters.roundCount.incrementAndGet();
         LOG.debug("Writer {} of job {} resumes at epoch {}", writerId, jobName, align.getResumeEpoch());
-        pipeline = new EpochPipeline(
-                context, logWorker, align, assignment, sizeLimit, savedTimes, new PipelineObserver());
+        pipeline = new EpochPipeline(context, logWorker, align, assignment, savedTimes, new PipelineObserver());
         pipeline.start();
         context.stager().warmUp(align);
         if (jobFailure != null) {
@@ -326,12 +325,6 @@ public final class WriterSession {
                 LOG.error("Writer {} of job {} cannot stage; it reads its source again", writerId, jobName, error);
                 rejoinWithEmptyLog();
             }
-        }
-
-        @Override
-        public void onTooManyFiles(int fileCount) {
-            LOG.warn("Writer {} of job {} staged {} files; it retries with smaller epochs", writerId, jobName, fileCount);
-            rejoinAfter(Duration.ZERO);
         }
 
         private void failJobOnBadRecord(BadRecordException error) {

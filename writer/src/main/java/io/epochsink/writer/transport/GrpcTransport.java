@@ -46,7 +46,8 @@ public final class GrpcTransport implements Transport {
         long startNanos = loop.getNanoTime();
         try {
             for (ManagedChannel channel : channels) {
-                channel.awaitTermination(timeout.minus(loop.getElapsed(startNanos)).toNanos(), TimeUnit.NANOSECONDS);
+                channel.awaitTermination(
+                        timeout.minus(loop.getElapsed(startNanos)).toNanos(), TimeUnit.NANOSECONDS);
             }
         } catch (InterruptedException interrupted) {
             Thread.currentThread().interrupt();

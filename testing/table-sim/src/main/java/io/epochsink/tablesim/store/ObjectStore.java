@@ -165,6 +165,7 @@ public final class ObjectStore implements Closeable {
                 }
             }
             if (segment.getLiveBytes() == 0) {
+                syncSegment(segment);
                 log.removeSegment(segment);
             }
         }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,8 +13,11 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One file of records. A record is {@code state:1 crc32c:4 key_size:4 value_size:4 version:8 modified_at:8 md5:16 key
@@ -38,8 +42,8 @@ final class Segment implements Closeable {
     private final FileChannel channel;
     private final AtomicLong liveBytes = new AtomicLong();
     private final AtomicLong writeCount = new AtomicLong();
-    private final Object syncLock = new Object();
-    private long syncedWriteCount;
+    private final AtomicReference<@Nullable CompletableFuture<Void>> runningSync = new AtomicReference<>();
+    private volatile long syncedWriteCount;
     private volatile int size;
     private volatile boolean removed;
 
@@ -89,11 +93,25 @@ final class Segment implements Closeable {
     /** Makes earlier writes durable. Concurrent callers share one fsync. */
     void syncWrites() throws IOException {
         long requiredWriteCount = writeCount.get();
-        synchronized (syncLock) {
-            if (syncedWriteCount < requiredWriteCount && !removed) {
+        while (syncedWriteCount < requiredWriteCount) {
+            CompletableFuture<Void> ownSync = new CompletableFuture<>();
+            CompletableFuture<Void> otherSync = runningSync.compareAndExchange(null, ownSync);
+            if (otherSync != null) {
+                otherSync.join();
+                continue;
+            }
+            try {
                 long currentWriteCount = writeCount.get();
                 channel.force(false);
                 syncedWriteCount = currentWriteCount;
+            } catch (ClosedChannelException e) {
+                if (!removed) {
+                    throw e;
+                }
+                return;
+            } finally {
+                runningSync.set(null);
+                ownSync.complete(null);
             }
         }
     }
@@ -156,10 +174,7 @@ final class Segment implements Closeable {
     }
 
     void removeFile() throws IOException {
-        synchronized (syncLock) {
-            channel.force(false);
-            removed = true;
-        }
+        removed = true;
         channel.close();
         Files.delete(path);
     }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** The segment files of a data directory, which it locks against other processes. */
 final class SegmentLog implements Closeable {
     private static final String SEGMENT_SUFFIX = ".segment";
+    private static final int SMALL_APPENDER_COUNT = 8;
     private static final int LARGE_VALUE_BYTES = 256 << 10;
 
     private final Path directory;
@@ -28,8 +29,8 @@ final class SegmentLog implements Closeable {
     private final FileChannel lockFile;
     private final Set<Segment> sealedSegments = ConcurrentHashMap.newKeySet();
     private final AtomicLong nextSegmentId = new AtomicLong();
+    private final List<Appender> smallAppenders;
     // Large values have their own segment, so that a small append never waits for a long write.
-    private final Appender smallAppender = new Appender();
     private final Appender largeAppender = new Appender();
 
     /** Opens the directory. It must be new, or have been created with the same {@code layout}. */
@@ -37,6 +38,10 @@ final class SegmentLog implements Closeable {
         this.directory = Files.createDirectories(directory);
         this.segmentBytes = segmentBytes;
         this.fsync = fsync;
+        // The kernel serializes writes to one file. With fsync, one file gives larger group commits instead.
+        this.smallAppenders = Stream.generate(Appender::new)
+                .limit(fsync ? 1 : SMALL_APPENDER_COUNT)
+                .toList();
         lockFile = FileChannel.open(
                 directory.resolve("FORMAT"),
                 StandardOpenOption.CREATE,
@@ -53,7 +58,9 @@ final class SegmentLog implements Closeable {
     }
 
     StoredObject appendRecord(ByteBuffer prefix, List<ByteBuffer> value) throws IOException {
-        Appender appender = ObjectStore.getTotalSize(value) >= LARGE_VALUE_BYTES ? largeAppender : smallAppender;
+        Appender appender = ObjectStore.getTotalSize(value) >= LARGE_VALUE_BYTES
+                ? largeAppender
+                : smallAppenders.get((int) (Thread.currentThread().getId() % smallAppenders.size()));
         return appender.appendRecord(prefix, value);
     }
 
@@ -69,7 +76,7 @@ final class SegmentLog implements Closeable {
 
     @Override
     public void close() throws IOException {
-        smallAppender.sealSegment();
+        smallAppenders.forEach(Appender::sealSegment);
         largeAppender.sealSegment();
         for (Segment segment : sealedSegments) {
             segment.close();

@@ -41,6 +41,11 @@
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>apache5-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.apache.httpcomponents.core5</groupId>
+      <artifactId>httpcore5</artifactId>
+      <version>5.4.3</version>
+    </dependency>
     <!-- The default credential chain needs it for web identity tokens and assumed roles. -->
     <dependency>
       <groupId>software.amazon.awssdk</groupId>

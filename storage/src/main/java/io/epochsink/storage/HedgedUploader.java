@@ -6,7 +6,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -24,8 +23,6 @@ public final class HedgedUploader implements AutoCloseable {
     /** The latency of a larger object depends on its size, so it is neither sampled nor hedged. */
     private static final int MAX_HEDGED_BYTES = 1 << 20;
 
-    private static final Duration FIRST_BACKOFF = Duration.ofMillis(100);
-    private static final Duration MAX_BACKOFF = Duration.ofSeconds(2);
     private static final Duration WARNING_INTERVAL = Duration.ofSeconds(5);
 
     private final ObjectStorage storage;
@@ -41,6 +38,17 @@ public final class HedgedUploader implements AutoCloseable {
     HedgedUploader(ObjectStorage storage, HedgePolicy policy) {
         this.storage = storage;
         this.policy = policy;
+    }
+
+    /** Prepares in the background for uploads to locations like this one. */
+    public void warmUp(String location) {
+        requestThreads.execute(() -> {
+            try {
+                storage.warmUp(location);
+            } catch (RuntimeException e) {
+                LOG.debug("Cannot prepare uploads to {}; the first upload will report the cause", location, e);
+            }
+        });
     }
 
     /** Completes when the object is stored. It fails only on an error that is not I/O, such as an invalid location. */
@@ -108,11 +116,8 @@ public final class HedgedUploader implements AutoCloseable {
             });
         }
 
-        /** Exponential backoff with full jitter. */
         private void scheduleRetry(UncheckedIOException failure) {
-            int doublings = Math.min(failureCount.getAndIncrement(), 10);
-            long limitNanos = Math.min(MAX_BACKOFF.toNanos(), FIRST_BACKOFF.toNanos() << doublings);
-            scheduleTask(ThreadLocalRandom.current().nextLong(limitNanos), () -> submitRequest(false));
+            scheduleTask(S3Timeouts.drawBackoffNanos(failureCount.getAndIncrement()), () -> submitRequest(false));
             long now = System.nanoTime();
             long due = nextWarningNanos.get();
             if (now - due >= 0 && nextWarningNanos.compareAndSet(due, now + WARNING_INTERVAL.toNanos())) {

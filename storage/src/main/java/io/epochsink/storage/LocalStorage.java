@@ -1,5 +1,6 @@
 package io.epochsink.storage;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -9,45 +10,48 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.concurrent.ThreadLocalRandom;
 import org.apache.iceberg.exceptions.NotFoundException;
 
 /** A warehouse on a local or shared file system. As in Iceberg, the text after the scheme is a literal path. */
 final class LocalStorage implements ObjectStorage {
-    private static final String TEMPORARY_SUFFIX = ".epochsink-tmp";
-
     static boolean isLocal(String location) {
         return location.startsWith("/") || location.startsWith("file:/");
     }
 
     @Override
     public void putObject(String location, byte[] content) {
-        Path path = convertToPath(location);
-        Path directory = Objects.requireNonNull(path.getParent());
-        Path temporary =
-                directory.resolve(Long.toHexString(ThreadLocalRandom.current().nextLong()) + TEMPORARY_SUFFIX);
-        try {
-            createDirectories(directory);
-            try {
-                writeFile(temporary, content);
-                Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
-            } catch (IOException e) {
-                Files.deleteIfExists(temporary);
-                throw e;
+        try (ObjectUpload upload = startUpload(location)) {
+            upload.writePart(content);
+            upload.completeUpload();
+        }
+    }
+
+    @Override
+    public ObjectUpload startUpload(String location) {
+        return new LocalUpload(convertToPath(location));
+    }
+
+    @Override
+    public byte[] getRange(String location, long offset, int length) {
+        try (FileChannel channel = FileChannel.open(convertToPath(location))) {
+            ByteBuffer buffer = ByteBuffer.allocate(length);
+            while (buffer.hasRemaining()) {
+                if (channel.read(buffer, offset + buffer.position()) < 0) {
+                    throw new EOFException("the file ends before byte " + (offset + length));
+                }
             }
-            syncDirectory(directory);
+            return buffer.array();
+        } catch (NoSuchFileException e) {
+            throw new NotFoundException(e, "Cannot read %s: no such object", location);
         } catch (IOException e) {
-            throw new UncheckedIOException("Cannot write " + location + ": " + e, e);
+            throw new UncheckedIOException("Cannot read " + location + ": " + e, e);
         }
     }
 
@@ -83,7 +87,7 @@ final class LocalStorage implements ObjectStorage {
                 @Override
                 public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
                     String location = directoryLocation + directory.relativize(file);
-                    if (location.startsWith(prefix) && !location.endsWith(TEMPORARY_SUFFIX)) {
+                    if (location.startsWith(prefix) && !location.endsWith(LocalUpload.TEMPORARY_SUFFIX)) {
                         objects.add(new StoredObject(
                                 location,
                                 attributes.size(),
@@ -123,31 +127,5 @@ final class LocalStorage implements ObjectStorage {
 
     private static Path convertToPath(String location) {
         return Path.of(location.startsWith("file:") ? location.substring("file:".length()) : location);
-    }
-
-    private static void writeFile(Path path, byte[] content) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-            ByteBuffer buffer = ByteBuffer.wrap(content);
-            while (buffer.hasRemaining()) {
-                channel.write(buffer);
-            }
-            channel.force(true);
-        }
-    }
-
-    /** A new directory survives a power loss only once its parent has been synced. */
-    private static void createDirectories(Path directory) throws IOException {
-        Path parent = directory.getParent();
-        if (parent != null && !Files.isDirectory(directory)) {
-            createDirectories(parent);
-            Files.createDirectories(directory);
-            syncDirectory(parent);
-        }
-    }
-
-    private static void syncDirectory(Path directory) throws IOException {
-        try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
-            channel.force(true);
-        }
     }
 }

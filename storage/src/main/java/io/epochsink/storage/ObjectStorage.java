@@ -19,11 +19,20 @@ public interface ObjectStorage extends AutoCloseable {
         return new RoutingStorage(S3Settings.parseProperties(properties));
     }
 
+    /** Does the set-up that the first request for a location like this one would wait for. */
+    default void warmUp(String location) {}
+
     /** Stores {@code content} atomically and durably, replacing any object at {@code location}. */
     void putObject(String location, byte[] content);
 
     /** Throws {@link org.apache.iceberg.exceptions.NotFoundException} if there is no such object. */
     byte[] getObject(String location);
+
+    /** Reads exactly {@code length} bytes, which must be at least 1. */
+    byte[] getRange(String location, long offset, int length);
+
+    /** Starts an object that is too large to hold in memory. */
+    ObjectUpload startUpload(String location);
 
     /** Returns the object's size in bytes, or nothing if there is no such object. */
     OptionalLong getObjectSize(String location);

@@ -4,16 +4,29 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
-/** Selects the storage by a location's scheme. The AWS SDK is loaded only when an S3 location is first used. */
+/** Selects the storage by a location's scheme. */
 final class RoutingStorage implements ObjectStorage {
-    private final S3Settings settings;
     private final ObjectStorage localStorage = new LocalStorage();
-    private @Nullable ObjectStorage s3Storage;
+    private final ObjectStorage s3Storage;
 
     RoutingStorage(S3Settings settings) {
-        this.settings = settings;
+        s3Storage = new S3Storage(settings);
+    }
+
+    @Override
+    public void warmUp(String location) {
+        selectStorage(location).warmUp(location);
+    }
+
+    @Override
+    public byte[] getRange(String location, long offset, int length) {
+        return selectStorage(location).getRange(location, offset, length);
+    }
+
+    @Override
+    public ObjectUpload startUpload(String location) {
+        return selectStorage(location).startUpload(location);
     }
 
     @Override
@@ -42,27 +55,18 @@ final class RoutingStorage implements ObjectStorage {
     }
 
     @Override
-    public synchronized void close() {
-        if (s3Storage != null) {
-            s3Storage.close();
-        }
+    public void close() {
+        s3Storage.close();
     }
 
     private ObjectStorage selectStorage(String location) {
         if (S3Location.hasS3Scheme(location)) {
-            return getS3Storage();
+            return s3Storage;
         }
         if (LocalStorage.isLocal(location)) {
             return localStorage;
         }
         throw new IllegalArgumentException(
                 "Cannot access " + location + ": the supported schemes are s3, s3a, s3n and file");
-    }
-
-    private synchronized ObjectStorage getS3Storage() {
-        if (s3Storage == null) {
-            s3Storage = new S3Storage(settings);
-        }
-        return s3Storage;
     }
 }

@@ -5,22 +5,29 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The S3 properties of Iceberg and PyIceberg that this package applies.
  *
  * @param endpoint null for Amazon S3
+ * @param objectEndpoints equivalent endpoints over which direct requests are spread by key; empty for Amazon S3
  * @param region null to use the AWS SDK's region chain
  * @param staticKeys null to use the AWS SDK's credential chain
  * @param putHeaders the encryption, access control and storage class headers of every PUT
  */
 record S3Settings(
         @Nullable URI endpoint,
+        List<URI> objectEndpoints,
+        boolean usesDirectRequests,
         @Nullable String region,
         boolean pathStyleAccess,
         @Nullable AccessKeys staticKeys,
         Map<String, String> putHeaders) {
+    /** False sends every request through the AWS SDK, at several times the CPU; see journal/s3-client.md. */
+    static final String DIRECT_REQUESTS = "s3.direct-requests-enabled";
+
     /** Ignoring one of these would access objects under another identity than the user configured. */
     private static final List<String> UNSUPPORTED_PROPERTIES = List.of(
             "client.factory",
@@ -49,9 +56,20 @@ record S3Settings(
                         + " and s3.secret-access-key, or the AWS credential chain (a profile can assume a role)");
             }
         }
-        URI endpoint = parseEndpoint(properties.get("s3.endpoint"));
+        String endpointText = properties.get("s3.endpoint");
+        URI endpoint = endpointText == null ? null : parseEndpoint("s3.endpoint", endpointText);
+        String endpointList = properties.get("s3.endpoints");
+        if (endpointList != null && endpoint == null) {
+            throw new IllegalArgumentException("s3.endpoints requires s3.endpoint");
+        }
         return new S3Settings(
                 endpoint,
+                endpointList == null
+                        ? Stream.ofNullable(endpoint).toList()
+                        : Stream.of(endpointList.split(",", -1))
+                                .map(text -> parseEndpoint("s3.endpoints", text.strip()))
+                                .toList(),
+                parseBoolean(properties, DIRECT_REQUESTS, !isProxyConfigured(endpoint)),
                 properties.getOrDefault("s3.region", properties.get("client.region")),
                 // As in PyIceberg, a custom endpoint is addressed by path unless the user says otherwise.
                 parseBoolean(properties, "s3.path-style-access", endpoint != null),
@@ -59,13 +77,21 @@ record S3Settings(
                 createPutHeaders(properties));
     }
 
-    private static @Nullable URI parseEndpoint(@Nullable String text) {
-        if (text == null) {
-            return null;
-        }
+    /** Only the SDK can use a proxy. These are the settings that it reads. */
+    private static boolean isProxyConfigured(@Nullable URI endpoint) {
+        String host = endpoint == null ? "" : endpoint.getHost();
+        return !host.equals("localhost")
+                && !host.equals("127.0.0.1")
+                && Stream.of("http", "https")
+                        .anyMatch(scheme -> System.getProperty(scheme + ".proxyHost") != null
+                                || System.getenv(scheme + "_proxy") != null
+                                || System.getenv(scheme.toUpperCase(Locale.ROOT) + "_PROXY") != null);
+    }
+
+    private static URI parseEndpoint(String name, String text) {
         URI endpoint = URI.create(text.replaceAll("/+$", ""));
         if (endpoint.getHost() == null || !List.of("http", "https").contains(String.valueOf(endpoint.getScheme()))) {
-            throw new IllegalArgumentException("s3.endpoint must be an http or https URL, but is " + text);
+            throw new IllegalArgumentException(name + " must be an http or https URL, but is " + text);
         }
         return endpoint;
     }

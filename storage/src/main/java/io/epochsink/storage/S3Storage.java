@@ -1,200 +1,185 @@
 package io.epochsink.storage;
 
-import java.io.ByteArrayInputStream;
+import io.epochsink.storage.HttpEndpoint.Response;
+import io.epochsink.storage.S3Settings.AccessKeys;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
+import java.net.URI;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.hc.core5.http.HttpStatus;
 import org.apache.iceberg.exceptions.NotFoundException;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
-import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
-import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
-import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
-import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.apache5.Apache5HttpClient;
-import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
-import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.S3ClientBuilder;
-import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
-import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
-import software.amazon.awssdk.services.s3.model.S3Error;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** S3 through the AWS SDK, with the SDK's standard retry strategy: exponential backoff, jitter and a retry quota. */
+/**
+ * S3 with a fast path. PUT and GET go through a {@link DirectBucket}. Everything else goes through the AWS SDK, and so
+ * does a request that the store refuses: the SDK either handles the cause, such as clock skew or a special kind of
+ * bucket, or reports it. The SDK is loaded only when it is needed. See journal/s3-client.md.
+ */
 final class S3Storage implements ObjectStorage {
-    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
-    private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(10);
-    private static final int MAX_ATTEMPTS = 4;
-    private static final int MAX_CONNECTIONS = 512;
-    private static final int MAX_KEYS_PER_DELETE = 1_000;
+    private static final Logger LOG = LoggerFactory.getLogger(S3Storage.class);
+    /** A single refusal may have had a passing cause, such as an expired token. */
+    private static final int MAX_CONSECUTIVE_FALLBACKS = 3;
 
     private final S3Settings settings;
-    private final S3Client client;
+    private final Map<String, DirectBucket> directBuckets = new ConcurrentHashMap<>();
+    private final Map<String, Integer> fallbackCounts = new ConcurrentHashMap<>();
+    private final Set<String> sdkOnlyBuckets = ConcurrentHashMap.newKeySet();
+    private @Nullable SdkCredentials sdkCredentials;
+    private @Nullable SdkS3Storage sdkStorage;
 
     S3Storage(S3Settings settings) {
         this.settings = settings;
-        client = callService("create a client for", "S3", () -> createClient(settings));
     }
 
-    private static S3Client createClient(S3Settings settings) {
-        S3ClientBuilder builder = S3Client.builder()
-                .httpClientBuilder(Apache5HttpClient.builder()
-                        .maxConnections(MAX_CONNECTIONS)
-                        .connectionTimeout(CONNECT_TIMEOUT)
-                        .socketTimeout(SOCKET_TIMEOUT)
-                        .expectContinueEnabled(false))
-                .credentialsProvider(createCredentialsProvider(settings))
-                .forcePathStyle(settings.pathStyleAccess())
-                // Many S3-compatible stores lack trailing checksums. TLS or the signed payload hash protects a body.
-                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-                .addPlugin(LegacyMd5Plugin.create())
-                .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
-                .overrideConfiguration(
-                        override -> override.retryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder()
-                                .maxAttempts(MAX_ATTEMPTS)
-                                .build()));
-        if (settings.endpoint() != null) {
-            builder.endpointOverride(settings.endpoint());
+    @Override
+    public void warmUp(String location) {
+        DirectBucket bucket = findDirectBucket(S3Location.parseLocation(location));
+        if (bucket == null) {
+            getSdkStorage();
+            return;
         }
-        if (settings.region() != null) {
-            builder.region(Region.of(settings.region()));
+        try {
+            bucket.warmUp();
+        } catch (IOException e) {
+            throw convertFailure("connect to", location, e);
         }
-        return builder.build();
-    }
-
-    private static AwsCredentialsProvider createCredentialsProvider(S3Settings settings) {
-        S3Settings.AccessKeys keys = settings.staticKeys();
-        if (keys == null) {
-            return DefaultCredentialsProvider.builder()
-                    .asyncCredentialUpdateEnabled(true)
-                    .build();
-        }
-        return StaticCredentialsProvider.create(
-                keys.sessionToken() == null
-                        ? AwsBasicCredentials.create(keys.accessKeyId(), keys.secretAccessKey())
-                        : AwsSessionCredentials.create(
-                                keys.accessKeyId(), keys.secretAccessKey(), keys.sessionToken()));
     }
 
     @Override
     public void putObject(String location, byte[] content) {
         S3Location target = S3Location.parseLocation(location);
-        RequestBody body = RequestBody.fromContentProvider(
-                () -> new ByteArrayInputStream(content), content.length, "application/octet-stream");
-        callService(
-                "write",
-                location,
-                () -> client.putObject(
-                        request -> request.bucket(target.bucket())
-                                .key(target.key())
-                                .overrideConfiguration(
-                                        override -> settings.putHeaders().forEach(override::putHeader)),
-                        body));
+        DirectBucket bucket = findDirectBucket(target);
+        if (bucket == null) {
+            getSdkStorage().putObject(location, content);
+            return;
+        }
+        try {
+            Response response = bucket.putObject(target.key(), content, settings.putHeaders());
+            if (response.status() != HttpStatus.SC_OK) {
+                getSdkStorage().putObject(location, content);
+            }
+            recordSuccess(target, response);
+        } catch (IOException e) {
+            throw convertFailure("write", location, e);
+        }
     }
 
     @Override
     public byte[] getObject(String location) {
         S3Location source = S3Location.parseLocation(location);
-        return callService(
-                "read",
-                location,
-                () -> client.getObjectAsBytes(
-                                request -> request.bucket(source.bucket()).key(source.key()))
-                        .asByteArrayUnsafe());
+        DirectBucket bucket = findDirectBucket(source);
+        if (bucket == null) {
+            return getSdkStorage().getObject(location);
+        }
+        try {
+            Response response = bucket.getObject(source.key());
+            if (response.status() == HttpStatus.SC_NOT_FOUND && DirectBucket.hasErrorCode(response, "NoSuchKey")) {
+                throw new NotFoundException("Cannot read %s: no such object", location);
+            }
+            byte[] content = response.status() == HttpStatus.SC_OK
+                    ? response.body()
+                    : getSdkStorage().getObject(location);
+            recordSuccess(source, response);
+            return content;
+        } catch (IOException e) {
+            throw convertFailure("read", location, e);
+        }
+    }
+
+    @Override
+    public byte[] getRange(String location, long offset, int length) {
+        return getSdkStorage().getRange(location, offset, length);
+    }
+
+    @Override
+    public ObjectUpload startUpload(String location) {
+        return getSdkStorage().startUpload(location);
     }
 
     @Override
     public OptionalLong getObjectSize(String location) {
-        S3Location source = S3Location.parseLocation(location);
-        try {
-            return OptionalLong.of(callService(
-                    "get the size of",
-                    location,
-                    () -> client.headObject(
-                                    request -> request.bucket(source.bucket()).key(source.key()))
-                            .contentLength()));
-        } catch (NotFoundException e) {
-            return OptionalLong.empty();
-        }
+        return getSdkStorage().getObjectSize(location);
     }
 
     @Override
     public Iterator<StoredObject> listObjects(String prefix) {
-        S3Location root = S3Location.parseLocation(prefix);
-        var objects = callService(
-                "list",
-                prefix,
-                () -> client.listObjectsV2Paginator(
-                                request -> request.bucket(root.bucket()).prefix(root.key()))
-                        .contents()
-                        .iterator());
-        return new Iterator<>() {
-            @Override
-            public boolean hasNext() {
-                return callService("list", prefix, objects::hasNext);
-            }
-
-            @Override
-            public StoredObject next() {
-                var object = callService("list", prefix, objects::next);
-                return new StoredObject(root.formatLocation(object.key()), object.size(), object.lastModified());
-            }
-        };
+        return getSdkStorage().listObjects(prefix);
     }
 
     @Override
     public void deleteObjects(Collection<String> locations) {
-        locations.stream()
-                .map(S3Location::parseLocation)
-                .collect(Collectors.groupingBy(S3Location::bucket))
-                .forEach((bucket, objects) -> {
-                    for (int start = 0; start < objects.size(); start += MAX_KEYS_PER_DELETE) {
-                        deleteBatch(
-                                bucket, objects.subList(start, Math.min(objects.size(), start + MAX_KEYS_PER_DELETE)));
-                    }
-                });
-    }
-
-    private void deleteBatch(String bucket, List<S3Location> objects) {
-        List<ObjectIdentifier> keys = objects.stream()
-                .map(object -> ObjectIdentifier.builder().key(object.key()).build())
-                .toList();
-        List<S3Error> errors = callService(
-                "delete objects of",
-                bucket,
-                () -> client.deleteObjects(request -> request.bucket(bucket)
-                                .delete(delete -> delete.objects(keys).quiet(true)))
-                        .errors());
-        if (!errors.isEmpty()) {
-            String message = "Cannot delete " + errors.size() + " objects of " + bucket + ", first " + errors.get(0);
-            throw new UncheckedIOException(message, new IOException(message));
-        }
+        getSdkStorage().deleteObjects(locations);
     }
 
     @Override
-    public void close() {
-        client.close();
+    public synchronized void close() {
+        directBuckets.values().forEach(DirectBucket::close);
+        if (sdkStorage != null) {
+            sdkStorage.close();
+        }
+        if (sdkCredentials != null) {
+            sdkCredentials.close();
+        }
     }
 
-    private static <T> T callService(String action, String location, Supplier<T> call) {
-        try {
-            return call.get();
-        } catch (NoSuchKeyException e) {
-            throw new NotFoundException(e, "Cannot %s %s: no such object", action, location);
-        } catch (SdkException e) {
-            throw new UncheckedIOException(
-                    "Cannot " + action + " " + location + ": " + e.getMessage(), new IOException(e));
+    /** Gives up the fast path for a bucket that keeps refusing requests that then succeed through the SDK. */
+    private void recordSuccess(S3Location location, Response directResponse) {
+        String bucket = location.bucket();
+        if (directResponse.status() == HttpStatus.SC_OK) {
+            fallbackCounts.remove(bucket);
+        } else if (fallbackCounts.merge(bucket, 1, Integer::sum) >= MAX_CONSECUTIVE_FALLBACKS
+                && sdkOnlyBuckets.add(bucket)) {
+            LOG.info(
+                    "Using the AWS SDK for bucket {}, as direct requests get status {}",
+                    bucket,
+                    directResponse.status());
         }
+    }
+
+    private @Nullable DirectBucket findDirectBucket(S3Location location) {
+        return settings.usesDirectRequests() && !sdkOnlyBuckets.contains(location.bucket())
+                ? directBuckets.computeIfAbsent(location.bucket(), this::createDirectBucket)
+                : null;
+    }
+
+    /** What the properties leave open, the SDK resolves from its environment, profiles and endpoint rules. */
+    private DirectBucket createDirectBucket(String bucket) {
+        List<URI> bucketUris =
+                settings.pathStyleAccess() && !settings.objectEndpoints().isEmpty()
+                        ? settings.objectEndpoints().stream()
+                                .map(endpoint -> URI.create(endpoint + "/" + RequestSigner.encodePath(bucket) + "/"))
+                                .toList()
+                        : List.of(getSdkStorage().resolveBucketUri(bucket));
+        String region =
+                settings.region() != null ? settings.region() : getSdkStorage().getRegion();
+        AccessKeys staticKeys = settings.staticKeys();
+        return new DirectBucket(
+                bucketUris, region, staticKeys != null ? () -> staticKeys : getSdkCredentials()::resolveKeys);
+    }
+
+    private synchronized SdkCredentials getSdkCredentials() {
+        if (sdkCredentials == null) {
+            sdkCredentials = new SdkCredentials(settings);
+        }
+        return sdkCredentials;
+    }
+
+    private synchronized SdkS3Storage getSdkStorage() {
+        if (sdkStorage == null) {
+            sdkStorage = new SdkS3Storage(settings, getSdkCredentials());
+        }
+        return sdkStorage;
+    }
+
+    private static UncheckedIOException convertFailure(String action, String location, IOException failure) {
+        return new UncheckedIOException("Cannot " + action + " " + location + ": " + failure.getMessage(), failure);
     }
 }

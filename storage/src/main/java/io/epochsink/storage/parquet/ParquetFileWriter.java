@@ -36,6 +36,7 @@ public final class ParquetFileWriter {
     private final List<byte[]> output = new ArrayList<>(List.of(MAGIC));
     private ColumnWriter.PageBuffers buffers = createBuffers();
     private long outputBytes = MAGIC.length;
+    private long drainedBytes;
     private long rowGroupBytes;
     private long rowGroupRowCount;
 
@@ -82,12 +83,24 @@ public final class ParquetFileWriter {
             }
         }
         ByteSink footer = encodeFooter(description.getRowCount());
-        ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(outputBytes + footer.getSize()));
+        output.add(footer.toByteArray());
+        outputBytes += footer.getSize();
+        return new EncodedFile(
+                drainOutput(), description.setSizeBytes(outputBytes).build());
+    }
+
+    /** Returns the size of the finished row groups that are still in memory. */
+    long getDrainableBytes() {
+        return outputBytes - drainedBytes;
+    }
+
+    /** Removes and returns the next bytes of the file. {@link #finishFile} then returns only the rest. */
+    byte[] drainOutput() {
+        ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(getDrainableBytes()));
         output.forEach(content::put);
         output.clear();
-        content.put(footer.getArray(), 0, footer.getSize());
-        return new EncodedFile(
-                content.array(), description.setSizeBytes(content.capacity()).build());
+        drainedBytes = outputBytes;
+        return content.array();
     }
 
     /** The caller appends the same rows to every column, and then calls {@link #finishRows}. */

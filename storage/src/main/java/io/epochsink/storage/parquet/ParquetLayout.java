@@ -4,6 +4,7 @@ import io.epochsink.storage.parquet.SchemaConverter.ConvertedSchema;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.MetricsConfig;
+import org.apache.iceberg.MetricsModes;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.TableProperties;
@@ -24,7 +25,16 @@ public final class ParquetLayout {
 
     /** Throws {@link IllegalArgumentException} if a type or a property is not supported. */
     public ParquetLayout(Schema schema, Map<String, String> tableProperties) {
-        convertedSchema = SchemaConverter.convertSchema(schema, MetricsConfig.from(tableProperties, schema, null));
+        this(schema, schema, tableProperties);
+    }
+
+    /** The properties name columns as {@code tableSchema} does, which may be newer than {@code schema}. */
+    ParquetLayout(Schema schema, Schema tableSchema, Map<String, String> tableProperties) {
+        MetricsConfig metricsConfig = MetricsConfig.from(tableProperties, tableSchema, null);
+        convertedSchema = SchemaConverter.convertSchema(schema, fieldId -> {
+            String name = tableSchema.findColumnName(fieldId);
+            return name == null ? MetricsModes.None.get() : metricsConfig.columnMode(name);
+        });
         schemaJson = SchemaParser.toJson(schema);
         codec = PageCodec.parseProperties(tableProperties);
         rowGroupBytes = Math.min(

@@ -3,9 +3,10 @@ package io.epochsink.storage.parquet;
 import io.epochsink.storage.parquet.FieldShredder.Shape;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.apache.iceberg.MetricsConfig;
+import org.apache.iceberg.MetricsModes.MetricsMode;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.apache.iceberg.types.Type;
@@ -23,8 +24,7 @@ final class SchemaConverter {
     /** Levels are buffered as one byte each. */
     private static final int MAX_LEVEL = 255;
 
-    private final Schema schema;
-    private final MetricsConfig metricsConfig;
+    private final IntFunction<MetricsMode> metricsModes;
     private final List<SchemaElement> elements = new ArrayList<>();
     private final List<LeafColumn> columns = new ArrayList<>();
 
@@ -40,13 +40,12 @@ final class SchemaConverter {
         }
     }
 
-    private SchemaConverter(Schema schema, MetricsConfig metricsConfig) {
-        this.schema = schema;
-        this.metricsConfig = metricsConfig;
+    private SchemaConverter(IntFunction<MetricsMode> metricsModes) {
+        this.metricsModes = metricsModes;
     }
 
-    static ConvertedSchema convertSchema(Schema schema, MetricsConfig metricsConfig) {
-        SchemaConverter converter = new SchemaConverter(schema, metricsConfig);
+    static ConvertedSchema convertSchema(Schema schema, IntFunction<MetricsMode> metricsModes) {
+        SchemaConverter converter = new SchemaConverter(metricsModes);
         SchemaElement rootElement = new SchemaElement("table");
         converter.elements.add(rootElement);
         FieldShredder root = converter.convertStruct(rootElement, schema.columns(), new Position(List.of(), 0, 0));
@@ -96,7 +95,7 @@ final class SchemaConverter {
                 mapping.valueWidth(),
                 position.definitionLevel(),
                 position.repetitionLevel(),
-                metricsConfig.columnMode(schema.findColumnName(field.fieldId()))));
+                metricsModes.apply(field.fieldId())));
         return createShredder(Shape.PRIMITIVE, columns.size() - 1, position);
     }
 

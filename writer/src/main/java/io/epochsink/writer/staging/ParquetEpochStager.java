@@ -77,7 +77,12 @@ public final class ParquetEpochStager implements EpochStager, AutoCloseable {
     public void warmUp(Align align) {
         executeTask(() -> {
             try {
+                uploader.warmUp(align.getLayout().getDataLocation() + "/");
                 getPlan(align);
+                // Any file loads the encoder's classes and the native compression library.
+                DeadLetterWriter sample = new DeadLetterWriter(align, 0);
+                sample.writeRecord(0, 0, new byte[0], "");
+                sample.finishFile();
             } catch (RuntimeException e) {
                 LOG.debug(
                         "Cannot prepare job {}; staging will report the cause",

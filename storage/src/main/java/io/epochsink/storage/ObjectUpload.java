@@ -1,0 +1,15 @@
+package io.epochsink.storage;
+
+/** An object that is written in parts, and becomes visible only when it is completed. */
+public interface ObjectUpload extends AutoCloseable {
+    /** S3's minimum for every part but the last. */
+    int MIN_PART_BYTES = 5 << 20;
+
+    void writePart(byte[] content);
+
+    void completeUpload();
+
+    /** Discards the parts, unless the upload was completed. */
+    @Override
+    void close();
+}

@@ -1,0 +1,29 @@
+package io.epochsink.storage;
+
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** The timeouts and retry delays of S3 requests. */
+final class S3Timeouts {
+    static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+    static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+    static final int MAX_ATTEMPTS = 4;
+
+    private static final int MIN_UPLOAD_BYTES_PER_SECOND = 256 << 10;
+    private static final Duration FIRST_BACKOFF = Duration.ofMillis(100);
+    private static final Duration MAX_BACKOFF = Duration.ofSeconds(2);
+    private static final int MAX_DOUBLINGS = 10;
+
+    private S3Timeouts() {}
+
+    /** A socket has no write timeout, so an upload needs a limit on the whole attempt. */
+    static Duration getUploadTimeout(int sizeBytes) {
+        return READ_TIMEOUT.plusSeconds(sizeBytes / MIN_UPLOAD_BYTES_PER_SECOND);
+    }
+
+    /** Exponential backoff with full jitter. {@code retryIndex} is 0 for the first retry. */
+    static long drawBackoffNanos(int retryIndex) {
+        long limitNanos = FIRST_BACKOFF.toNanos() << Math.min(retryIndex, MAX_DOUBLINGS);
+        return ThreadLocalRandom.current().nextLong(Math.min(limitNanos, MAX_BACKOFF.toNanos()));
+    }
+}

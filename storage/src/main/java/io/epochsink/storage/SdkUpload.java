@@ -1,0 +1,81 @@
+package io.epochsink.storage;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+
+/** An S3 multipart upload. */
+final class SdkUpload implements ObjectUpload {
+    private static final Logger LOG = LoggerFactory.getLogger(SdkUpload.class);
+
+    private final S3Client client;
+    private final String location;
+    private final S3Location target;
+    private final String uploadId;
+    private final List<CompletedPart> parts = new ArrayList<>();
+    private boolean isCompleted;
+
+    SdkUpload(S3Client client, S3Settings settings, String location) {
+        this.client = client;
+        this.location = location;
+        target = S3Location.parseLocation(location);
+        uploadId = SdkS3Storage.callService(
+                "start an upload of",
+                location,
+                () -> client.createMultipartUpload(request -> request.bucket(target.bucket())
+                                .key(target.key())
+                                .overrideConfiguration(
+                                        override -> settings.putHeaders().forEach(override::putHeader)))
+                        .uploadId());
+    }
+
+    @Override
+    public void writePart(byte[] content) {
+        int partNumber = parts.size() + 1;
+        String entityTag = SdkS3Storage.callService(
+                "write a part of",
+                location,
+                () -> client.uploadPart(
+                                request -> request.bucket(target.bucket())
+                                        .key(target.key())
+                                        .uploadId(uploadId)
+                                        .partNumber(partNumber)
+                                        .overrideConfiguration(override -> override.apiCallAttemptTimeout(
+                                                S3Timeouts.getUploadTimeout(content.length))),
+                                SdkS3Storage.createBody(content))
+                        .eTag());
+        parts.add(CompletedPart.builder().partNumber(partNumber).eTag(entityTag).build());
+    }
+
+    @Override
+    public void completeUpload() {
+        SdkS3Storage.callService(
+                "complete the upload of",
+                location,
+                () -> client.completeMultipartUpload(request -> request.bucket(target.bucket())
+                        .key(target.key())
+                        .uploadId(uploadId)
+                        .multipartUpload(upload -> upload.parts(parts))));
+        isCompleted = true;
+    }
+
+    @Override
+    public void close() {
+        if (isCompleted) {
+            return;
+        }
+        try {
+            SdkS3Storage.callService(
+                    "abort the upload of",
+                    location,
+                    () -> client.abortMultipartUpload(request ->
+                            request.bucket(target.bucket()).key(target.key()).uploadId(uploadId)));
+        } catch (UncheckedIOException e) {
+            LOG.warn("Parts remain until a lifecycle rule removes them: {}", e.getMessage());
+        }
+    }
+}

@@ -17,6 +17,7 @@
 
   <modules>
     <module>protocol</module>
+    <module>monitoring</module>
     <module>storage</module>
     <module>table</module>
     <module>writer</module>
@@ -108,6 +109,11 @@
       <dependency>
         <groupId>io.epochsink</groupId>
         <artifactId>epochsink-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochsink</groupId>
+        <artifactId>epochsink-monitoring</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -28,5 +28,14 @@
       <groupId>io.epochsink</groupId>
       <artifactId>epochsink-table</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-monitoring</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+      <version>1.82</version>
+    </dependency>
   </dependencies>
 </project>

@@ -3,6 +3,7 @@ package io.epochsink.admin;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochsink.protocol.security.TransportSecurity;
+import io.epochsink.protocol.v1.AddNodeRequest;
 import io.epochsink.protocol.v1.AdminGrpc.AdminBlockingStub;
 import io.epochsink.protocol.v1.AlterJob;
 import io.epochsink.protocol.v1.ClusterStatus;
@@ -13,6 +14,7 @@ import io.epochsink.protocol.v1.JobDetails;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobStatus;
 import io.epochsink.protocol.v1.ListJobsRequest;
+import io.epochsink.protocol.v1.RemoveNodeRequest;
 import io.epochsink.sources.options.GeneratorOptions;
 import io.epochsink.sources.options.SourceSpecs;
 import io.grpc.Status;
@@ -28,8 +30,8 @@ import java.util.function.Function;
  */
 public final class AdminClient implements AutoCloseable {
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(2);
-    /** A submission also loads or creates the table. */
-    private static final Duration SUBMIT_ATTEMPT_TIMEOUT = Duration.ofSeconds(15);
+    /** For calls that wait for the catalog or for a change of membership. */
+    private static final Duration SLOW_ATTEMPT_TIMEOUT = Duration.ofSeconds(15);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
@@ -72,7 +74,7 @@ public final class AdminClient implements AutoCloseable {
     @CanIgnoreReturnValue
     public JobDetails submitJob(JobSpec spec) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        caller.call(timeout, SUBMIT_ATTEMPT_TIMEOUT, stub -> stub.submitJob(spec));
+        caller.call(timeout, SLOW_ATTEMPT_TIMEOUT, stub -> stub.submitJob(spec));
         while (true) {
             JobDetails job = getJob(spec.getName());
             if (!job.getFailure().isEmpty()) {
@@ -136,6 +138,22 @@ public final class AdminClient implements AutoCloseable {
     public void setDraining(String nodeId, boolean draining) {
         call(stub -> stub.drainNode(
                 DrainNode.newBuilder().setNodeId(nodeId).setDraining(draining).build()));
+    }
+
+    /** Adds a running node to the Raft group, or changes a member's role, and waits until it has caught up. */
+    public void addNode(String nodeId, String raftAddress, boolean listener) {
+        AddNodeRequest request = AddNodeRequest.newBuilder()
+                .setNodeId(nodeId)
+                .setRaftAddress(raftAddress)
+                .setListener(listener)
+                .build();
+        caller.call(timeout, SLOW_ATTEMPT_TIMEOUT, stub -> stub.addNode(request));
+    }
+
+    public void removeNode(String nodeId) {
+        RemoveNodeRequest request =
+                RemoveNodeRequest.newBuilder().setNodeId(nodeId).build();
+        caller.call(timeout, SLOW_ATTEMPT_TIMEOUT, stub -> stub.removeNode(request));
     }
 
     @Override

@@ -1,0 +1,102 @@
+package io.epochsink.admin;
+
+import io.epochsink.monitoring.StatusJson;
+import io.epochsink.protocol.v1.JobStatus;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Instant;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The {@code job} commands. */
+@Command(name = "job", description = "Administer jobs.")
+public final class JobCommand {
+    @Spec
+    @SuppressWarnings("NullAway.Init") // picocli injects it.
+    private CommandSpec command;
+
+    @Command(name = "submit", description = "Create a job, and its table if that is missing. Repeating it is harmless.")
+    void submitJob(@Parameters(paramLabel = "FILE") Path file, @Mixin ConnectionOptions connection) {
+        JobFile jobFile = JobFile.read(file);
+        int writerCountInFile = jobFile.buildSpec(Instant.now()).getWriterCount();
+        try (AdminClient client = connection.openForChange()) {
+            JobStatus job = client.submitJob(jobFile).getStatus();
+            getOut().printf(
+                            "Job %s writes to %s, after epoch %d.%n",
+                            job.getName(), job.getTable(), job.getSavedEpoch());
+            if (job.getTargetWriterCount() != writerCountInFile) {
+                getOut().printf(
+                                "It keeps its %d writers. To change that, run: epochsink job rescale %s --writers %d%n",
+                                job.getTargetWriterCount(), job.getName(), writerCountInFile);
+            }
+        }
+    }
+
+    @Command(name = "validate", description = "Check a job file, without a cluster or a catalog.")
+    void validateJob(@Parameters(paramLabel = "FILE") Path file) {
+        getOut().print(JobFile.read(file).buildSpec(Instant.EPOCH));
+        getOut().flush();
+    }
+
+    @Command(name = "status", description = "Show a job, and what blocks it.")
+    void printStatus(
+            @Parameters(paramLabel = "NAME") String job,
+            @Mixin OutputOptions output,
+            @Mixin ConnectionOptions connection)
+            throws InterruptedException {
+        try (AdminClient client = connection.openForQuery()) {
+            output.printStatus(getOut(), () -> client.getJob(job), StatusText::formatJob, StatusJson::convertJob);
+        }
+    }
+
+    @Command(name = "list", description = "Show all jobs.")
+    void listJobs(@Mixin OutputOptions output, @Mixin ConnectionOptions connection) throws InterruptedException {
+        try (AdminClient client = connection.openForQuery()) {
+            output.printStatus(getOut(), client::listJobs, StatusText::formatJobs, StatusJson::convertJobs);
+        }
+    }
+
+    @Command(name = "rescale", description = "Change the number of writers. Surplus writers become standbys.")
+    void rescaleJob(
+            @Parameters(paramLabel = "NAME") String job,
+            @Option(names = "--writers", required = true, paramLabel = "N", description = "The new number.")
+                    int writerCount,
+            @Mixin ConnectionOptions connection) {
+        try (AdminClient client = connection.openForChange()) {
+            client.rescaleJob(job, writerCount);
+            getOut().printf("Job %s now has a target of %d writers.%n", job, writerCount);
+        }
+    }
+
+    @Command(name = "pause", description = "Stop closing epochs. Epochs that are already prepared are still committed.")
+    void pauseJob(@Parameters(paramLabel = "NAME") String job, @Mixin ConnectionOptions connection) {
+        try (AdminClient client = connection.openForChange()) {
+            client.pauseJob(job);
+            getOut().printf("Job %s is paused.%n", job);
+        }
+    }
+
+    @Command(name = "resume", description = "Continue a paused or failed job after its last saved epoch.")
+    void resumeJob(@Parameters(paramLabel = "NAME") String job, @Mixin ConnectionOptions connection) {
+        try (AdminClient client = connection.openForChange()) {
+            client.resumeJob(job);
+            getOut().printf("Job %s is resumed.%n", job);
+        }
+    }
+
+    @Command(name = "delete", description = "Remove a job from the cluster. Its rows and position stay in the table.")
+    void deleteJob(@Parameters(paramLabel = "NAME") String job, @Mixin ConnectionOptions connection) {
+        try (AdminClient client = connection.openForChange()) {
+            client.deleteJob(job);
+            getOut().printf("Job %s is deleted. If it is submitted again, it continues from the table.%n", job);
+        }
+    }
+
+    private PrintWriter getOut() {
+        return command.commandLine().getOut();
+    }
+}

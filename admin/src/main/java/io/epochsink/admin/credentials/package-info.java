@@ -1,0 +1,2 @@
+/** A minimal certificate authority, for clusters that have no other. */
+package io.epochsink.admin.credentials;

@@ -1,0 +1,81 @@
+package io.epochsink.sources.options;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SourceSpecsTest {
+    private static final Instant SUBMIT_TIME = Instant.parse("2027-01-07T12:00:00Z");
+    private static final JsonMapper MAPPER = JsonMapper.builder()
+            .enable(JsonReadFeature.ALLOW_SINGLE_QUOTES, JsonReadFeature.ALLOW_UNQUOTED_FIELD_NAMES)
+            .build();
+
+    @TempDir
+    Path jobDirectory;
+
+    @Test
+    void resolvesARelativePathAgainstTheJobFile() throws IOException {
+        assertThat(resolveOptions("{type: 'jsonl', path: './events/'}"))
+                .isEqualTo(new JsonlOptions(jobDirectory.resolve("events")));
+    }
+
+    @Test
+    void refusesAFileAsTheDirectory() throws IOException {
+        Files.createFile(jobDirectory.resolve("a.jsonl"));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> resolveOptions("{type: 'jsonl', path: 'a.jsonl'}"))
+                .withMessageContaining("a.jsonl is a file");
+    }
+
+    @Test
+    void fixesTheGeneratorsStartTimeAndSliceCount() throws IOException {
+        GeneratorOptions options = (GeneratorOptions) resolveOptions("{type: 'generator', events_per_second: 5}");
+        assertThat(options.startTime()).isEqualTo(SUBMIT_TIME);
+        assertThat(options.getFixedSliceCount()).isEqualTo(2_000);
+    }
+
+    @Test
+    void appliesKafkaDefaults() throws IOException {
+        assertThat(resolveOptions("{type: 'kafka', topic: 'parcels', bootstrap_servers: 'a:1, [::1]:2'}"))
+                .isEqualTo(new KafkaOptions("parcels", Optional.of("a:1, [::1]:2"), Optional.empty(), false, false));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            'kafka'                                                      | source: expected a mapping
+            {type: 'csv'}                                                | source.type: expected kafka, jsonl
+            {type: 'jsonl'}                                              | source.path: a value is required
+            {type: 'jsonl', path: 'a', paht: 'b'}                        | source.paht: unknown key
+            {type: 'application', slices: 1.5}                           | source.slices: expected an integer
+            {type: 'kafka', topic: 'a b'}                                | source.topic: expected a name
+            {type: 'kafka', topic: 'a', start_from: 'now'}               | source.start_from: expected one of
+            {type: 'kafka', topic: 'a', properties: {password: 'secret'}}| source.properties: a job file must not
+            {type: 'kafka', topic: 'a', password: 'secret'}              | source.password: unknown key
+            {type: 'kafka', topic: 'a', bootstrap_servers: 'u:secret@h:1'}| source.bootstrap_servers: expected HOST
+            {type: 'generator', events_per_second: -1}                   | source.events_per_second: expected a number
+            {type: 'generator', events_per_second: 1, duration: 60}      | source.duration: expected a duration
+            {type: 'generator', events_per_second: 1, idle_slices: 2000} | source.idle_slices: expected an integer
+            {type: 'generator', events_per_second: 1, rate_changes: [{at: '0s'}]} | source.rate_changes[0].at: expected
+            """)
+    void namesTheInvalidKeyAndNoSecret(String section, String expectedMessageStart) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> resolveOptions(section))
+                .withMessageStartingWith(expectedMessageStart)
+                .withMessageNotContaining("secret");
+    }
+
+    private SourceOptions resolveOptions(String section) throws IOException {
+        return SourceSpecs.parseOptions(SourceSpecs.resolveSpec(MAPPER.readTree(section), jobDirectory, SUBMIT_TIME));
+    }
+}

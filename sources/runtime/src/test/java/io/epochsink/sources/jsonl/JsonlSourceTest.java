@@ -1,0 +1,226 @@
+package io.epochsink.sources.jsonl;
+
+import static io.epochsink.writer.FakeWriter.waitUntil;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochsink.protocol.v1.Slice;
+import io.epochsink.sources.options.JsonlOptions;
+import io.epochsink.sources.spi.PollLoop;
+import io.epochsink.writer.FakeSliceWriter;
+import io.epochsink.writer.FakeSliceWriter.Appended;
+import io.epochsink.writer.FakeWriter;
+import io.epochsink.writer.Payload;
+import io.epochsink.writer.staging.RecordEncoding;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class JsonlSourceTest {
+    private static final String FIRST = "{\"id\":1}";
+    private static final String SECOND = "{\"id\":2}";
+
+    private final PollLoop loop = new PollLoop("test", 2, Duration.ofMillis(2));
+    private final FakeWriter writer = new FakeWriter();
+    private Path directory;
+    private Path file;
+    private JsonlSource source;
+
+    @BeforeEach
+    void openSource(@TempDir Path temporaryDirectory) throws IOException {
+        directory = Files.createDirectory(temporaryDirectory.resolve("events"));
+        file = directory.resolve("a.jsonl");
+        source = new JsonlSource(new JsonlOptions(directory), loop, Duration.ZERO);
+    }
+
+    @AfterEach
+    void closeSource() {
+        source.close();
+        loop.close();
+    }
+
+    @Test
+    void skipsBlankLinesAndAcceptsEachTerminator() throws IOException {
+        FakeSliceWriter slice = followFile("\uFEFF\r\n" + FIRST + "\r\n \t\n" + SECOND + "\r{\"é\":3}\n\n");
+        assertThat(slice.getRecords())
+                .containsExactly(
+                        new Appended(5, 15, RecordEncoding.JSON, FIRST),
+                        new Appended(18, 27, RecordEncoding.JSON, SECOND),
+                        new Appended(27, 36, RecordEncoding.JSON, "{\"é\":3}"));
+        assertThat(slice.getNextOffset()).isEqualTo(Files.size(file));
+        assertThat(source.describeRecord(slice, 27)).isEqualTo("file " + file + ", line 5");
+    }
+
+    @Test
+    void waitsForTheRestOfAnUnfinishedLine() throws IOException {
+        FakeSliceWriter slice = followFile(FIRST + "\n{\"text\":\"}");
+        assertThat(slice.getTexts()).containsExactly(FIRST);
+        appendText(slice, "\",\"nested\":{}");
+        assertThat(slice.getTexts()).containsExactly(FIRST);
+        appendText(slice, "}\n");
+        assertThat(slice.getTexts()).containsExactly(FIRST, "{\"text\":\"}\",\"nested\":{}}");
+    }
+
+    @Test
+    void readsACompleteLastLineOnceEvenIfItsTerminatorComesAfterARestart() throws IOException {
+        FakeSliceWriter slice = followFile("\uFEFF" + FIRST);
+        assertThat(slice.getTexts()).containsExactly("\uFEFF" + FIRST);
+        FakeSliceWriter successor = moveSlice(slice, slice.getNextOffset());
+        appendText(successor, "\r\n" + SECOND + "\n");
+        assertThat(successor.getTexts()).containsExactly(SECOND);
+    }
+
+    @Test
+    void rejectsOnlyTheLineThatExceedsTheLimit() throws IOException {
+        String largest = createLine(Payload.MAX_BYTES);
+        FakeSliceWriter slice = followFile(largest + "\r\n" + createLine(3 * Payload.MAX_BYTES));
+        assertThat(slice.getRecords()).hasSize(1);
+        appendText(slice, "\n" + FIRST + "\n" + largest);
+        List<Appended> records = slice.getRecords();
+        assertThat(records)
+                .extracting(Appended::encoding)
+                .containsExactly(RecordEncoding.JSON, RecordEncoding.REJECTED, RecordEncoding.JSON, RecordEncoding.JSON);
+        assertThat(records.get(1).text()).startsWith("The line has 12582912 bytes; the limit is 4194304\0{\"text\"");
+        assertThat(records.get(2).text()).isEqualTo(FIRST);
+        assertThat(List.of(records.get(0), records.get(3))).allMatch(record -> record.text().equals(largest));
+    }
+
+    @Test
+    void losesNothingUnderBackpressure() throws IOException {
+        List<String> lines = IntStream.range(0, 3_000)
+                .mapToObj(index -> createLine(index % 700 == 0 ? 300_000 + index : 20 + index))
+                .toList();
+        Files.writeString(file, String.join("\r\n", lines));
+        FakeSliceWriter slice = writer.discoverSlices(source, 1).get(0);
+        slice.setCapacity(0);
+        writer.assignSlices(source, List.of(slice));
+        for (int step = 1; step <= 30; step++) {
+            int refusalCount = step;
+            waitUntil(() -> slice.getRefusalCount() == refusalCount);
+            assertThat(slice.getCaughtUpCount()).isZero();
+            slice.setCapacity(step * 100);
+        }
+        waitUntilCaughtUp(slice);
+        assertThat(slice.getTexts().equals(lines)).isTrue();
+    }
+
+    @Test
+    void addsNewFilesOnceTheyHaveContent() throws IOException {
+        Files.createFile(directory.resolve("empty.jsonl"));
+        Files.createDirectory(directory.resolve("directory.jsonl"));
+        Files.writeString(directory.resolve("._hidden.jsonl"), FIRST);
+        Files.writeString(directory.resolve("notes.txt"), FIRST);
+        followFile(FIRST);
+        Files.writeString(directory.resolve("B.JSONL"), SECOND);
+        writer.waitForSlices(2);
+        assertThat(writer.getAddedSlices()).extracting(Slice::getName).containsExactly("a.jsonl", "B.JSONL");
+    }
+
+    @Test
+    void stopsTheJobIfAFileIsTruncated() throws IOException {
+        followFile(FIRST + "\n" + SECOND + "\n");
+        replaceFile(FIRST + "\n");
+        assertThat(writer.waitForFailure()).isEqualTo("File " + file + " was truncated: it has 9 bytes, but 18 were read");
+    }
+
+    @Test
+    void stopsTheJobIfAFileIsReplacedWhileNoWriterReadsIt() throws IOException {
+        FakeSliceWriter slice = followFile(FIRST + "\n");
+        slice.revoke();
+        replaceFile(SECOND + "\n" + FIRST + "\n");
+        FakeSliceWriter successor = moveSlice(slice, 9);
+        assertThat(writer.waitForFailure()).contains(file + " was replaced");
+        assertThat(successor.getRecords()).isEmpty();
+    }
+
+    @Test
+    void stopsTheJobIfOnlyTheLaterBytesAreReplaced() throws IOException {
+        String header = createLine(5_000) + "\n";
+        FakeSliceWriter slice = followFile(header + FIRST + "\n");
+        replaceFile(header + SECOND + "\n" + FIRST + "\n");
+        assertThat(writer.waitForFailure()).contains("was replaced: the bytes before offset 5010 changed");
+        assertThat(slice.getRecords()).hasSize(2);
+    }
+
+    @Test
+    void continuesInAnExtendedCopy() throws IOException {
+        FakeSliceWriter slice = followFile(FIRST + "\n");
+        replaceFile(FIRST + "\n" + SECOND + "\n");
+        waitUntilCaughtUp(slice);
+        assertThat(slice.getTexts()).containsExactly(FIRST, SECOND);
+    }
+
+    @Test
+    void stopsTheJobIfAFileIsRenamedAndResumesWhenItIsBack() throws IOException {
+        FakeSliceWriter slice = followFile(FIRST + "\n");
+        Path renamed = Files.move(file, directory.resolve("b.jsonl"));
+        assertThat(writer.waitForFailure()).contains(file + " was deleted or renamed");
+        assertThat(new DirectoryScanner(directory, Duration.ZERO).findNewSlices(writer.getAddedSlices()))
+                .isEmpty();
+        Files.move(renamed, file);
+        writer.assignSlices(source, List.of(slice));
+        Files.writeString(file, SECOND + "\n", APPEND);
+        waitUntil(() -> slice.getTexts().equals(List.of(FIRST, SECOND)));
+    }
+
+    @Test
+    void stopsTheJobIfTheDirectoryIsMissing() throws IOException {
+        Files.delete(directory);
+        writer.assignSlices(source, List.of());
+        assertThat(writer.waitForFailure()).isEqualTo("The source path " + directory + " does not exist");
+    }
+
+    @Test
+    void refusesASliceOutsideTheDirectory() {
+        FakeSliceWriter slice = new FakeSliceWriter(
+                0, Slice.newBuilder().setName("../other.jsonl").build(), 0);
+        assertThatThrownBy(() -> writer.assignSlices(source, List.of(slice)))
+                .hasMessageContaining("is not a file in the directory");
+    }
+
+    private FakeSliceWriter followFile(String content) throws IOException {
+        Files.writeString(file, content, CREATE);
+        FakeSliceWriter slice = writer.discoverSlices(source, 1).get(0);
+        writer.assignSlices(source, List.of(slice));
+        waitUntilCaughtUp(slice);
+        return slice;
+    }
+
+    private FakeSliceWriter moveSlice(FakeSliceWriter slice, long offset) {
+        slice.revoke();
+        FakeSliceWriter successor = writer.createSliceWriter(0, offset);
+        writer.assignSlices(source, List.of(successor));
+        return successor;
+    }
+
+    private void appendText(FakeSliceWriter slice, String text) throws IOException {
+        Files.writeString(file, text, APPEND);
+        waitUntilCaughtUp(slice);
+    }
+
+    private void replaceFile(String content) throws IOException {
+        Files.move(Files.writeString(directory.resolve("temporary"), content), file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** The second poll to end from now on has also started after now. */
+    private void waitUntilCaughtUp(FakeSliceWriter slice) {
+        int expectedCount = slice.getCaughtUpCount() + 2;
+        waitUntil(() ->
+                slice.getCaughtUpCount() >= expectedCount || !writer.getFailures().isEmpty());
+        assertThat(writer.getFailures()).isEmpty();
+    }
+
+    private static String createLine(int length) {
+        return "{\"text\":\"" + "x".repeat(length - 11) + "\"}";
+    }
+}

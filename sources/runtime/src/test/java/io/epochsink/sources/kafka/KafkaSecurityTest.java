@@ -1,0 +1,86 @@
+package io.epochsink.sources.kafka;
+
+import static io.epochsink.sources.kafka.KafkaFixture.createValues;
+import static io.epochsink.writer.FakeWriter.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.kafkabroker.KafkaBroker;
+import io.epochsink.sources.spi.Source;
+import io.epochsink.writer.FakeSliceWriter;
+import io.epochsink.writer.FakeWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The source against a listener that requires TLS and SASL. */
+class KafkaSecurityTest {
+    private static final String LOGIN_MODULE = "org.apache.kafka.common.security.plain.PlainLoginModule required ";
+    private static final String KEY_STORE_PASSWORD = "store-password";
+    private static KafkaBroker broker;
+    private static String keyStore;
+
+    private final FakeWriter writer = new FakeWriter();
+
+    @BeforeAll
+    static void startBroker(@TempDir Path directory) throws Exception {
+        keyStore = directory.resolve("broker.p12").toString();
+        Process keytool = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
+                        "-genkeypair", "-keyalg", "EC", "-dname", "CN=broker", "-ext", "SAN=IP:127.0.0.1",
+                        "-keystore", keyStore, "-storepass", KEY_STORE_PASSWORD)
+                .start();
+        assertThat(keytool.waitFor()).isZero();
+        broker = KafkaBroker.start(
+                directory,
+                Map.of(
+                        "listener.security.protocol.map", "PLAINTEXT:PLAINTEXT,SECURE:SASL_SSL,CONTROLLER:PLAINTEXT",
+                        "sasl.enabled.mechanisms", "PLAIN",
+                        "listener.name.secure.plain.sasl.jaas.config", LOGIN_MODULE + "user_sink=\"right-password\";",
+                        "ssl.keystore.location", keyStore,
+                        "ssl.keystore.password", KEY_STORE_PASSWORD));
+    }
+
+    @AfterAll
+    static void stopBroker() {
+        broker.close();
+    }
+
+    @Test
+    void readsWithTheRightPassword() throws Exception {
+        try (KafkaFixture kafka = createFixture("right-password")) {
+            kafka.createTopic(1);
+            kafka.produceValues(0, createValues(0, 10));
+            Source source = kafka.openSource();
+            List<FakeSliceWriter> slices = writer.discoverSlices(source, 1);
+            writer.assignSlices(source, slices);
+            waitUntil(() -> slices.get(0).getNextOffset() == 10);
+            assertThat(slices.get(0).getTexts()).isEqualTo(createValues(0, 10));
+        }
+    }
+
+    @Test
+    void stopsTheJobOnAWrongPasswordWithoutRevealingIt() {
+        try (KafkaFixture kafka = createFixture("wrong-password")) {
+            writer.assignSlices(kafka.openSource(), List.of());
+            assertThat(writer.waitForFailure())
+                    .contains(kafka.topic, "Invalid username or password")
+                    .doesNotContain("wrong-password");
+        }
+    }
+
+    private static KafkaFixture createFixture(String password) {
+        return new KafkaFixture(
+                broker,
+                Map.of(
+                        "bootstrap.servers", broker.getSecureBootstrapServers(),
+                        "security.protocol", "SASL_SSL",
+                        "sasl.mechanism", "PLAIN",
+                        "sasl.jaas.config", LOGIN_MODULE + "username=\"sink\" password=\"" + password + "\";",
+                        "ssl.truststore.location", keyStore,
+                        "ssl.truststore.password", KEY_STORE_PASSWORD));
+    }
+}

@@ -1,0 +1,269 @@
+package io.epochsink.sources.kafka;
+
+import static io.epochsink.sources.kafka.KafkaFixture.createValues;
+import static io.epochsink.writer.FakeWriter.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.kafkabroker.KafkaBroker;
+import io.epochsink.protocol.v1.RoundId;
+import io.epochsink.protocol.v1.SliceRange;
+import io.epochsink.sources.spi.Source;
+import io.epochsink.writer.FakeSliceWriter;
+import io.epochsink.writer.FakeSliceWriter.Appended;
+import io.epochsink.writer.FakeWriter;
+import io.epochsink.writer.SavedEpoch;
+import io.epochsink.writer.staging.RecordEncoding;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The source against a real broker, with the test in the coordinator's role. */
+class KafkaSourceTest {
+    private static KafkaBroker broker;
+
+    private final KafkaFixture kafka = new KafkaFixture(
+            broker,
+            // The source must override these two.
+            Map.of(
+                    "bootstrap.servers", broker.getBootstrapServers(),
+                    "isolation.level", "read_uncommitted",
+                    "auto.offset.reset", "latest"));
+    private final FakeWriter writer = new FakeWriter();
+
+    @BeforeAll
+    static void startBroker(@TempDir Path directory) throws Exception {
+        broker = KafkaBroker.start(
+                directory, Map.of("log.cleaner.backoff.ms", "100", "broker.session.timeout.ms", "3000", "broker.heartbeat.interval.ms", "300"));
+    }
+
+    @AfterAll
+    static void stopBroker() {
+        broker.close();
+    }
+
+    @AfterEach
+    void closeSources() {
+        kafka.close();
+    }
+
+    @Test
+    void skipsAbortedTransactionsAndPassesTrailingMarkers() throws Exception {
+        kafka.createTopic(1);
+        FakeSliceWriter slice = readTopic(kafka.openSource(), 1).get(0);
+        try (Producer<String, String> producer = kafka.openProducer(Map.of("transactional.id", kafka.topic))) {
+            producer.initTransactions();
+            for (int id = 0; id < 8; id += 2) {
+                producer.beginTransaction();
+                kafka.sendValues(producer, 0, "key", createValues(id, id + 2));
+                if (id % 4 == 0) {
+                    producer.commitTransaction();
+                } else {
+                    producer.abortTransaction();
+                }
+            }
+        }
+        waitUntil(() -> slice.getNextOffset() == 12 && slice.getCaughtUpCount() > 0);
+        assertThat(slice.getRecords()).extracting(Appended::offset).containsExactly(0L, 1L, 6L, 7L);
+        assertThat(writer.getFailures()).isEmpty();
+    }
+
+    @Test
+    void resumesInsideACompactionHole() throws Exception {
+        broker.createTopic(
+                kafka.topic,
+                1,
+                Map.of("cleanup.policy", "compact", "min.cleanable.dirty.ratio", "0", "max.compaction.lag.ms", "1"));
+        try (Producer<String, String> producer = kafka.openProducer(Map.of())) {
+            kafka.sendValues(producer, 0, "replaced", createValues(0, 100));
+            Source source = kafka.openSource();
+            writer.discoverSlices(source, 1);
+            // The cleaner never compacts the active segment, so each attempt appends a record that rolls it.
+            waitUntil(() -> {
+                kafka.sendValues(producer, 0, "other", createValues(0, 1));
+                FakeSliceWriter slice = writer.createSliceWriter(0, 50);
+                writer.assignSlices(source, List.of(slice));
+                waitUntil(() -> slice.getNextOffset() > 100);
+                return slice.getRecords().get(0).equals(new Appended(99, 100, RecordEncoding.JSON, "{\"id\":99}"));
+            });
+        }
+        assertThat(writer.getFailures()).isEmpty();
+    }
+
+    @Test
+    void stopsTheJobAndNamesTheRangeThatRetentionDeleted() throws Exception {
+        kafka.createTopic(1);
+        kafka.produceValues(0, createValues(0, 100));
+        Source source = kafka.openSource();
+        writer.discoverSlices(source, 1);
+        deleteRecordsBefore(70);
+        FakeSliceWriter slice = writer.createSliceWriter(0, 40);
+        writer.assignSlices(source, List.of(slice));
+        assertThat(writer.waitForFailure()).contains(kafka.topic + "-0 lost offsets 40 to 69");
+        assertThat(slice.getRecords()).isEmpty();
+    }
+
+    @Test
+    void stopsTheJobIfThePartitionEndsBeforeTheSavedOffset() throws Exception {
+        kafka.createTopic(1);
+        Source source = kafka.openSource();
+        writer.discoverSlices(source, 1);
+        writer.assignSlices(source, List.of(writer.createSliceWriter(0, 40)));
+        assertThat(writer.waitForFailure()).contains("was truncated to below offset 40");
+    }
+
+    @Test
+    void stopsTheJobBeforeAppendingARecordOfARecreatedTopic() throws Exception {
+        kafka.createTopic(1);
+        kafka.produceValues(0, createValues(0, 10));
+        Source source = kafka.openSource();
+        FakeSliceWriter slice = writer.discoverSlices(source, 1).get(0);
+        slice.setCapacity(5);
+        writer.assignSlices(source, List.of(slice));
+        waitUntil(() -> slice.getRefusalCount() > 0);
+        // This writer gets the failures of discovery, so that the first one only gets those of the consumer.
+        FakeWriter discoveringWriter = new FakeWriter();
+        discoveringWriter.addSlices(writer.getAddedSlices());
+        discoveringWriter.assignSlices(source, List.of());
+
+        broker.getAdmin().deleteTopics(List.of(kafka.topic)).all().get();
+        kafka.createTopic(1);
+        kafka.produceValues(0, createValues(100, 200));
+        slice.setCapacity(1_000);
+
+        assertThat(writer.waitForFailure()).contains(kafka.topic + " was deleted and recreated");
+        assertThat(discoveringWriter.waitForFailure()).contains(kafka.topic + " was deleted and recreated");
+        assertThat(slice.getTexts()).isEqualTo(createValues(0, 5));
+    }
+
+    @Test
+    void readsAnAddedPartitionFromItsStartEvenIfTheJobStartedAtTheEnd() throws Exception {
+        kafka.createTopic(1);
+        kafka.produceValues(0, createValues(0, 10));
+        Source source = kafka.openSource("parcels", true, false);
+        FakeSliceWriter first = readTopic(source, 1).get(0);
+        broker.getAdmin()
+                .createPartitions(Map.of(kafka.topic, NewPartitions.increaseTo(2)))
+                .all()
+                .get();
+        kafka.produceValues(0, createValues(10, 20));
+        kafka.produceValues(1, createValues(20, 30));
+        FakeSliceWriter second = writer.waitForSlices(2).get(1);
+        writer.assignSlices(source, List.of(first, second));
+        waitForValues(first, createValues(10, 20));
+        waitForValues(second, createValues(20, 30));
+    }
+
+    @Test
+    void startsAtTheEarliestRetainedOffset() throws Exception {
+        kafka.createTopic(1);
+        kafka.produceValues(0, createValues(0, 10));
+        deleteRecordsBefore(4);
+        waitForValues(readTopic(kafka.openSource(), 1).get(0), createValues(4, 10));
+    }
+
+    @Test
+    void rejectsOrSkipsTombstonesAsEachJobOfTheTopicIsConfigured() throws Exception {
+        kafka.createTopic(1);
+        kafka.produceValues(0, Arrays.asList("{}", null));
+        FakeSliceWriter rejecting = readTopic(kafka.openSource(), 1).get(0);
+        FakeSliceWriter skipping =
+                readTopic(kafka.openSource("other", false, true), 1).get(0);
+        waitUntil(() -> rejecting.getNextOffset() == 2 && skipping.getNextOffset() == 2);
+        assertThat(skipping.getTexts()).containsExactly("{}");
+        assertThat(rejecting.getRecords().get(1).encoding()).isEqualTo(RecordEncoding.REJECTED);
+        assertThat(rejecting.getTexts().get(1)).contains("tombstone").endsWith("\0key");
+    }
+
+    @Test
+    void pausesOnlyThePartitionWhoseLogIsFull() throws Exception {
+        kafka.createTopic(2);
+        List<FakeSliceWriter> slices = readTopic(kafka.openSource(), 2);
+        slices.get(0).setCapacity(7);
+        kafka.produceValues(0, createValues(0, 20_000));
+        waitUntil(() -> slices.get(0).getRefusalCount() > 0);
+        kafka.produceValues(1, createValues(0, 20_000));
+        waitForValues(slices.get(1), createValues(0, 20_000));
+        assertThat(slices.get(0).getRefusalCount()).isEqualTo(1);
+        slices.get(0).setCapacity(20_000);
+        waitForValues(slices.get(0), createValues(0, 20_000));
+    }
+
+    @Test
+    void servesAHundredWritersWithOneConsumerAndRereadsAMovedSlice() throws Exception {
+        kafka.createTopic(100);
+        Source source = kafka.openSource();
+        List<FakeSliceWriter> slices = writer.discoverSlices(source, 100);
+        for (FakeSliceWriter slice : slices) {
+            FakeWriter owner = new FakeWriter();
+            owner.assignSlices(source, List.of(slice));
+        }
+        kafka.produceValues(99, createValues(0, 10));
+        waitForValues(slices.get(99), createValues(0, 10));
+        waitUntil(() -> slices.stream().allMatch(slice -> slice.getCaughtUpCount() > 0));
+        assertThat(Thread.getAllStackTraces().keySet())
+                .filteredOn(thread -> thread.getName().startsWith("kafka-fetcher"))
+                .hasSize(1);
+
+        FakeSliceWriter successor = writer.createSliceWriter(99, 6);
+        writer.assignSlices(source, List.of(successor));
+        waitForValues(successor, createValues(6, 10));
+    }
+
+    @Test
+    void mirrorsOnlySavedOffsetsToTheConsumerGroup() throws Exception {
+        kafka.createTopic(1);
+        kafka.produceValues(0, createValues(0, 10));
+        Source source = kafka.openSource("mirrored", false, false);
+        waitForValues(readTopic(source, 1).get(0), createValues(0, 10));
+        SliceRange range = SliceRange.newBuilder().setEndOffset(6).build();
+        source.onSaved(new SavedEpoch(RoundId.getDefaultInstance(), 1, List.of(range), Instant.EPOCH));
+        waitUntil(() -> broker.getAdmin()
+                .listConsumerGroupOffsets("epochsink-mirrored")
+                .partitionsToOffsetAndMetadata()
+                .get()
+                .equals(Map.of(new TopicPartition(kafka.topic, 0), new OffsetAndMetadata(6))));
+    }
+
+    @Test
+    void continuesAfterTheBrokerIsKilledAndRestarted() throws Exception {
+        kafka.createTopic(1);
+        kafka.produceValues(0, createValues(0, 100));
+        FakeSliceWriter slice = readTopic(kafka.openSource(), 1).get(0);
+        waitForValues(slice, createValues(0, 100));
+        broker.restart();
+        kafka.produceValues(0, createValues(100, 200));
+        waitForValues(slice, createValues(0, 200));
+    }
+
+    private List<FakeSliceWriter> readTopic(Source source, int partitionCount) {
+        List<FakeSliceWriter> slices = writer.discoverSlices(source, partitionCount);
+        writer.assignSlices(source, slices);
+        return slices;
+    }
+
+    private void waitForValues(FakeSliceWriter slice, List<String> expectedValues) {
+        waitUntil(() -> slice.getRecords().size() >= expectedValues.size()
+                || !writer.getFailures().isEmpty());
+        assertThat(writer.getFailures()).isEmpty();
+        assertThat(slice.getTexts()).isEqualTo(expectedValues);
+    }
+
+    private void deleteRecordsBefore(long offset) throws Exception {
+        broker.getAdmin()
+                .deleteRecords(Map.of(new TopicPartition(kafka.topic, 0), RecordsToDelete.beforeOffset(offset)))
+                .all()
+                .get();
+    }
+}

@@ -1,0 +1,133 @@
+package io.epochsink.writer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.epochsink.protocol.v1.Slice;
+import io.epochsink.writer.staging.RecordEncoding;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Keeps appended records in memory. It is in this package to read the content of a {@link Payload}. */
+public final class FakeSliceWriter implements SliceWriter {
+    public record Appended(long offset, long nextOffset, RecordEncoding encoding, String text) {}
+
+    private final int index;
+    private final Slice slice;
+    private final List<Appended> records = new ArrayList<>();
+    private long nextOffset;
+    private int capacity = Integer.MAX_VALUE;
+    private CompletableFuture<Void> writable = new CompletableFuture<>();
+    private int refusalCount;
+    private int caughtUpCount;
+    private boolean isRevoked;
+
+    public FakeSliceWriter(int index, Slice slice, long nextOffset) {
+        this.index = index;
+        this.slice = slice;
+        this.nextOffset = nextOffset;
+    }
+
+    /** Refuses appends while {@code recordCount} records are held. */
+    public synchronized void setCapacity(int recordCount) {
+        capacity = recordCount;
+        writable.complete(null);
+        writable = new CompletableFuture<>();
+    }
+
+    public synchronized void revoke() {
+        isRevoked = true;
+    }
+
+    public synchronized List<Appended> getRecords() {
+        return List.copyOf(records);
+    }
+
+    public List<String> getTexts() {
+        return getRecords().stream().map(Appended::text).toList();
+    }
+
+    public synchronized int getRefusalCount() {
+        return refusalCount;
+    }
+
+    public synchronized int getCaughtUpCount() {
+        return caughtUpCount;
+    }
+
+    @Override
+    public int getSlice() {
+        return index;
+    }
+
+    @Override
+    public String getName() {
+        return slice.getName();
+    }
+
+    @Override
+    public String getIdentity() {
+        return slice.getIdentity();
+    }
+
+    @Override
+    public synchronized long getNextOffset() {
+        return nextOffset;
+    }
+
+    @Override
+    public synchronized boolean isRevoked() {
+        return isRevoked;
+    }
+
+    @Override
+    public synchronized AppendResult tryAppend(long offset, long next, Payload payload) {
+        if (offset < nextOffset || next <= offset) {
+            throw new IllegalArgumentException("Cannot append [" + offset + ", " + next + ") at " + nextOffset);
+        }
+        if (isRevoked) {
+            return AppendResult.REVOKED;
+        }
+        if (records.size() >= capacity) {
+            refusalCount++;
+            return AppendResult.LOG_FULL;
+        }
+        String text = new String(payload.bytes, payload.start, payload.length, UTF_8);
+        records.add(new Appended(offset, next, payload.encoding, text));
+        return tryAdvance(next);
+    }
+
+    @Override
+    public synchronized AppendResult tryAdvance(long next) {
+        if (isRevoked) {
+            return AppendResult.REVOKED;
+        }
+        nextOffset = Math.max(nextOffset, next);
+        return AppendResult.APPENDED;
+    }
+
+    @Override
+    public synchronized void markCaughtUp() {
+        caughtUpCount++;
+    }
+
+    @Override
+    public synchronized CompletableFuture<Void> whenWritable() {
+        return records.size() < capacity ? CompletableFuture.completedFuture(null) : writable;
+    }
+
+    @Override
+    public boolean append(long offset, long next, Payload payload) {
+        throw new AssertionError("A source must not block a shared thread on one slice");
+    }
+
+    @Override
+    public long getSavedOffset() {
+        throw new AssertionError("A source must resume at the next offset, not at the saved one");
+    }
+
+    @Override
+    public CompletableFuture<Void> whenSaved(long offset) {
+        return new CompletableFuture<>();
+    }
+}

@@ -1,0 +1,110 @@
+package io.epochsink.writer;
+
+import static org.awaitility.Awaitility.await;
+
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.RoundId;
+import io.epochsink.protocol.v1.Slice;
+import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.sources.spi.Source;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+
+/** The first member of a job. The test plays the coordinator, and decides when a round assigns the added slices. */
+public final class FakeWriter implements Writer {
+    private final CopyOnWriteArrayList<Slice> addedSlices = new CopyOnWriteArrayList<>();
+    private final List<String> failures = new CopyOnWriteArrayList<>();
+
+    public static void waitUntil(Callable<Boolean> condition) {
+        await().atMost(Duration.ofMinutes(2)).pollInterval(Duration.ofMillis(5)).until(condition);
+    }
+
+    public static Assignment createAssignment(
+            JobSpec spec, TableLayout layout, List<Slice> jobSlices, List<? extends SliceWriter> slices) {
+        List<SliceWriter> writers = List.copyOf(slices);
+        List<Long> offsets = writers.stream().map(SliceWriter::getNextOffset).toList();
+        RoundId round = RoundId.newBuilder()
+                .setClusterUuid("cluster")
+                .setTerm(2)
+                .setNumber(3)
+                .build();
+        return new Assignment("job-uuid", round, 4, spec, layout, jobSlices, 5, 0, writers, offsets, writers);
+    }
+
+    /** Runs a round without slices, waits until the source has added {@code sliceCount}, and assigns none of them. */
+    public List<FakeSliceWriter> discoverSlices(Source source, int sliceCount) {
+        assignSlices(source, List.of());
+        return waitForSlices(sliceCount);
+    }
+
+    /** Returns a new slice writer for each added slice, at the slice's start offset. */
+    public List<FakeSliceWriter> waitForSlices(int sliceCount) {
+        waitUntil(() -> addedSlices.size() >= sliceCount || !failures.isEmpty());
+        if (addedSlices.size() != sliceCount) {
+            throw new AssertionError("Expected " + sliceCount + " slices, found " + addedSlices + " and " + failures);
+        }
+        return IntStream.range(0, sliceCount)
+                .mapToObj(index -> createSliceWriter(index, addedSlices.get(index).getStartOffset()))
+                .toList();
+    }
+
+    public FakeSliceWriter createSliceWriter(int index, long nextOffset) {
+        return new FakeSliceWriter(index, addedSlices.get(index), nextOffset);
+    }
+
+    public void assignSlices(Source source, List<FakeSliceWriter> slices) {
+        source.onAssigned(
+                this,
+                createAssignment(
+                        JobSpec.getDefaultInstance(), TableLayout.getDefaultInstance(), getAddedSlices(), slices));
+    }
+
+    public List<Slice> getAddedSlices() {
+        return List.copyOf(addedSlices);
+    }
+
+    public List<String> getFailures() {
+        return List.copyOf(failures);
+    }
+
+    public String waitForFailure() {
+        waitUntil(() -> !failures.isEmpty());
+        return failures.get(0);
+    }
+
+    @Override
+    public String getJobName() {
+        return "parcels";
+    }
+
+    @Override
+    public String getWriterId() {
+        return "writer-0";
+    }
+
+    @Override
+    public void addSlices(List<Slice> slices) {
+        addedSlices.addAll(slices.stream()
+                .filter(slice -> addedSlices.stream().noneMatch(added -> added.getName().equals(slice.getName())))
+                .toList());
+    }
+
+    @Override
+    public void failJob(String reason) {
+        failures.add(reason);
+    }
+
+    @Override
+    public WriterStatistics getStatistics() {
+        return new WriterStatistics(true, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> close(Duration timeout) {
+        throw new AssertionError("A source must not close its writer");
+    }
+}

@@ -113,6 +113,7 @@ final class HistoryFile implements AutoCloseable {
             writeEntry("align", json -> {
                 json.writeStringField("job_uuid", assignment.jobUuid());
                 writeRound(json, assignment.round());
+                json.writeNumberField("sequence", assignment.joinSequence());
                 json.writeNumberField("resume_epoch", assignment.resumeEpoch());
                 writeNumbers(json, "slices", assignment.slices(), SliceWriter::getSlice);
                 writeNumbers(json, "offsets", assignment.resumeOffsets(), Long::longValue);

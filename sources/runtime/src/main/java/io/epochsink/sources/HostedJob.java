@@ -1,6 +1,7 @@
 package io.epochsink.sources;
 
 import io.epochsink.protocol.v1.Refusal;
+import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.SourceSpec;
 import io.epochsink.sources.spi.JobFailures;
 import io.epochsink.sources.spi.Source;
@@ -10,6 +11,7 @@ import io.epochsink.writer.SliceWriter;
 import io.epochsink.writer.Writer;
 import io.epochsink.writer.WriterClient;
 import io.epochsink.writer.WriterListener;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +78,21 @@ final class HostedJob implements AutoCloseable {
             } catch (RuntimeException e) {
                 JobFailures.failJob(writer.join(), e);
             }
+        }
+
+        @Override
+        public void beforeJoin(long sequence) {
+            writerHistory.ifPresent(entries -> entries.recordJoin(sequence));
+        }
+
+        @Override
+        public void beforeEpochClose() {
+            findSource().ifPresent(source -> source.beforeEpochClose(writer.join()));
+        }
+
+        @Override
+        public void beforeReport(Report report, Instant scheduledCloseTime) {
+            writerHistory.ifPresent(entries -> entries.recordReport(report, scheduledCloseTime));
         }
 
         @Override

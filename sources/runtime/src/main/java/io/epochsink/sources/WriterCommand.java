@@ -4,18 +4,15 @@ import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.security.SecurityOptions;
 import io.epochsink.sources.options.Durations;
 import io.epochsink.storage.CatalogOptions;
+import io.epochsink.storage.PropertiesFiles;
 import io.epochsink.writer.WriterClient;
 import io.epochsink.writer.WriterClientConfig;
 import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
@@ -112,21 +109,12 @@ public final class WriterCommand implements Callable<Integer> {
         WriterClientConfig config = WriterClientConfig.of(coordinators, dataDirectory, catalog.loadProperties())
                 .withMaxLogBytes(maxLogBytes)
                 .withSecurity(security.load());
-        SourceFactory factory = new SourceFactory(readKafkaProperties(), sourceThreadCount);
+        Map<String, String> kafkaProperties = kafkaPropertiesFile == null
+                ? Map.of()
+                : PropertiesFiles.readProperties("--kafka-properties", kafkaPropertiesFile);
+        SourceFactory factory = new SourceFactory(kafkaProperties, sourceThreadCount);
         WriterClient client = WriterClient.open(config);
         return new WriterHost(client, factory, historyFile == null ? null : HistoryFile.openFile(historyFile));
-    }
-
-    private Map<String, String> readKafkaProperties() throws IOException {
-        Map<String, String> values = new HashMap<>();
-        if (kafkaPropertiesFile != null) {
-            Properties properties = new Properties();
-            try (Reader reader = Files.newBufferedReader(kafkaPropertiesFile)) {
-                properties.load(reader);
-            }
-            properties.stringPropertyNames().forEach(key -> values.put(key, properties.getProperty(key)));
-        }
-        return values;
     }
 
     private static void checkCount(String option, int count, int max) {

@@ -48,7 +48,8 @@ public final class FakeWriter implements Writer {
             throw new AssertionError("Expected " + sliceCount + " slices, found " + addedSlices + " and " + failures);
         }
         return IntStream.range(0, sliceCount)
-                .mapToObj(index -> createSliceWriter(index, addedSlices.get(index).getStartOffset()))
+                .mapToObj(
+                        index -> createSliceWriter(index, addedSlices.get(index).getStartOffset()))
                 .toList();
     }
 
@@ -89,7 +90,8 @@ public final class FakeWriter implements Writer {
     @Override
     public void addSlices(List<Slice> slices) {
         addedSlices.addAll(slices.stream()
-                .filter(slice -> addedSlices.stream().noneMatch(added -> added.getName().equals(slice.getName())))
+                .filter(slice ->
+                        addedSlices.stream().noneMatch(added -> added.getName().equals(slice.getName())))
                 .toList());
     }
 

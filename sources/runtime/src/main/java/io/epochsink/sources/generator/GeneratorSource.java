@@ -48,7 +48,7 @@ public final class GeneratorSource implements Source {
     }
 
     @Override
-    public void onEpochClosing(Writer writer) {
+    public void beforeEpochClose(Writer writer) {
         slices.pollNow(writer);
     }
 

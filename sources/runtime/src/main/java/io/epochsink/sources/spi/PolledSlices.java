@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,7 @@ public final class PolledSlices implements AutoCloseable {
     }
 
     private final PollLoop loop;
-    private final Map<Writer, List<SliceTask>> tasksByWriter = new HashMap<>();
+    private final Map<Writer, List<SliceTask>> tasksByWriter = new ConcurrentHashMap<>();
 
     public PolledSlices(PollLoop loop) {
         this.loop = loop;

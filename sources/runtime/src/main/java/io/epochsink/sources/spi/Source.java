@@ -13,8 +13,8 @@ public interface Source extends AutoCloseable {
     /** Starts to read each assigned slice that is not being read, including one whose reader failed earlier. */
     void onAssigned(Writer writer, Assignment assignment);
 
-    /** The last chance to append records to the epoch that {@code writer} is about to close. */
-    default void onEpochClosing(Writer writer) {}
+    /** The last chance to append records to the epoch that {@code writer} is about to close. Any thread may call it. */
+    default void beforeEpochClose(Writer writer) {}
 
     default void onSaved(SavedEpoch epoch) {}
 

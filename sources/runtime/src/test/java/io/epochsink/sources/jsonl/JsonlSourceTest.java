@@ -89,10 +89,12 @@ class JsonlSourceTest {
         List<Appended> records = slice.getRecords();
         assertThat(records)
                 .extracting(Appended::encoding)
-                .containsExactly(RecordEncoding.JSON, RecordEncoding.REJECTED, RecordEncoding.JSON, RecordEncoding.JSON);
+                .containsExactly(
+                        RecordEncoding.JSON, RecordEncoding.REJECTED, RecordEncoding.JSON, RecordEncoding.JSON);
         assertThat(records.get(1).text()).startsWith("The line has 12582912 bytes; the limit is 4194304\0{\"text\"");
         assertThat(records.get(2).text()).isEqualTo(FIRST);
-        assertThat(List.of(records.get(0), records.get(3))).allMatch(record -> record.text().equals(largest));
+        assertThat(List.of(records.get(0), records.get(3)))
+                .allMatch(record -> record.text().equals(largest));
     }
 
     @Test
@@ -130,7 +132,8 @@ class JsonlSourceTest {
     void stopsTheJobIfAFileIsTruncated() throws IOException {
         followFile(FIRST + "\n" + SECOND + "\n");
         replaceFile(FIRST + "\n");
-        assertThat(writer.waitForFailure()).isEqualTo("File " + file + " was truncated: it has 9 bytes, but 18 were read");
+        assertThat(writer.waitForFailure())
+                .isEqualTo("File " + file + " was truncated: it has 9 bytes, but 18 were read");
     }
 
     @Test
@@ -215,8 +218,8 @@ class JsonlSourceTest {
     /** The second poll to end from now on has also started after now. */
     private void waitUntilCaughtUp(FakeSliceWriter slice) {
         int expectedCount = slice.getCaughtUpCount() + 2;
-        waitUntil(() ->
-                slice.getCaughtUpCount() >= expectedCount || !writer.getFailures().isEmpty());
+        waitUntil(() -> slice.getCaughtUpCount() >= expectedCount
+                || !writer.getFailures().isEmpty());
         assertThat(writer.getFailures()).isEmpty();
     }
 

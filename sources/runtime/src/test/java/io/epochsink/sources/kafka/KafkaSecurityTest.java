@@ -29,19 +29,34 @@ class KafkaSecurityTest {
     static void startBroker(@TempDir Path directory) throws Exception {
         keyStore = directory.resolve("broker.p12").toString();
         Process keytool = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
-                        "-genkeypair", "-keyalg", "EC", "-dname", "CN=broker", "-ext", "SAN=IP:127.0.0.1",
-                        "-keystore", keyStore, "-storepass", KEY_STORE_PASSWORD)
+                        Path.of(System.getProperty("java.home"), "bin", "keytool")
+                                .toString(),
+                        "-genkeypair",
+                        "-keyalg",
+                        "EC",
+                        "-dname",
+                        "CN=broker",
+                        "-ext",
+                        "SAN=IP:127.0.0.1",
+                        "-keystore",
+                        keyStore,
+                        "-storepass",
+                        KEY_STORE_PASSWORD)
                 .start();
         assertThat(keytool.waitFor()).isZero();
         broker = KafkaBroker.start(
                 directory,
                 Map.of(
-                        "listener.security.protocol.map", "PLAINTEXT:PLAINTEXT,SECURE:SASL_SSL,CONTROLLER:PLAINTEXT",
-                        "sasl.enabled.mechanisms", "PLAIN",
-                        "listener.name.secure.plain.sasl.jaas.config", LOGIN_MODULE + "user_sink=\"right-password\";",
-                        "ssl.keystore.location", keyStore,
-                        "ssl.keystore.password", KEY_STORE_PASSWORD));
+                        "listener.security.protocol.map",
+                        "PLAINTEXT:PLAINTEXT,SECURE:SASL_SSL,CONTROLLER:PLAINTEXT",
+                        "sasl.enabled.mechanisms",
+                        "PLAIN",
+                        "listener.name.secure.plain.sasl.jaas.config",
+                        LOGIN_MODULE + "user_sink=\"right-password\";",
+                        "ssl.keystore.location",
+                        keyStore,
+                        "ssl.keystore.password",
+                        KEY_STORE_PASSWORD));
     }
 
     @AfterAll
@@ -76,11 +91,17 @@ class KafkaSecurityTest {
         return new KafkaFixture(
                 broker,
                 Map.of(
-                        "bootstrap.servers", broker.getSecureBootstrapServers(),
-                        "security.protocol", "SASL_SSL",
-                        "sasl.mechanism", "PLAIN",
-                        "sasl.jaas.config", LOGIN_MODULE + "username=\"sink\" password=\"" + password + "\";",
-                        "ssl.truststore.location", keyStore,
-                        "ssl.truststore.password", KEY_STORE_PASSWORD));
+                        "bootstrap.servers",
+                        broker.getSecureBootstrapServers(),
+                        "security.protocol",
+                        "SASL_SSL",
+                        "sasl.mechanism",
+                        "PLAIN",
+                        "sasl.jaas.config",
+                        LOGIN_MODULE + "username=\"sink\" password=\"" + password + "\";",
+                        "ssl.truststore.location",
+                        keyStore,
+                        "ssl.truststore.password",
+                        KEY_STORE_PASSWORD));
     }
 }

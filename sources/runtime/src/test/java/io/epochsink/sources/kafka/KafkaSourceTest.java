@@ -45,7 +45,14 @@ class KafkaSourceTest {
     @BeforeAll
     static void startBroker(@TempDir Path directory) throws Exception {
         broker = KafkaBroker.start(
-                directory, Map.of("log.cleaner.backoff.ms", "100", "broker.session.timeout.ms", "3000", "broker.heartbeat.interval.ms", "300"));
+                directory,
+                Map.of(
+                        "log.cleaner.backoff.ms",
+                        "100",
+                        "broker.session.timeout.ms",
+                        "3000",
+                        "broker.heartbeat.interval.ms",
+                        "300"));
     }
 
     @AfterAll

@@ -35,6 +35,7 @@ final class FailureDetector {
     private PeerStatus local = PeerStatus.getDefaultInstance();
     private long nowNanos;
     private long quorumSinceNanos;
+    private long lastQuorumNanos;
     private long leaderHeardNanos = NEVER;
 
     FailureDetector(ClusterTimeouts timeouts) {
@@ -58,10 +59,13 @@ final class FailureDetector {
                 heardNanosByIncarnation.merge(node.getIncarnation(), getHeardNanos(node.getId()), Math::max);
             }
         }
-        if (!hasRecentQuorum()) {
+        if (hasRecentQuorum()) {
+            lastQuorumNanos = nowNanos;
+            if (local.getLeaderId().equals(local.getId())) {
+                leaderHeardNanos = nowNanos;
+            }
+        } else {
             quorumSinceNanos = nowNanos;
-        } else if (local.getLeaderId().equals(local.getId())) {
-            leaderHeardNanos = nowNanos;
         }
         Peer leader = peers.get(local.getLeaderId());
         if (leader != null && leader.status.getLeaderId().equals(leader.status.getId())) {
@@ -103,6 +107,25 @@ final class FailureDetector {
     boolean isInContact() {
         return Quorums.isQuorum(local.getMembership(), this::isReachable)
                 && !hasElapsed(leaderHeardNanos, timeouts.getLeaderlessTimeout());
+    }
+
+    /** Returns whether this node has had no two-way contact with a quorum for about a node timeout. */
+    boolean isCutOff() {
+        return hasElapsed(lastQuorumNanos, timeouts.nodeTimeout().dividedBy(2));
+    }
+
+    /** Returns whether a peer that is answering probes says that it is the leader. */
+    boolean isLeaderReported() {
+        return peers.values().stream()
+                .anyMatch(peer -> !hasElapsed(peer.lastReplyNanos, timeouts.getRefusalTimeout())
+                        && peer.status.getLeaderId().equals(peer.status.getId()));
+    }
+
+    long getHighestPeerTerm() {
+        return peers.values().stream()
+                .mapToLong(peer -> peer.status.getTerm())
+                .max()
+                .orElse(0);
     }
 
     boolean isReachable(String nodeId) {

@@ -81,7 +81,12 @@ final class LeaderService {
 
     private CompletableFuture<LeaderReply> transferLeadership(RatisMember ratis, String nodeId) throws IOException {
         checkArgument(ratis.getMembership().getVotersList().contains(nodeId), "no voter has the id '%s'", nodeId);
-        return ratis.transferLeadership(nodeId, timeouts.nodeTimeout()).thenApply(LeaderService::toLeaderReply);
+        // The leader takes no records during an attempt, so a failed one is not repeated.
+        return ratis.transferLeadership(nodeId, timeouts.nodeTimeout())
+                .thenCompose(reply -> reply.getTransferLeadershipException() == null
+                        ? CompletableFuture.completedFuture(toLeaderReply(reply))
+                        : refuseRequest("node '" + nodeId + "' did not take over: "
+                                + reply.getException().getMessage()));
     }
 
     /**

@@ -8,6 +8,7 @@ import io.epochsink.protocol.v1.NoOperation;
 import io.epochsink.protocol.v1.NodeState;
 import io.epochsink.protocol.v1.Rebalance;
 import io.epochsink.protocol.v1.RegisterNode;
+import io.epochsink.protocol.v1.cluster.PeerStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,7 @@ import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides which records a node appends to keep the set of live nodes right and their load balanced. */
+/** Decides who may lead, and which records keep the set of live nodes right and their load balanced. */
 final class LivenessPolicy {
     private static final Logger LOG = LoggerFactory.getLogger(LivenessPolicy.class);
 
@@ -46,6 +47,23 @@ final class LivenessPolicy {
         return Optional.of(ClusterTransitions.newRecord()
                 .setRegisterNode(RegisterNode.newBuilder().setNode(node).setProposedClusterUuid(proposedClusterUuid))
                 .build());
+    }
+
+    /** Ratis closes a candidate that is not a voter, and would elect one that peers cannot connect to. */
+    boolean isEligibleAsLeader(PeerStatus local) {
+        return Quorums.getAllVoters(local.getMembership()).contains(local.getId()) && !detector.isCutOff();
+    }
+
+    /**
+     * Returns a term above the local one if this node is a leader that has to step down, although Ratis would keep it.
+     * One that is cut off can still replicate if only new connections to it fail, but receives no records. And Ratis
+     * ignores the higher term of a member that this leader added as a listener, which then never follows it.
+     */
+    long decideRequiredTerm(PeerStatus local) {
+        if (!local.getLeaderId().equals(local.getId())) {
+            return local.getTerm();
+        }
+        return Math.max(local.getTerm() + (detector.isCutOff() ? 1 : 0), detector.getHighestPeerTerm());
     }
 
     /** Returns the records that the leader has to append now. */

@@ -31,7 +31,6 @@ final class LocalMember implements AutoCloseable {
     private final CompletableFuture<IOException> failure = new CompletableFuture<>();
     private volatile @Nullable RatisMember ratis;
     private Parameters parameters = new Parameters();
-    private boolean electionsEnabled;
     private boolean closed;
 
     LocalMember(ClusterConfig config, VoteGate gate, int snapshotInterval, Consumer<ClusterState> listener) {
@@ -123,25 +122,6 @@ final class LocalMember implements AutoCloseable {
         return true;
     }
 
-    /** Advances the gate, and lets Ratis start elections only while the gate is open and this node is a voter. */
-    synchronized void updateGate(PeerStatus status) throws IOException {
-        gate.update(status);
-        long floorTerm = gate.getFloor().map(VoteGate.Floor::term).orElse(0L);
-        if (status.getTerm() < floorTerm) {
-            getRatis().becomeFollower(floorTerm);
-        }
-        boolean enabled =
-                gate.isOpen() && Quorums.getAllVoters(status.getMembership()).contains(node.getId());
-        if (enabled != electionsEnabled) {
-            getRatis().setElectionsEnabled(enabled);
-            electionsEnabled = enabled;
-            // A leader's next heartbeat would restart the election timer. Without one, a new term has to.
-            if (enabled && getRatis().needsElectionTimer()) {
-                getRatis().becomeFollower(readStatus().getTerm() + 1);
-            }
-        }
-    }
-
     @Override
     public synchronized void close() throws IOException {
         closed = true;
@@ -154,6 +134,5 @@ final class LocalMember implements AutoCloseable {
     private void startRatis() throws IOException {
         ratis = RatisMember.start(
                 config, properties, parameters, new ClusterStateMachine(appliedState, failure::complete));
-        electionsEnabled = false;
     }
 }

@@ -91,12 +91,9 @@ final class MemberController {
         inContact = status.getGateOpen() && detector.isInContact();
         prober.sendProbes(status);
         if (prober.isDiscoveryComplete()) {
-            try {
-                local.updateGate(status);
-            } catch (IOException error) {
-                LOG.warn("Cannot apply the vote gate to the Raft server", error);
-            }
+            local.getGate().update(status);
         }
+        controlElections(status);
         if (status.getGateOpen()) {
             appendRegistration(state);
         }
@@ -104,6 +101,22 @@ final class MemberController {
             appendLeaderRecords(state);
         }
         logChanges(status, state);
+    }
+
+    private void controlElections(PeerStatus status) {
+        VoteGate gate = local.getGate();
+        RatisMember ratis = local.getRatis();
+        long floorTerm = gate.getFloor().map(VoteGate.Floor::term).orElse(0L);
+        long requiredTerm = Math.max(floorTerm, policy.decideRequiredTerm(status));
+        try {
+            ratis.setElectionsEnabled(gate.isOpen() && policy.isEligibleAsLeader(status));
+            if (requiredTerm > status.getTerm()) {
+                ratis.becomeFollower(requiredTerm);
+            }
+            ratis.restoreElectionTimer(detector.isLeaderReported());
+        } catch (IOException error) {
+            LOG.warn("Cannot control the elections of the Raft server", error);
+        }
     }
 
     private void appendRegistration(ClusterState state) {

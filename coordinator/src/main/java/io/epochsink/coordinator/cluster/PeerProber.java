@@ -136,6 +136,7 @@ final class PeerProber {
     private void handleError(String peerId, Throwable error, boolean countsForGate) {
         finishProbe(peerId, countsForGate);
         connections.disconnect(peerId);
+        local.getGate().discardReply(peerId);
         Status.Code code = Status.fromThrowable(error).getCode();
         if (code == Status.Code.UNAVAILABLE) {
             detector.recordRefusal(peerId);

@@ -31,6 +31,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpcWithProxy;
@@ -52,6 +53,8 @@ final class RatisMember implements AutoCloseable {
     private final RaftServer.Division division;
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong callIds = new AtomicLong();
+    private boolean electionsEnabled = true;
+    private boolean electionTimerStale;
 
     private RatisMember(RaftServer server) throws IOException {
         this.server = server;
@@ -139,18 +142,32 @@ final class RatisMember implements AutoCloseable {
         return membership.build();
     }
 
-    /** A follower whose timer expires while elections are paused has no timer until {@link #becomeFollower}. */
-    void setElectionsEnabled(boolean enabled) throws IOException {
+    /** Allows or forbids this node to become a candidate. */
+    synchronized void setElectionsEnabled(boolean enabled) throws IOException {
+        if (enabled == electionsEnabled) {
+            return;
+        }
         long callId = callIds.incrementAndGet();
         server.leaderElectionManagement(
                 enabled
                         ? LeaderElectionManagementRequest.newResume(clientId, server.getId(), GROUP_ID, callId)
                         : LeaderElectionManagementRequest.newPause(clientId, server.getId(), GROUP_ID, callId));
+        electionsEnabled = enabled;
+        electionTimerStale = enabled;
     }
 
-    /** Returns whether this node has no leader, or its election timer has expired while elections were paused. */
-    boolean needsElectionTimer() {
-        return division.getInfo().isCandidate() || getLeaderId().isEmpty();
+    /**
+     * A timer that expires while elections are paused is not set again when they resume, until a leader sends a heartbeat
+     * or the term changes. A new term would depose a leader, so it is used only while {@code isLeaderReported} is false.
+     */
+    synchronized void restoreElectionTimer(boolean isLeaderReported) throws IOException {
+        DivisionInfo info = division.getInfo();
+        if (info.isLeader() || (info.isFollower() && info.getLeaderId() != null)) {
+            electionTimerStale = false;
+        } else if (electionTimerStale && !isLeaderReported) {
+            becomeFollower(info.getCurrentTerm() + 1);
+            electionTimerStale = false;
+        }
     }
 
     /**

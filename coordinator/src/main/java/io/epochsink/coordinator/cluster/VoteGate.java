@@ -75,6 +75,13 @@ final class VoteGate {
         }
     }
 
+    /** Discards the reply of a peer that has stopped answering, so that a floor comes from replies of about one time. */
+    synchronized void discardReply(String peerId) {
+        if (floor == null) {
+            replies.remove(peerId);
+        }
+    }
+
     /** Returns the configuration of the most recent log that is known, because that on an old disk may be obsolete. */
     synchronized Membership getLatestMembership(PeerStatus local) {
         return findLatest(local).getMembership();

@@ -338,6 +338,12 @@
 
   <profiles>
     <profile>
+      <id>flink</id>
+      <modules>
+        <module>benchmarks/flink/job</module>
+      </modules>
+    </profile>
+    <profile>
       <id>external</id>
       <properties>
         <excludedGroups/>

@@ -45,5 +45,23 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-monitoring</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-source-model</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-admin</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-table-sim</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

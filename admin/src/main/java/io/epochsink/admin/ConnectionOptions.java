@@ -1,6 +1,7 @@
 package io.epochsink.admin;
 
 import io.epochsink.protocol.security.SecurityOptions;
+import io.epochsink.sources.options.DurationConverter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -12,12 +12,14 @@ import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLException;
 
 /** Repeats an idempotent call on the seed addresses in turn, until one node answers it. Thread-safe. */
@@ -52,7 +54,7 @@ final class FailoverCaller implements AutoCloseable {
                     throw new AdminException(
                             Status.Code.UNAVAILABLE,
                             "no coordinator completed the request within %d ms: %s"
-                                    .formatted(timeout.toMillis(), String.join("; ", failures.values())));
+                                    .formatted(timeout.toMillis(), formatFailures(failures)));
                 }
                 int index = (firstIndex + offset) % addresses.size();
                 String address = addresses.get(index);
@@ -67,7 +69,7 @@ final class FailoverCaller implements AutoCloseable {
             }
             if (handshakeFailureCount == addresses.size()) {
                 throw new AdminException(
-                        Status.Code.UNAUTHENTICATED, "TLS handshake failed: " + String.join("; ", failures.values()));
+                        Status.Code.UNAUTHENTICATED, "TLS handshake failed: " + formatFailures(failures));
             }
             attemptTimeout = Comparators.min(timeout, attemptTimeout.multipliedBy(2));
             Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
@@ -88,10 +90,21 @@ final class FailoverCaller implements AutoCloseable {
     /** Keeps the most informative failure of {@code address}, or throws if the node has refused the call. */
     private void recordFailure(String address, Status status, Map<String, String> failures) {
         switch (status.getCode()) {
-            case DEADLINE_EXCEEDED -> failures.putIfAbsent(address, address + " did not answer");
-            case UNAVAILABLE, CANCELLED, UNKNOWN -> failures.put(address, address + ": " + describeFailure(status));
+            case DEADLINE_EXCEEDED -> failures.putIfAbsent(address, "no answer");
+            case UNAVAILABLE, CANCELLED, UNKNOWN -> failures.put(address, describeFailure(status));
             default -> throw new AdminException(status.getCode(), describeFailure(status));
         }
+    }
+
+    /** States each cause once, after the addresses that had it. */
+    private static String formatFailures(Map<String, String> failures) {
+        Map<String, List<String>> addressesByCause = new LinkedHashMap<>();
+        failures.forEach((address, cause) -> addressesByCause
+                .computeIfAbsent(cause, key -> new ArrayList<>())
+                .add(address));
+        return addressesByCause.entrySet().stream()
+                .map(entry -> String.join(", ", entry.getValue()) + ": " + entry.getKey())
+                .collect(Collectors.joining("; "));
     }
 
     private String describeFailure(Status status) {

@@ -7,6 +7,8 @@ import io.epochsink.protocol.v1.Column;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.sources.options.Durations;
 import io.epochsink.sources.options.SourceSpecs;
+import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.definition.TableDefinition;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -86,7 +88,6 @@ public final class JobFile {
         int writerCount = getRequired("writers").asInt(1, Limits.MAX_WRITERS_PER_JOB);
         JobSpec.Builder spec = JobSpec.newBuilder()
                 .setName(getRequired("name").parseText(JobFile::checkName))
-                .setTable(getRequired("table").parseText(JobFile::checkTableName))
                 .setWriterCount(writerCount)
                 .setMinWriterCount(getInt("min_writers", writerCount, 1))
                 .setEpochIntervalMs(
@@ -100,16 +101,36 @@ public final class JobFile {
         return spec.build();
     }
 
+    /** Checks the definition after each key, so that an error has the line of the key that caused it. */
     private void readTableDefinition(JobSpec.Builder spec) {
-        find("columns")
-                .ifPresent(columns -> columns.asMapping()
-                        .forEach((name, type) -> spec.addColumns(
-                                Column.newBuilder().setName(name).setType(type.asText()))));
-        find("partition_by").ifPresent(fields -> fields.asList().forEach(field -> spec.addPartitionBy(field.asText())));
-        find("event_time_column").ifPresent(column -> spec.setEventTimeColumn(column.asText()));
+        YamlValue table = getRequired("table");
+        JobSpec emptyTable = JobSpec.newBuilder().setTable(table.asText()).build();
+        checkTable(table, spec.setTable(table.asText()));
+        find("columns").ifPresent(columns -> {
+            columns.asMapping().forEach((name, type) -> {
+                Column column =
+                        Column.newBuilder().setName(name).setType(type.asText()).build();
+                checkTable(type, emptyTable.toBuilder().addColumns(column));
+                spec.addColumns(column);
+            });
+            checkTable(columns, spec);
+        });
+        for (YamlValue field : find("partition_by").map(YamlValue::asList).orElse(List.of())) {
+            checkTable(field, spec.addPartitionBy(field.asText()));
+        }
+        find("event_time_column").ifPresent(column -> checkTable(column, spec.setEventTimeColumn(column.asText())));
         find("table_properties")
-                .ifPresent(properties ->
-                        properties.asMapping().forEach((key, value) -> spec.putTableProperties(key, value.asText())));
+                .map(YamlValue::asMapping)
+                .orElse(Map.of())
+                .forEach((key, value) -> checkTable(value, spec.putTableProperties(key, value.asText())));
+    }
+
+    private static void checkTable(YamlValue value, JobSpec.Builder spec) {
+        try {
+            TableDefinition.parse(spec.build());
+        } catch (InvalidJobException error) {
+            throw value.createError(String.valueOf(error.getMessage()));
+        }
     }
 
     private void readSource(JobSpec.Builder spec, Instant defaultStartTime) {
@@ -158,13 +179,6 @@ public final class JobFile {
             throw new IllegalArgumentException("'" + name + "' does not match " + Limits.NAME);
         }
         return name;
-    }
-
-    private static String checkTableName(String table) {
-        if (!table.matches("[^.]+(\\.[^.]+)+")) {
-            throw new IllegalArgumentException("expected NAMESPACE.TABLE, but found '" + table + "'");
-        }
-        return table;
     }
 
     private static BadRecordPolicy parsePolicy(String text) {

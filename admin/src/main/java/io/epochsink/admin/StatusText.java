@@ -76,8 +76,7 @@ final class StatusText {
                     node.getTablesCount());
         }
         if (!cluster.getHasQuorum()) {
-            return "NO QUORUM: node %s cannot reach a majority of the voters. This is its last known state.%n%n%s"
-                    .formatted(cluster.getAnsweredBy(), table);
+            return "NO QUORUM on node %s: %s%n%n%s".formatted(cluster.getAnsweredBy(), cluster.getBlockedBy(), table);
         }
         return "Cluster %s, as node %s sees it%n%n%s%n%n%s"
                 .formatted(cluster.getClusterUuid(), cluster.getAnsweredBy(), table, formatJobs(jobs));

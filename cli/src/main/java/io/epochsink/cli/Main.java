@@ -1,14 +1,11 @@
 package io.epochsink.cli;
 
-import com.google.common.base.Throwables;
+import io.epochsink.monitoring.ErrorMessages;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.FileSystemException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import org.slf4j.LoggerFactory;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 import picocli.CommandLine;
@@ -98,28 +95,8 @@ public final class Main {
 
     private static int reportFailure(Exception error, CommandLine command) {
         LoggerFactory.getLogger(Main.class).debug("Command failed", error);
-        command.getErr().printf("%s: %s%n", command.getCommandSpec().qualifiedName(), describeError(error));
+        command.getErr()
+                .printf("%s: %s%n", command.getCommandSpec().qualifiedName(), ErrorMessages.describeError(error));
         return ExitCode.SOFTWARE;
-    }
-
-    /** Returns one line with the error's message, and the root cause's if that adds anything. */
-    static String describeError(Throwable error) {
-        Throwable cause = error.getCause();
-        if (cause != null && (error instanceof ExecutionException || error instanceof CompletionException)) {
-            return describeError(cause);
-        }
-        String message = getMessage(error);
-        Throwable rootCause = Throwables.getRootCause(error);
-        // An IllegalArgumentException is written for the user, and is complete.
-        if (!(error instanceof IllegalArgumentException) && !message.contains(getMessage(rootCause))) {
-            message += ": " + getMessage(rootCause);
-        }
-        return message.strip().replaceAll("\\s*\\R\\s*", " ");
-    }
-
-    private static String getMessage(Throwable error) {
-        String message = error.getMessage();
-        // The message of a FileSystemException is often only a path.
-        return message == null || error instanceof FileSystemException ? error.toString() : message;
     }
 }

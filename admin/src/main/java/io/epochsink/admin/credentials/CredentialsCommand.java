@@ -2,10 +2,10 @@ package io.epochsink.admin.credentials;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.epochsink.admin.DurationConverter;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.security.Permissions;
 import io.epochsink.protocol.security.Role;
+import io.epochsink.sources.options.DurationConverter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;

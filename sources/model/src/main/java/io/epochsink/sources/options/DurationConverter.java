@@ -1,6 +1,5 @@
-package io.epochsink.admin;
+package io.epochsink.sources.options;
 
-import io.epochsink.sources.options.Durations;
 import java.time.Duration;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;

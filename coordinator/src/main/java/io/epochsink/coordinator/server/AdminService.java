@@ -1,0 +1,170 @@
+package io.epochsink.coordinator.server;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Ascii;
+import io.epochsink.coordinator.cluster.ClusterMember;
+import io.epochsink.coordinator.cluster.MemberRole;
+import io.epochsink.coordinator.cluster.RequestRefusedException;
+import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.monitoring.ErrorMessages;
+import io.epochsink.protocol.Limits;
+import io.epochsink.protocol.security.TransportSecurity;
+import io.epochsink.protocol.v1.Acknowledgement;
+import io.epochsink.protocol.v1.AddNodeRequest;
+import io.epochsink.protocol.v1.AdminGrpc;
+import io.epochsink.protocol.v1.AlterJob;
+import io.epochsink.protocol.v1.ClusterStatus;
+import io.epochsink.protocol.v1.DrainNode;
+import io.epochsink.protocol.v1.GetClusterRequest;
+import io.epochsink.protocol.v1.GetJobRequest;
+import io.epochsink.protocol.v1.JobDetails;
+import io.epochsink.protocol.v1.JobList;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.ListJobsRequest;
+import io.epochsink.protocol.v1.LocalStatus;
+import io.epochsink.protocol.v1.LocalStatusRequest;
+import io.epochsink.protocol.v1.LogRecord;
+import io.epochsink.protocol.v1.RemoveNodeRequest;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.StreamObserver;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** The gRPC service for administration. A change is acknowledged once it is in the replicated log and applied here. */
+final class AdminService extends AdminGrpc.AdminImplBase {
+    private final ClusterMember member;
+    private final StatusReader status;
+    private final NodeStatusClient nodes;
+    private final JobSubmitter submitter;
+    private final TransportSecurity security;
+
+    AdminService(
+            ClusterMember member,
+            StatusReader status,
+            NodeStatusClient nodes,
+            JobSubmitter submitter,
+            TransportSecurity security) {
+        this.member = member;
+        this.status = status;
+        this.nodes = nodes;
+        this.submitter = submitter;
+        this.security = security;
+    }
+
+    @Override
+    public void submitJob(JobSpec spec, StreamObserver<Acknowledgement> response) {
+        acknowledgeChange(
+                response,
+                () -> member.readState()
+                        .thenCompose(state -> submitter.prepareRecord(state, spec))
+                        .thenCompose(this::appendRecord));
+    }
+
+    @Override
+    public void alterJob(AlterJob request, StreamObserver<Acknowledgement> response) {
+        acknowledgeChange(
+                response,
+                () -> status.getStateWithJob(request.getJob())
+                        .thenCompose(state -> appendRecord(ClusterTransitions.newRecord()
+                                .setAlterJob(request)
+                                .build())));
+    }
+
+    @Override
+    public void drainNode(DrainNode request, StreamObserver<Acknowledgement> response) {
+        acknowledgeChange(
+                response,
+                () -> appendRecord(
+                        ClusterTransitions.newRecord().setDrainNode(request).build()));
+    }
+
+    @Override
+    public void addNode(AddNodeRequest request, StreamObserver<Acknowledgement> response) {
+        acknowledgeChange(response, () -> {
+            checkArgument(Limits.NAME.matcher(request.getNodeId()).matches(), "a node id must match %s", Limits.NAME);
+            security.checkAddress(request.getRaftAddress());
+            return member.addMember(
+                    request.getNodeId(),
+                    request.getRaftAddress(),
+                    request.getListener() ? MemberRole.LISTENER : MemberRole.VOTER);
+        });
+    }
+
+    @Override
+    public void removeNode(RemoveNodeRequest request, StreamObserver<Acknowledgement> response) {
+        acknowledgeChange(response, () -> member.removeMember(request.getNodeId()));
+    }
+
+    @Override
+    public void getJob(GetJobRequest request, StreamObserver<JobDetails> response) {
+        sendResult(response, status.readJob(request.getJob()));
+    }
+
+    @Override
+    public void listJobs(ListJobsRequest request, StreamObserver<JobList> response) {
+        sendResult(
+                response,
+                status.listJobs()
+                        .thenApply(jobs -> JobList.newBuilder().addAllJobs(jobs).build()));
+    }
+
+    @Override
+    public void getCluster(GetClusterRequest request, StreamObserver<ClusterStatus> response) {
+        sendResult(response, CompletableFuture.completedFuture(status.readCluster()));
+    }
+
+    @Override
+    public void getLocalStatus(LocalStatusRequest request, StreamObserver<LocalStatus> response) {
+        sendResult(response, nodes.readLocalStatus(request));
+    }
+
+    private CompletableFuture<?> appendRecord(LogRecord record) {
+        return member.append(record).thenCompose(result -> {
+            if (!result.getRejection().isEmpty()) {
+                throw Status.FAILED_PRECONDITION
+                        .withDescription(result.getRejection())
+                        .asRuntimeException();
+            }
+            return member.readState();
+        });
+    }
+
+    /** A node that is not ready fails at once, so that the client tries another. */
+    private void acknowledgeChange(StreamObserver<Acknowledgement> response, Supplier<CompletableFuture<?>> change) {
+        sendResult(
+                response,
+                status.getRecentState()
+                        .thenCompose(state -> change.get().thenApply(done -> Acknowledgement.getDefaultInstance())));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The dependent stage sends both outcomes to the client.
+    private static <T> void sendResult(StreamObserver<T> response, CompletableFuture<T> result) {
+        result.whenComplete((value, error) -> {
+            if (error == null) {
+                response.onNext(value);
+                response.onCompleted();
+            } else {
+                Status failure = convertError(Futures.unwrapError(error));
+                // The description travels in a header, whose size is limited.
+                String description =
+                        Ascii.truncate(String.valueOf(failure.getDescription()), Limits.MAX_TEXT_LENGTH, "...");
+                response.onError(failure.withDescription(description).asRuntimeException());
+            }
+        });
+    }
+
+    private static Status convertError(Throwable error) {
+        if (error instanceof StatusRuntimeException failure) {
+            return failure.getStatus();
+        }
+        if (error instanceof IllegalArgumentException) {
+            return Status.INVALID_ARGUMENT.withDescription(error.getMessage());
+        }
+        if (error instanceof RequestRefusedException) {
+            return Status.FAILED_PRECONDITION.withDescription(error.getMessage());
+        }
+        return Status.UNAVAILABLE.withDescription("the outcome is unknown: " + ErrorMessages.describeError(error));
+    }
+}

@@ -1,0 +1,108 @@
+package io.epochsink.coordinator.server;
+
+import com.google.common.io.Closer;
+import io.epochsink.coordinator.cluster.ClusterMember;
+import io.epochsink.coordinator.node.CoordinatorNode;
+import io.epochsink.coordinator.node.NodeEnvironment;
+import io.epochsink.monitoring.MonitoringServer;
+import io.epochsink.protocol.security.TransportSecurity;
+import io.epochsink.table.api.Warehouse;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running coordinator node: its Raft member, its state machines and its ports. */
+final class CoordinatorServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(CoordinatorServer.class);
+    private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(10);
+
+    private final ClusterMember member;
+    private final NodeHost host;
+    private final Closer resources;
+
+    private CoordinatorServer(ClusterMember member, NodeHost host, Closer resources) {
+        this.member = member;
+        this.host = host;
+        this.resources = resources;
+    }
+
+    /** Opens every port, and returns without waiting for a quorum. */
+    static CoordinatorServer start(ServerConfig config, Warehouse warehouse) throws IOException {
+        Closer resources = Closer.create();
+        NodeHost host = new NodeHost();
+        try {
+            ClusterMember member = ClusterMember.start(config.cluster(), host::offerClusterState);
+            resources.register(member::close);
+            CoordinatorServer server = new CoordinatorServer(member, host, resources);
+            server.startServices(config, warehouse);
+            return server;
+        } catch (IOException | RuntimeException error) {
+            host.close();
+            resources.close();
+            throw error;
+        }
+    }
+
+    /** Returns a future whose value is the error after which the process must exit. */
+    CompletableFuture<IOException> getFailure() {
+        return member.getFailure();
+    }
+
+    /** Moves this node's jobs, committers and Raft leadership to other nodes, so that closing it costs no timeout. */
+    void handOver() {
+        long startNanos = System.nanoTime();
+        if (Futures.awaitSuccess(member.drain(), HANDOVER_TIMEOUT)) {
+            LOG.info(
+                    "Drained in {} ms",
+                    Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+        } else {
+            LOG.warn("Stopping without a complete handover; other nodes take over once they notice");
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        // First, so that writers receive the new owners of their jobs before their connections close.
+        host.close();
+        resources.close();
+    }
+
+    private void startServices(ServerConfig config, Warehouse warehouse) throws IOException {
+        String nodeId = config.cluster().nodeId();
+        TransportSecurity security = config.cluster().security();
+        PrometheusRegistry metrics = new PrometheusRegistry();
+        EventMetrics observer = new EventMetrics(metrics);
+        host.startNode(
+                loop -> new CoordinatorNode(
+                        nodeId,
+                        member.getIncarnation(),
+                        new NodeEnvironment(loop, member, warehouse, config.node(), observer)),
+                member::isInContact);
+
+        NodeStatusClient nodes = new NodeStatusClient(nodeId, host, security);
+        resources.register(nodes::close);
+        StatusReader status = new StatusReader(member, nodes);
+        RejectionLog rejections = new RejectionLog(metrics);
+        SessionService sessions = new SessionService(host, config.limits(), rejections);
+        resources.register(sessions::close);
+        AdminService admin = new AdminService(member, status, nodes, new JobSubmitter(warehouse), security);
+        GrpcPort port = GrpcPort.start(
+                config.listenAddress(),
+                security,
+                config.limits(),
+                rejections,
+                List.of(sessions.bindService(), admin.bindService()));
+        resources.register(port::close);
+
+        if (config.httpListenAddress().isPresent()) {
+            metrics.register(new StatusGauges(member, host, nodes));
+            MonitoringServer http = MonitoringServer.start(
+                    config.httpListenAddress().get(), security, new CoordinatorMonitor(host, status, metrics));
+            resources.register(http::close);
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package io.epochsink.coordinator.server;
+
+import io.epochsink.coordinator.job.JobStatusReader;
+import io.epochsink.coordinator.state.Jobs;
+import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.JobDetails;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.JobStatus;
+import io.epochsink.protocol.v1.LocalStatus;
+import io.epochsink.protocol.v1.Ownership;
+import io.epochsink.protocol.v1.TableStatus;
+import java.util.List;
+import java.util.Optional;
+
+/** Combines a job's replicated state with what its coordinator and its table's committer report. */
+final class JobDetailsMerger {
+    private JobDetailsMerger() {}
+
+    /** {@code reports} are the answers of the nodes; one that did not answer has an empty report. */
+    static JobDetails mergeDetails(ClusterState state, JobState job, List<LocalStatus> reports) {
+        TableStatus committer = findCommitterStatus(state, job.getSpec().getTable(), reports);
+        JobStatus.Builder status = findJobStatus(job, reports);
+        boolean needsCommitter = !job.getAdopted() || status.getPreparedEpoch() > status.getSavedEpoch();
+        if (needsCommitter && !Jobs.isFailed(job) && !committer.getBlockedBy().isEmpty()) {
+            status.setBlockedBy(
+                    committer.getBlockedBy() + (status.getBlockedBy().isEmpty() ? "" : ". " + status.getBlockedBy()));
+        }
+        return JobDetails.newBuilder()
+                .setStatus(status)
+                .setCommitter(committer)
+                .setSpec(job.getSpec())
+                .setAdopted(job.getAdopted())
+                .setFailure(job.getFailure())
+                .build();
+    }
+
+    private static JobStatus.Builder findJobStatus(JobState job, List<LocalStatus> reports) {
+        JobStatus.Builder replicated = JobStatusReader.readReplicatedStatus(job);
+        Optional<JobStatus> reported = reports.stream()
+                .flatMap(report -> report.getJobsList().stream())
+                .filter(status ->
+                        status.getName().equals(replicated.getName()) && status.getTerm() == replicated.getTerm())
+                .findFirst();
+        boolean isStopped = job.getPaused() || Jobs.isFailed(job);
+        if (reported.isEmpty()) {
+            return isStopped
+                    ? replicated
+                    : replicated.setBlockedBy(describeSilence("job's coordinator", job.getOwner()));
+        }
+        // The owner may not yet have applied a change that this node has just acknowledged.
+        JobStatus.Builder status = reported.get().toBuilder().setTargetWriterCount(replicated.getTargetWriterCount());
+        return isStopped ? status.setPhase(replicated.getPhase()) : status;
+    }
+
+    private static TableStatus findCommitterStatus(ClusterState state, String table, List<LocalStatus> reports) {
+        Ownership owner = state.getTablesOrDefault(table, Ownership.getDefaultInstance());
+        return reports.stream()
+                .flatMap(report -> report.getTablesList().stream())
+                .filter(status -> status.getTable().equals(table) && status.getTerm() == owner.getTerm())
+                .findFirst()
+                .orElseGet(() -> TableStatus.newBuilder()
+                        .setTable(table)
+                        .setOwner(owner.getNodeId())
+                        .setTerm(owner.getTerm())
+                        .setBlockedBy(describeSilence("table's committer", owner))
+                        .build());
+    }
+
+    private static String describeSilence(String component, Ownership owner) {
+        return owner.getNodeId().isEmpty()
+                ? "No live node runs the " + component
+                : "The " + component + " on node " + owner.getNodeId() + " does not answer";
+    }
+}

@@ -1,0 +1,78 @@
+package io.epochsink.coordinator.server;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.monitoring.ErrorMessages;
+import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.LogRecord;
+import io.epochsink.protocol.v1.SubmitJob;
+import io.epochsink.sources.options.SourceSpecs;
+import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.api.Warehouse;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Validates a submitted job against its table before recording it, so that a refused job leaves nothing to delete. */
+final class JobSubmitter {
+    /** A spec is part of every Align and of every snapshot of the replicated state. */
+    private static final int MAX_SPEC_BYTES = 1 << 20;
+    /** Below the client's timeout for one attempt, so that the client learns the cause. */
+    private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(12);
+
+    private final Warehouse warehouse;
+
+    JobSubmitter(Warehouse warehouse) {
+        this.warehouse = warehouse;
+    }
+
+    /** Returns the record to append, once the job's table exists and accepts the job. */
+    CompletableFuture<LogRecord> prepareRecord(ClusterState state, JobSpec spec) {
+        checkArgument(
+                spec.getSerializedSize() <= MAX_SPEC_BYTES,
+                "the job's definition has %s bytes, more than the limit of %s",
+                spec.getSerializedSize(),
+                MAX_SPEC_BYTES);
+        int sliceCount = SourceSpecs.parseOptions(spec.getSource()).getFixedSliceCount();
+        checkArgument(
+                sliceCount == spec.getFixedSliceCount(),
+                "fixed_slice_count is %s, but the source needs %s",
+                spec.getFixedSliceCount(),
+                sliceCount);
+        LogRecord record = ClusterTransitions.newRecord()
+                .setSubmitJob(SubmitJob.newBuilder()
+                        .setSpec(spec)
+                        .setProposedUuid(UUID.randomUUID().toString()))
+                .build();
+        String rejection = ClusterTransitions.apply(state, record).result().getRejection();
+        checkArgument(rejection.isEmpty(), "%s", rejection);
+        if (state.containsJobs(spec.getName())) {
+            // If the table of an existing job was dropped, the job must stop, and not get a new table.
+            return CompletableFuture.completedFuture(record);
+        }
+        return warehouse
+                .createOrValidateTable(spec)
+                .orTimeout(CATALOG_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .handle((done, error) -> {
+                    if (error != null) {
+                        throw describeTableError(spec.getTable(), Futures.unwrapError(error))
+                                .asRuntimeException();
+                    }
+                    return record;
+                });
+    }
+
+    private static Status describeTableError(String table, Throwable error) {
+        if (error instanceof InvalidJobException) {
+            return Status.FAILED_PRECONDITION.withDescription(error.getMessage());
+        }
+        String cause =
+                error instanceof TimeoutException ? "the catalog does not answer" : ErrorMessages.describeError(error);
+        return Status.UNAVAILABLE.withDescription("cannot create or load table " + table + ": " + cause);
+    }
+}

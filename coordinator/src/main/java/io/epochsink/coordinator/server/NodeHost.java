@@ -1,0 +1,90 @@
+package io.epochsink.coordinator.server;
+
+import io.epochsink.coordinator.node.CoordinatorNode;
+import io.epochsink.protocol.runtime.EventLoop;
+import io.epochsink.protocol.runtime.ThreadEventLoop;
+import io.epochsink.protocol.v1.ClusterState;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a {@link CoordinatorNode} on its own thread, and is the only way to it from other threads. */
+final class NodeHost implements AutoCloseable {
+    private static final Duration CONTACT_POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
+
+    private final ThreadEventLoop loop = new ThreadEventLoop("coordinator");
+    /** The newest state that the node has not seen, so that a busy loop queues one state and not all. */
+    private final AtomicReference<@Nullable ClusterState> pendingState = new AtomicReference<>();
+
+    private volatile @Nullable CoordinatorNode node;
+    private volatile boolean hasClusterState;
+
+    /** Creates the node. The cluster member may call {@link #offerClusterState} before this. */
+    void startNode(Function<EventLoop, CoordinatorNode> factory, BooleanSupplier isInContact) {
+        node = factory.apply(loop);
+        loop.execute(this::deliverClusterState);
+        loop.execute(() -> pollContact(isInContact));
+    }
+
+    void offerClusterState(ClusterState state) {
+        if (pendingState.getAndSet(state) == null) {
+            loop.execute(this::deliverClusterState);
+        }
+    }
+
+    /** Returns whether the node has seen a state, which it does only after it has caught up with the log. */
+    boolean hasClusterState() {
+        return hasClusterState;
+    }
+
+    void execute(Consumer<CoordinatorNode> task) {
+        loop.execute(() -> task.accept(getNode()));
+    }
+
+    /** Runs {@code task} on the loop. The future never completes if the host is closed first. */
+    CompletableFuture<Void> runTask(Consumer<CoordinatorNode> task) {
+        return CompletableFuture.runAsync(() -> task.accept(getNode()), loop);
+    }
+
+    /** Runs {@code query} on the loop. The future never completes if the host is closed first. */
+    <T> CompletableFuture<T> queryNode(Function<CoordinatorNode, T> query) {
+        return CompletableFuture.supplyAsync(() -> query.apply(getNode()), loop);
+    }
+
+    /** Returns whether the loop runs a task within {@code timeout}. */
+    boolean isResponsive(Duration timeout) {
+        return Futures.awaitSuccess(runTask(unused -> {}), timeout);
+    }
+
+    /** Closes the node's streams, after the messages that earlier cluster states have caused, and stops the loop. */
+    @Override
+    public void close() {
+        if (node != null) {
+            Futures.awaitSuccess(runTask(CoordinatorNode::close), CLOSE_TIMEOUT);
+        }
+        loop.close();
+    }
+
+    private CoordinatorNode getNode() {
+        return Objects.requireNonNull(node, "the node has not started");
+    }
+
+    private void deliverClusterState() {
+        ClusterState state = node == null ? null : pendingState.getAndSet(null);
+        if (state != null) {
+            hasClusterState = true;
+            getNode().onClusterState(state);
+        }
+    }
+
+    private void pollContact(BooleanSupplier isInContact) {
+        loop.schedule(CONTACT_POLL_INTERVAL, () -> pollContact(isInContact));
+        getNode().onContactChanged(isInContact.getAsBoolean());
+    }
+}

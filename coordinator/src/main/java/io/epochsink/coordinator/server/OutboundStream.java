@@ -1,0 +1,110 @@
+package io.epochsink.coordinator.server;
+
+import io.epochsink.coordinator.node.WriterConnection;
+import io.epochsink.protocol.Limits;
+import io.epochsink.protocol.security.Peer;
+import io.epochsink.protocol.v1.CoordinatorBatch;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.Status;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * The sending half of a writer's stream. Thread-safe.
+ *
+ * <p>gRPC would buffer without limit for a client that does not read, so batches wait here while the call is not ready.
+ */
+final class OutboundStream implements WriterConnection {
+    static final int MAX_QUEUED_BYTES = 2 * Limits.MAX_MESSAGE_BYTES;
+    /** So that empty batches count too. */
+    private static final int BATCH_OVERHEAD_BYTES = 64;
+
+    private final ServerCall<?, CoordinatorBatch> call;
+    private final Peer peer;
+    private final RejectionLog rejections;
+    private final Queue<CoordinatorBatch> queue = new ArrayDeque<>();
+    private long queuedBytes;
+    private volatile boolean closed;
+
+    OutboundStream(ServerCall<?, CoordinatorBatch> call, Peer peer, RejectionLog rejections) {
+        this.call = call;
+        this.peer = peer;
+        this.rejections = rejections;
+    }
+
+    @Override
+    public synchronized void send(CoordinatorBatch batch) {
+        if (closed) {
+            return;
+        }
+        queue.add(batch);
+        queuedBytes += getWeight(batch);
+        flushQueue();
+        if (queuedBytes > MAX_QUEUED_BYTES) {
+            rejectStream(
+                    RejectionLog.Reason.SLOW_READER,
+                    Status.RESOURCE_EXHAUSTED.withDescription(
+                            "the client has left more than " + MAX_QUEUED_BYTES + " bytes unread"));
+        }
+    }
+
+    @Override
+    public boolean isAuthorized(String job) {
+        return peer.permissions().canWriteJob(job);
+    }
+
+    @Override
+    public void close(String reason) {
+        closeCall(Status.UNAVAILABLE.withDescription(reason));
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    synchronized void flushQueue() {
+        while (!queue.isEmpty() && call.isReady()) {
+            CoordinatorBatch batch = queue.remove();
+            queuedBytes -= getWeight(batch);
+            call.sendMessage(batch);
+        }
+    }
+
+    /** Closes the call after the queued batches. */
+    synchronized void closeCall(Status status) {
+        if (!closed) {
+            queue.forEach(call::sendMessage);
+            discardQueue();
+            call.close(status, new Metadata());
+        }
+    }
+
+    /** Closes the call without the queued batches. */
+    synchronized void rejectStream(RejectionLog.Reason reason, Status status) {
+        if (!closed) {
+            rejections.recordRejection(
+                    reason, Authorizer.describeClient(call, peer), String.valueOf(status.getDescription()));
+            queue.clear();
+            closeCall(status);
+        }
+    }
+
+    void closeIfCertificateExpired() {
+        if (peer.isExpired(Instant.now())) {
+            rejectStream(RejectionLog.Reason.EXPIRED_CERTIFICATE, Authorizer.createExpiryStatus(peer));
+        }
+    }
+
+    /** Drops the queued batches and all later ones. */
+    synchronized void discardQueue() {
+        closed = true;
+        queue.clear();
+        queuedBytes = 0;
+    }
+
+    private static int getWeight(CoordinatorBatch batch) {
+        return batch.getSerializedSize() + BATCH_OVERHEAD_BYTES;
+    }
+}

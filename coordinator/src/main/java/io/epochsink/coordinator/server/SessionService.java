@@ -1,0 +1,81 @@
+package io.epochsink.coordinator.server;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.epochsink.protocol.v1.CoordinatorBatch;
+import io.epochsink.protocol.v1.SessionGrpc;
+import io.epochsink.protocol.v1.WriterBatch;
+import io.grpc.KnownLength;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerServiceDefinition;
+import io.grpc.Status;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** The gRPC service for writers. It receives batches as bytes, so that {@link InboundStream} decides when to parse them. */
+final class SessionService implements AutoCloseable {
+    private final NodeHost host;
+    private final ServerLimits limits;
+    private final RejectionLog rejections;
+    /** One thread, and at most one queued task per stream. */
+    private final ExecutorService largeBatchExecutor = Executors.newSingleThreadExecutor(new ThreadFactoryBuilder()
+            .setNameFormat("large-batch-parser")
+            .setDaemon(true)
+            .build());
+
+    SessionService(NodeHost host, ServerLimits limits, RejectionLog rejections) {
+        this.host = host;
+        this.limits = limits;
+        this.rejections = rejections;
+    }
+
+    ServerServiceDefinition bindService() {
+        MethodDescriptor<WriterBatch, CoordinatorBatch> connect = SessionGrpc.getConnectMethod();
+        return ServerServiceDefinition.builder(SessionGrpc.SERVICE_NAME)
+                .addMethod(
+                        connect.toBuilder(new BytesMarshaller(), connect.getResponseMarshaller())
+                                .build(),
+                        (call, headers) -> startCall(call))
+                .build();
+    }
+
+    @Override
+    public void close() {
+        largeBatchExecutor.shutdownNow();
+    }
+
+    private ServerCall.Listener<byte[]> startCall(ServerCall<byte[], CoordinatorBatch> call) {
+        if (!host.hasClusterState()) {
+            call.close(
+                    Status.UNAVAILABLE.withDescription("the node has not caught up with the cluster"), new Metadata());
+            return new ServerCall.Listener<>() {};
+        }
+        OutboundStream outbound = new OutboundStream(call, Authorizer.getPeer(call), rejections);
+        InboundStream inbound = new InboundStream(host, outbound, limits, largeBatchExecutor, () -> call.request(1));
+        call.sendHeaders(new Metadata());
+        inbound.start();
+        return inbound;
+    }
+
+    private static final class BytesMarshaller implements MethodDescriptor.Marshaller<byte[]> {
+        @Override
+        public InputStream stream(byte[] value) {
+            return new ByteArrayInputStream(value);
+        }
+
+        @Override
+        public byte[] parse(InputStream input) {
+            try {
+                // readAllBytes would allocate 8 KiB for each heartbeat.
+                return input instanceof KnownLength ? input.readNBytes(input.available()) : input.readAllBytes();
+            } catch (IOException error) {
+                throw new UncheckedIOException(error);
+            }
+        }
+    }
+}

@@ -1,0 +1,133 @@
+package io.epochsink.coordinator.server;
+
+import io.epochsink.coordinator.cluster.ClusterMember;
+import io.epochsink.coordinator.node.CoordinatorNode;
+import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.JobStatus;
+import io.epochsink.protocol.v1.LocalStatusRequest;
+import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToDoubleFunction;
+
+/** Gauges of this node and of the jobs that it owns, computed from their status at each scrape. */
+final class StatusGauges implements MultiCollector {
+    private static final List<String> PHASES = List.of("starting", "aligning", "running", "paused", "failed");
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    private record JobGauge(String name, String help, ToDoubleFunction<JobStatus> reader) {}
+
+    private static final List<JobGauge> JOB_GAUGES = List.of(
+            new JobGauge(
+                    "freshness_seconds",
+                    "The age of the oldest record that can be unsaved.",
+                    job -> job.getFreshnessMs() / 1e3),
+            new JobGauge("saved_epoch", "The last saved epoch.", job -> (double) job.getSavedEpoch()),
+            new JobGauge("backlog_epochs", "Epochs that are closed and not saved.", job ->
+                    (double) Math.max(0, job.getClosedEpoch() - job.getSavedEpoch())),
+            new JobGauge("rows", "The rows that the job has saved.", job -> (double) job.getSavedRowCount()),
+            new JobGauge("dead_letters", "The records that the job has saved as dead letters.", job ->
+                    (double) job.getDeadLetterCount()),
+            new JobGauge("writers", "The members of the current round.", JobStatus::getWriterCount),
+            new JobGauge(
+                    "target_writers",
+                    "The members that the job should have.",
+                    job -> job.getSliceCount() == 0
+                            ? job.getTargetWriterCount()
+                            : Math.min(job.getTargetWriterCount(), job.getSliceCount())),
+            new JobGauge("standbys", "Writers that wait for a round.", JobStatus::getStandbyCount),
+            new JobGauge("missing_slices", "Slices whose report is overdue.", JobStatus::getMissingSlicesCount),
+            new JobGauge(
+                    "log_utilization_ratio",
+                    "The used fraction of the fullest writer log.",
+                    StatusGauges::getMaxLogUtilization));
+
+    private final ClusterMember member;
+    private final NodeHost host;
+    private final NodeStatusClient nodes;
+
+    StatusGauges(ClusterMember member, NodeHost host, NodeStatusClient nodes) {
+        this.member = member;
+        this.host = host;
+        this.nodes = nodes;
+    }
+
+    @Override
+    public MetricSnapshots collect() {
+        ClusterState state = member.getState();
+        LocalStatusRequest request = LocalStatusRequest.newBuilder()
+                .addAllJobs(state.getJobsMap().keySet())
+                .build();
+        List<JobStatus> jobs = awaitResult(nodes.readLocalStatus(request)).getJobsList();
+        var raft = member.getStatus();
+        MetricSnapshots.Builder snapshots = MetricSnapshots.builder()
+                .metricSnapshot(createGauge(
+                        "node_ready",
+                        "1 if the node has caught up and reaches a quorum.",
+                        raft.blockedBy().isEmpty() ? 1 : 0))
+                .metricSnapshot(
+                        createGauge("node_leader", "1 if the node is the Raft leader.", raft.isLeader() ? 1 : 0))
+                .metricSnapshot(createGauge(
+                        "node_streams",
+                        "Open streams of writer processes.",
+                        awaitResult(host.queryNode(CoordinatorNode::getStreamCount))))
+                .metricSnapshot(createGauge(
+                        "cluster_members",
+                        "Voters and listeners.",
+                        raft.members().size()))
+                .metricSnapshot(
+                        createGauge("cluster_live_members", "Members that can own jobs.", state.getNodesCount()))
+                .metricSnapshot(createPhaseGauge(jobs));
+        for (JobGauge gauge : JOB_GAUGES) {
+            GaugeSnapshot.Builder snapshot =
+                    GaugeSnapshot.builder().name("epochsink_job_" + gauge.name).help(gauge.help);
+            jobs.forEach(job -> snapshot.dataPoint(
+                    createPoint(gauge.reader.applyAsDouble(job), EventMetrics.JOB_LABEL, job.getName())));
+            snapshots.metricSnapshot(snapshot.build());
+        }
+        return snapshots.build();
+    }
+
+    private static GaugeSnapshot createPhaseGauge(List<JobStatus> jobs) {
+        GaugeSnapshot.Builder snapshot =
+                GaugeSnapshot.builder().name("epochsink_job_phase").help("1 for the job's current phase.");
+        for (JobStatus job : jobs) {
+            PHASES.forEach(phase -> snapshot.dataPoint(createPoint(
+                    job.getPhase().equals(phase) ? 1 : 0, EventMetrics.JOB_LABEL, job.getName(), "phase", phase)));
+        }
+        return snapshot.build();
+    }
+
+    private static GaugeSnapshot createGauge(String name, String help, int value) {
+        return GaugeSnapshot.builder()
+                .name("epochsink_" + name)
+                .help(help)
+                .dataPoint(createPoint(value))
+                .build();
+    }
+
+    private static GaugeDataPointSnapshot createPoint(double value, String... labels) {
+        return GaugeDataPointSnapshot.builder()
+                .value(value)
+                .labels(Labels.of(labels))
+                .build();
+    }
+
+    private static double getMaxLogUtilization(JobStatus job) {
+        return job.getWritersList().stream()
+                .filter(writer -> writer.getMaxLogBytes() > 0)
+                .mapToDouble(writer -> (double) writer.getLogBytes() / writer.getMaxLogBytes())
+                .max()
+                .orElse(0);
+    }
+
+    private static <T> T awaitResult(CompletableFuture<T> future) {
+        return future.orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
+    }
+}

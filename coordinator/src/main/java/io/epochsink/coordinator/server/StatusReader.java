@@ -1,0 +1,128 @@
+package io.epochsink.coordinator.server;
+
+import com.google.common.base.Ascii;
+import io.epochsink.coordinator.cluster.ClusterMember;
+import io.epochsink.coordinator.cluster.ClusterStatus.Member;
+import io.epochsink.coordinator.state.Jobs;
+import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.ClusterStatus;
+import io.epochsink.protocol.v1.JobDetails;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.LocalStatusRequest;
+import io.epochsink.protocol.v1.NodeState;
+import io.epochsink.protocol.v1.NodeStatus;
+import io.epochsink.protocol.v1.Ownership;
+import io.grpc.Status;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Answers status queries for the whole cluster, from any node. Futures fail with a {@link StatusRuntimeException}. */
+final class StatusReader {
+    private final ClusterMember member;
+    private final NodeStatusClient nodes;
+
+    StatusReader(ClusterMember member, NodeStatusClient nodes) {
+        this.member = member;
+        this.nodes = nodes;
+    }
+
+    /** Returns why this node cannot answer for the cluster, or nothing if it can. */
+    Optional<String> findUnreadyReason() {
+        return Optional.of(member.getStatus().blockedBy()).filter(reason -> !reason.isEmpty());
+    }
+
+    /** Returns this node's state, which may lack the latest records, unless the node is cut off or catching up. */
+    CompletableFuture<ClusterState> getRecentState() {
+        return findUnreadyReason()
+                .map(reason -> CompletableFuture.<ClusterState>failedFuture(Status.UNAVAILABLE
+                        .withDescription("the node is not ready: " + reason)
+                        .asRuntimeException()))
+                .orElseGet(() -> CompletableFuture.completedFuture(member.getState()));
+    }
+
+    /** Returns a state that has {@code job}. Only a linearizable read can show that the job does not exist. */
+    CompletableFuture<ClusterState> getStateWithJob(String job) {
+        return getRecentState()
+                .thenCompose(state ->
+                        state.containsJobs(job) ? CompletableFuture.completedFuture(state) : member.readState())
+                .thenApply(state -> {
+                    if (!state.containsJobs(job)) {
+                        throw Status.NOT_FOUND
+                                .withDescription("no job is named '" + Ascii.truncate(job, 200, "...") + "'")
+                                .asRuntimeException();
+                    }
+                    return state;
+                });
+    }
+
+    CompletableFuture<JobDetails> readJob(String job) {
+        return getStateWithJob(job)
+                .thenCompose(state -> readJobs(state, List.of(state.getJobsOrThrow(job)), /* summary= */ false))
+                .thenApply(jobs -> jobs.get(0));
+    }
+
+    CompletableFuture<List<JobDetails>> listJobs() {
+        return getRecentState().thenCompose(state -> readJobs(state, Jobs.listJobs(state), /* summary= */ true));
+    }
+
+    ClusterStatus readCluster() {
+        ClusterState state = member.getState();
+        var raft = member.getStatus();
+        ClusterStatus.Builder cluster = ClusterStatus.newBuilder()
+                .setClusterUuid(state.getClusterUuid())
+                .setAnsweredBy(raft.nodeId())
+                .setHasQuorum(raft.blockedBy().isEmpty())
+                .setBlockedBy(raft.blockedBy());
+        raft.members().forEach(peer -> cluster.addNodes(describeNode(state, peer, raft.leaderId())));
+        return cluster.build();
+    }
+
+    private CompletableFuture<List<JobDetails>> readJobs(ClusterState state, List<JobState> jobs, boolean summary) {
+        Map<String, LocalStatusRequest.Builder> requestsByNode = new HashMap<>();
+        Function<Ownership, LocalStatusRequest.Builder> getRequest = owner -> requestsByNode.computeIfAbsent(
+                owner.getNodeId(), id -> LocalStatusRequest.newBuilder().setSummary(summary));
+        for (JobState job : jobs) {
+            String table = job.getSpec().getTable();
+            getRequest.apply(job.getOwner()).addJobs(job.getSpec().getName());
+            getRequest
+                    .apply(state.getTablesOrDefault(table, Ownership.getDefaultInstance()))
+                    .addTables(table);
+        }
+        return Futures.collectResults(requestsByNode.entrySet().stream()
+                        .map(entry -> nodes.fetchStatus(
+                                state, entry.getKey(), entry.getValue().build()))
+                        .toList())
+                .thenApply(reports -> jobs.stream()
+                        .map(job -> JobDetailsMerger.mergeDetails(state, job, reports))
+                        .toList());
+    }
+
+    private static NodeStatus describeNode(ClusterState state, Member peer, String leaderId) {
+        NodeState registration = state.getNodesOrDefault(peer.id(), NodeState.getDefaultInstance());
+        NodeStatus.Builder node = NodeStatus.newBuilder()
+                .setId(peer.id())
+                .setAddress(registration.getAddress())
+                .setLive(peer.live())
+                .setDraining(registration.getDraining())
+                .setRaftAddress(peer.raftAddress())
+                .setRaftRole(
+                        peer.id().equals(leaderId)
+                                ? "leader"
+                                : peer.role().name().toLowerCase(Locale.ROOT));
+        Jobs.listJobs(state).stream()
+                .filter(job -> job.getOwner().getNodeId().equals(peer.id()))
+                .forEach(job -> node.addJobs(job.getSpec().getName()));
+        new TreeMap<>(state.getTablesMap()).forEach((table, owner) -> {
+            if (owner.getNodeId().equals(peer.id())) {
+                node.addTables(table);
+            }
+        });
+        return node.build();
+    }
+}

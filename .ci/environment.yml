@@ -8,5 +8,8 @@ dependencies:
   - pyarrow
   - pyspark=4.1
   - minio-server
+  - sqlalchemy
+  - pytest
+  - pytest-xdist
   - mypy
   - ruff

@@ -21,6 +21,10 @@
       <artifactId>epochsink-writer</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-monitoring</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-clients</artifactId>
       <version>${kafka.version}</version>

@@ -13,7 +13,7 @@ import io.epochsink.sources.spi.PollLoop;
 import io.epochsink.sources.spi.Source;
 import io.epochsink.sources.spi.SourceException;
 import io.epochsink.writer.Assignment;
-import java.time.Clock;
+import java.time.InstantSource;
 import java.util.Map;
 
 /** Opens the source that a job names, and owns the threads and clients that the sources of a process share. */
@@ -32,7 +32,7 @@ final class SourceFactory implements AutoCloseable {
         JobSpec spec = assignment.spec();
         SourceOptions options = SourceSpecs.parseOptions(spec.getSource());
         if (options instanceof GeneratorOptions) {
-            return new GeneratorSource(assignment, generatorLoop, Clock.systemUTC());
+            return new GeneratorSource(assignment, generatorLoop, InstantSource.system());
         }
         if (options instanceof JsonlOptions jsonl) {
             return new JsonlSource(jsonl, fileLoop, JsonlSource.DEFAULT_GRACE_PERIOD);

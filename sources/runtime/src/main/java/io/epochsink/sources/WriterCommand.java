@@ -1,7 +1,10 @@
 package io.epochsink.sources;
 
+import io.epochsink.monitoring.MonitoringOptions;
+import io.epochsink.monitoring.MonitoringServer;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.security.SecurityOptions;
+import io.epochsink.protocol.security.TransportSecurity;
 import io.epochsink.sources.options.Durations;
 import io.epochsink.storage.CatalogOptions;
 import io.epochsink.storage.PropertiesFiles;
@@ -13,6 +16,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
@@ -92,23 +96,32 @@ public final class WriterCommand implements Callable<Integer> {
     @Mixin
     private SecurityOptions security;
 
+    @Mixin
+    private MonitoringOptions monitoring;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         Duration timeout = Durations.parseDuration(closeTimeout);
-        WriterHost host = openHost();
+        TransportSecurity transportSecurity = security.load();
+        WriterHost host = openHost(transportSecurity);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> closeHost(host, timeout), "shutdown"));
         writerCountsByJob.forEach((job, count) -> host.startWriters(job, processName, count));
         LOG.info("Writer process {} runs {}", processName, writerCountsByJob);
-        new CountDownLatch(1).await();
+        Optional<String> httpAddress = monitoring.getListenAddress();
+        try (MonitoringServer unused = httpAddress.isEmpty()
+                ? null
+                : MonitoringServer.start(httpAddress.get(), transportSecurity, new WriterMonitor(host.getWriters()))) {
+            new CountDownLatch(1).await();
+        }
         return 0;
     }
 
-    private WriterHost openHost() throws IOException {
+    private WriterHost openHost(TransportSecurity transportSecurity) throws IOException {
         writerCountsByJob.forEach((job, count) -> checkCount("--job " + job, count, Limits.MAX_WRITERS_PER_JOB));
         checkCount("--source-threads", sourceThreadCount, 256);
         WriterClientConfig config = WriterClientConfig.of(coordinators, dataDirectory, catalog.loadProperties())
                 .withMaxLogBytes(maxLogBytes)
-                .withSecurity(security.load());
+                .withSecurity(transportSecurity);
         Map<String, String> kafkaProperties = kafkaPropertiesFile == null
                 ? Map.of()
                 : PropertiesFiles.readProperties("--kafka-properties", kafkaPropertiesFile);

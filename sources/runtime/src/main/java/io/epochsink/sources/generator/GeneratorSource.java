@@ -13,9 +13,9 @@ import io.epochsink.writer.Payload;
 import io.epochsink.writer.SliceWriter;
 import io.epochsink.writer.Writer;
 import io.epochsink.writer.staging.RowEncoder;
-import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 
 /** The generator source of one job. It appends typed rows, as an application that embeds the writer library would. */
@@ -30,11 +30,11 @@ public final class GeneratorSource implements Source {
 
     private final EventModel model;
     private final RowEncoder encoder;
-    private final Clock clock;
+    private final InstantSource clock;
     private final PolledSlices slices;
 
     /** Throws {@link IllegalArgumentException} if the table lacks one of {@link EventModel#COLUMNS}. */
-    public GeneratorSource(Assignment firstAssignment, PollLoop loop, Clock clock) {
+    public GeneratorSource(Assignment firstAssignment, PollLoop loop, InstantSource clock) {
         this.model = EventModel.fromSpec(firstAssignment.spec());
         this.encoder = RowEncoder.create(firstAssignment.layout())
                 .selectColumns(EventModel.COLUMNS.stream().map(Column::getName).toList());

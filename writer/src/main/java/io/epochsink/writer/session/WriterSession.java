@@ -32,6 +32,8 @@ import org.slf4j.event.Level;
 public final class WriterSession {
     private static final Logger LOG = LoggerFactory.getLogger(WriterSession.class);
     private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(20);
+    // A member that reconnects is refused once, just before its Join opens a round in which it keeps its slices.
+    private static final Duration STANDBY_REVOCATION_DELAY = Duration.ofSeconds(5);
 
     private enum State {
         /** There is no stream to the job's owner. */
@@ -57,6 +59,7 @@ public final class WriterSession {
     private long sequence;
     private @Nullable NodeConnection owner;
     private EventLoop.@Nullable Timer joinTimer;
+    private EventLoop.@Nullable Timer standbyTimer;
     // Of the last Align. It outlives the membership, because its reported epochs can be saved until the next Align.
     private @Nullable EpochPipeline pipeline;
     private String jobUuid = "";
@@ -149,6 +152,7 @@ public final class WriterSession {
             }
             giveUpSequence();
         }
+        cancelStandbyTimer();
         startJoining(round);
     }
 
@@ -170,6 +174,7 @@ public final class WriterSession {
         jobUuid = align.getJobUuid();
         setSavedEpoch(align.getResumeEpoch() - 1);
         setState(State.MEMBER);
+        cancelStandbyTimer();
         lastRefusalCode = null;
         counters.roundCount.incrementAndGet();
         LOG.debug("Writer {} of job {} resumes at epoch {}", writerId, jobName, align.getResumeEpoch());
@@ -198,10 +203,14 @@ public final class WriterSession {
         if (state == State.MEMBER) {
             giveUpSequence();
         }
-        if (Refusals.isLossOfSlices(refusal)) {
+        scheduleJoin(Refusals.getRetryDelay(refusal, MIN_RETRY_DELAY));
+        if (refusal.getCode() == RefusalCode.REFUSAL_CODE_NO_OPEN_ROUND) {
+            if (standbyTimer == null) {
+                standbyTimer = context.loop().schedule(STANDBY_REVOCATION_DELAY, logWorker::revokeAppenders);
+            }
+        } else if (Refusals.isLossOfSlices(refusal)) {
             logWorker.revokeAppenders();
         }
-        scheduleJoin(Refusals.getRetryDelay(refusal, MIN_RETRY_DELAY));
     }
 
     void notifyRefusal(Refusal refusal) {
@@ -294,6 +303,13 @@ public final class WriterSession {
         }
         state = next;
         counters.isMember.set(next == State.MEMBER);
+    }
+
+    private void cancelStandbyTimer() {
+        if (standbyTimer != null) {
+            standbyTimer.cancel();
+            standbyTimer = null;
+        }
     }
 
     private void setSavedEpoch(long epoch) {

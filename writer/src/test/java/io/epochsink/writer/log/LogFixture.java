@@ -1,0 +1,88 @@
+package io.epochsink.writer.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.epochsink.protocol.v1.Align;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.WriterAssignment;
+import io.epochsink.testing.ManualEventLoop;
+import io.epochsink.writer.staging.RecordCursor;
+import io.epochsink.writer.staging.RecordEncoding;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A recovered log on a given disk, whose payloads are a function of the slice and the offset. */
+final class LogFixture {
+    static final Align JOB = Align.newBuilder()
+            .setJobUuid("job-1")
+            .setSpec(JobSpec.newBuilder().setFixedSliceCount(8))
+            .build();
+    static final CutLimits NO_LIMITS = new CutLimits(Long.MAX_VALUE, Long.MAX_VALUE);
+
+    record LoggedRecord(int slice, long offset, String payload) {
+        static LoggedRecord of(int slice, long offset) {
+            return new LoggedRecord(slice, offset, slice + ":" + offset + "x".repeat((int) (offset * 7 % 60)));
+        }
+    }
+
+    final ManualEventLoop loop = new ManualEventLoop();
+    final WriterLog log;
+
+    LogFixture(LogDisk disk, long maxBytes) {
+        log = new WriterLog("Writer", disk, maxBytes, loop::getNanoTime, loop);
+        log.recover();
+    }
+
+    Rewind rewind(Map<Integer, Long> resumeOffsets) {
+        return rewind(JOB, resumeOffsets);
+    }
+
+    Rewind rewind(Align align, Map<Integer, Long> resumeOffsets) {
+        WriterAssignment.Builder assignment = WriterAssignment.newBuilder();
+        new TreeMap<>(resumeOffsets)
+                .forEach((slice, offset) -> assignment.addSlices(slice).addResumeOffsets(offset));
+        return log.rewind(align, assignment.build());
+    }
+
+    static AppendStatus appendRecord(SliceAppender appender, long offset) {
+        byte[] payload = LoggedRecord.of(appender.getSlice(), offset).payload().getBytes(UTF_8);
+        return appender.tryAppend(offset, offset + 1, RecordEncoding.JSON, payload, 0, payload.length);
+    }
+
+    /** Appends consecutive records until {@code endOffset} or a refusal. */
+    static void appendUntil(SliceAppender appender, long endOffset) {
+        AppendStatus status = AppendStatus.APPENDED;
+        while (status == AppendStatus.APPENDED && appender.getNextOffset() < endOffset) {
+            status = appendRecord(appender, appender.getNextOffset());
+        }
+    }
+
+    static LogEpoch cutAll(Rewind rewind) throws IOException {
+        return rewind.cutter().cutEpoch(NO_LIMITS, Duration.ofMinutes(1));
+    }
+
+    static List<LoggedRecord> readRecords(LogEpoch epoch) {
+        List<LoggedRecord> records = new ArrayList<>();
+        try (RecordCursor cursor = epoch.openCursor()) {
+            while (cursor.next()) {
+                records.add(new LoggedRecord(
+                        cursor.getSlice(),
+                        cursor.getOffset(),
+                        UTF_8.decode(cursor.getPayload()).toString()));
+            }
+        }
+        return records;
+    }
+
+    static List<LoggedRecord> listRecords(int slice, long startOffset, long endOffset) {
+        List<LoggedRecord> records = new ArrayList<>();
+        for (long offset = startOffset; offset < endOffset; offset++) {
+            records.add(LoggedRecord.of(slice, offset));
+        }
+        return records;
+    }
+}

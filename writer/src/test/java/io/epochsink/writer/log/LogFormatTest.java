@@ -1,0 +1,86 @@
+package io.epochsink.writer.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.writer.staging.RecordCursor;
+import io.epochsink.writer.staging.RecordEncoding;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Later releases must read the checked-in segment of each format version. */
+class LogFormatTest {
+    private static final Map<Integer, Long> RESUME_OFFSETS = Map.of(1, 0L, 5, 1L << 40);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void version1SegmentIsReplayed() throws IOException {
+        Files.write(getSegmentPath(), readFixture());
+
+        Rewind rewind = new LogFixture(new FileLogDisk(directory), 1 << 20).rewind(RESUME_OFFSETS);
+
+        assertThat(rewind.appenders()).extracting(SliceAppender::getNextOffset).containsExactly(300L, (1L << 40) + 3);
+        List<String> records = new ArrayList<>();
+        try (RecordCursor cursor = LogFixture.cutAll(rewind).openCursor()) {
+            while (cursor.next()) {
+                records.add(cursor.getSlice() + " " + cursor.getOffset() + " " + cursor.getEncoding() + " "
+                        + UTF_8.decode(cursor.getPayload()));
+            }
+        }
+        assertThat(records)
+                .containsExactly("1 0 JSON {\"a\":1}", "5 1099511627778 ROW row", "1 200 REJECTED too large\0prefix");
+    }
+
+    @Test
+    void currentWriterProducesTheVersion1Segment() throws IOException {
+        LogFixture fixture = new LogFixture(new FileLogDisk(directory), 1 << 20);
+        List<SliceAppender> appenders = fixture.rewind(RESUME_OFFSETS).appenders();
+        appendText(appenders.get(0), 0, 8, RecordEncoding.JSON, "{\"a\":1}");
+        appendText(appenders.get(1), (1L << 40) + 2, (1L << 40) + 3, RecordEncoding.ROW, "row");
+        fixture.log.sync();
+        appendText(appenders.get(0), 200, 201, RecordEncoding.REJECTED, "too large\0prefix");
+        appenders.get(0).tryAdvance(300);
+        fixture.log.close();
+
+        assertThat(getSegmentPath()).hasBinaryContent(readFixture());
+    }
+
+    @Test
+    void segmentOfAnUnknownVersionIsDeletedAndOtherFilesAreKept() throws IOException {
+        byte[] segment = readFixture();
+        segment[7] = 2;
+        Files.write(getSegmentPath(), segment);
+        Path other = Files.writeString(directory.resolve("notes.log"), "text");
+
+        Rewind rewind = new LogFixture(new FileLogDisk(directory), 1 << 20).rewind(RESUME_OFFSETS);
+
+        assertThat(rewind.appenders().get(0).getNextOffset()).isZero();
+        assertThat(getSegmentPath()).doesNotExist();
+        assertThat(other).exists();
+    }
+
+    private Path getSegmentPath() {
+        return directory.resolve("0000000000000000.log");
+    }
+
+    private static void appendText(
+            SliceAppender appender, long offset, long endOffset, RecordEncoding encoding, String text) {
+        byte[] bytes = text.getBytes(UTF_8);
+        appender.tryAppend(offset, endOffset, encoding, bytes, 0, bytes.length);
+    }
+
+    private static byte[] readFixture() throws IOException {
+        try (InputStream input = LogFormatTest.class.getResourceAsStream("segment-v1.bin")) {
+            return input.readAllBytes();
+        }
+    }
+}

@@ -1,0 +1,238 @@
+package io.epochsink.writer.log;
+
+import static io.epochsink.writer.log.LogFixture.appendRecord;
+import static io.epochsink.writer.log.LogFixture.appendUntil;
+import static io.epochsink.writer.log.LogFixture.cutAll;
+import static io.epochsink.writer.log.LogFixture.listRecords;
+import static io.epochsink.writer.log.LogFixture.readRecords;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochsink.protocol.v1.Align;
+import io.epochsink.protocol.v1.Slice;
+import io.epochsink.writer.staging.RecordEncoding;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class WriterLogTest {
+    private static final long MAX_BYTES = 16 << 10;
+
+    private final MemoryLogDisk disk = new MemoryLogDisk();
+    private final LogFixture fixture = new LogFixture(disk, MAX_BYTES);
+
+    /** RisingWave issue 22941. */
+    @Test
+    void rewindBeforeOnAndAfterEachLogBoundaryMatchesTheModel() throws IOException {
+        long firstOffset = 10;
+        long endOffset = 150;
+        Rewind first = fixture.rewind(Map.of(0, firstOffset));
+        for (long offset = firstOffset + 20; offset <= endOffset; offset += 20) {
+            appendUntil(first.appenders().get(0), offset);
+            cutAll(first);
+        }
+        assertThat(disk.files).hasSizeGreaterThan(2);
+
+        for (long resumeOffset = 0; resumeOffset < endOffset + 10; resumeOffset++) {
+            Rewind rewind = new LogFixture(disk.copy(), MAX_BYTES).rewind(Map.of(0, resumeOffset));
+            long expectedEnd = resumeOffset < firstOffset ? resumeOffset : Math.max(resumeOffset, endOffset);
+            assertThat(rewind.appenders().get(0).getNextOffset()).isEqualTo(expectedEnd);
+            assertThat(readRecords(cutAll(rewind))).isEqualTo(listRecords(0, resumeOffset, expectedEnd));
+        }
+    }
+
+    @Test
+    void rewindOfAnEmptyLogStartsAtTheResumeOffset() throws IOException {
+        Rewind rewind = fixture.rewind(Map.of(3, 42L));
+
+        assertThat(rewind.created().get(0).getNextOffset()).isEqualTo(42);
+        assertThat(cutAll(rewind).getSummary().ranges()).singleElement().satisfies(range -> {
+            assertThat(range.getStartOffset()).isEqualTo(42);
+            assertThat(range.getEndOffset()).isEqualTo(42);
+        });
+    }
+
+    @Test
+    void keptSliceKeepsItsAppenderAndLostSliceIsRevoked() throws IOException {
+        Rewind first = fixture.rewind(Map.of(0, 0L, 1, 0L));
+        first.appenders().forEach(appender -> appendUntil(appender, 10));
+        SliceAppender lost = first.appenders().get(1);
+        CompletableFuture<Boolean> lostSaved = lost.whenSaved(9);
+        CompletableFuture<Boolean> keptSaved = first.appenders().get(0).whenSaved(3);
+
+        Rewind second = fixture.rewind(Map.of(0, 4L));
+        fixture.loop.runDueTasks();
+
+        assertThat(second.appenders()).containsExactly(first.appenders().get(0));
+        assertThat(second.created()).isEmpty();
+        assertThat(second.revoked()).containsExactly(lost);
+        assertThat(appendRecord(lost, 10)).isEqualTo(AppendStatus.REVOKED);
+        assertThat(lostSaved).isCompletedWithValue(false);
+        assertThat(keptSaved).isCompletedWithValue(true);
+        assertThat(readRecords(cutAll(second))).isEqualTo(listRecords(0, 4, 10));
+    }
+
+    @Test
+    void regainedSliceContinuesAfterWhatAnotherWriterSaved() throws IOException {
+        Rewind first = fixture.rewind(Map.of(0, 0L, 1, 0L));
+        first.appenders().forEach(appender -> appendUntil(appender, 10));
+
+        Rewind second = fixture.rewind(Map.of(0, 0L, 1, 25L));
+        appendUntil(second.created().get(0), 30);
+
+        assertThat(second.revoked()).containsExactly(first.appenders().get(1));
+        assertThat(readRecords(cutAll(second)))
+                .filteredOn(record -> record.slice() == 1)
+                .isEqualTo(listRecords(1, 25, 30));
+    }
+
+    @Test
+    void logOfAnotherJobIsDeleted() {
+        appendUntil(fixture.rewind(Map.of(0, 0L)).appenders().get(0), 10);
+
+        Rewind rewind =
+                fixture.rewind(LogFixture.JOB.toBuilder().setJobUuid("job-2").build(), Map.of(0, 0L));
+
+        assertThat(rewind.created().get(0).getNextOffset()).isZero();
+        assertThat(disk.files).isEmpty();
+    }
+
+    @Test
+    void logSurvivesAddedSlicesButNotRenumberedOnes() {
+        appendUntil(fixture.rewind(createAlign("a"), Map.of(0, 0L)).appenders().get(0), 10);
+
+        assertThat(fixture.rewind(createAlign("a", "b"), Map.of(0, 0L)).created())
+                .isEmpty();
+        assertThat(fixture.rewind(createAlign("b", "a"), Map.of(0, 0L))
+                        .created()
+                        .get(0)
+                        .getNextOffset())
+                .isZero();
+    }
+
+    @Test
+    void writerWithAFullLogThatGainsASliceMakesProgress() throws IOException {
+        SliceAppender busy = fixture.rewind(Map.of(0, 0L)).appenders().get(0);
+        appendUntil(busy, Long.MAX_VALUE);
+        Rewind rewind = fixture.rewind(Map.of(0, 0L, 1, 0L));
+        SliceAppender gained = rewind.created().get(0);
+
+        for (int epoch = 0; epoch < 5; epoch++) {
+            long previousOffset = gained.getNextOffset();
+            appendUntil(busy, Long.MAX_VALUE);
+            appendUntil(gained, Long.MAX_VALUE);
+            assertThat(gained.getNextOffset()).isGreaterThan(previousOffset);
+            assertThat(fixture.log.getStatistics().bytes()).isLessThanOrEqualTo(MAX_BYTES);
+            fixture.log.markSaved(cutAll(rewind));
+        }
+        assertThat(gained.getSavedOffset()).isEqualTo(gained.getNextOffset());
+    }
+
+    @Test
+    void fullDiskCausesBackpressureAndLosesNoRecord() throws IOException {
+        disk.capacityBytes = 1_000;
+        LogFixture large = new LogFixture(disk, 1 << 30);
+        Rewind rewind = large.rewind(Map.of(0, 0L));
+        SliceAppender appender = rewind.appenders().get(0);
+
+        for (int epochIndex = 0; epochIndex < 3; epochIndex++) {
+            long startOffset = appender.getNextOffset();
+            appendUntil(appender, Long.MAX_VALUE);
+            assertThat(large.log.getStatistics().bytes()).isBetween(1L << 19, 3L << 20);
+            LogEpoch epoch = cutAll(rewind);
+            assertThat(readRecords(epoch)).isEqualTo(listRecords(0, startOffset, appender.getNextOffset()));
+            large.log.markSaved(epoch);
+        }
+    }
+
+    @Test
+    void recordLargerThanTheLogIsAdmittedAlone() throws IOException {
+        Rewind rewind = fixture.rewind(Map.of(0, 0L));
+        SliceAppender appender = rewind.appenders().get(0);
+        byte[] payload = new byte[(int) MAX_BYTES * 2];
+
+        assertThat(appender.tryAppend(0, 1, RecordEncoding.JSON, payload, 0, payload.length))
+                .isEqualTo(AppendStatus.APPENDED);
+        assertThat(appendRecord(appender, 1)).isEqualTo(AppendStatus.LOG_FULL);
+        CompletableFuture<Void> writable = appender.whenWritable();
+        assertThat(writable).isNotDone();
+
+        fixture.log.markSaved(cutAll(rewind));
+        fixture.loop.runDueTasks();
+
+        assertThat(writable).isCompleted();
+        assertThat(disk.files).isEmpty();
+    }
+
+    @Test
+    void blockedAppendContinuesAfterASaveAndEndsOnRevocation() throws Exception {
+        Rewind rewind = fixture.rewind(Map.of(0, 0L));
+        SliceAppender appender = rewind.appenders().get(0);
+
+        FutureTask<AppendStatus> first = startBlockedAppend(appender);
+        fixture.log.markSaved(cutAll(rewind));
+        assertThat(first.get(1, TimeUnit.MINUTES)).isEqualTo(AppendStatus.APPENDED);
+
+        FutureTask<AppendStatus> second = startBlockedAppend(appender);
+        fixture.log.revokeAppenders();
+        assertThat(second.get(1, TimeUnit.MINUTES)).isEqualTo(AppendStatus.REVOKED);
+    }
+
+    @Test
+    void offsetThatGoesBackIsRefused() {
+        SliceAppender appender = fixture.rewind(Map.of(0, 5L)).appenders().get(0);
+
+        assertThatThrownBy(() -> appendRecord(appender, 4))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining("continues at offset 5");
+    }
+
+    @Test
+    void sliceIsIdleOnlyWhileItsSourceConfirmsTheEnd() throws IOException {
+        Duration timeout = Duration.ofSeconds(30);
+        Rewind rewind = fixture.rewind(Map.of(0, 0L, 1, 0L));
+        rewind.appenders().forEach(SliceAppender::markCaughtUp);
+        fixture.loop.advance(timeout.plusSeconds(1));
+        rewind.appenders().get(0).markCaughtUp();
+
+        assertThat(rewind.cutter()
+                        .cutEpoch(LogFixture.NO_LIMITS, timeout)
+                        .getSummary()
+                        .idleSlices())
+                .containsExactly(0);
+
+        appendRecord(rewind.appenders().get(0), 0);
+        rewind.appenders().get(0).markCaughtUp();
+        assertThat(rewind.cutter()
+                        .cutEpoch(LogFixture.NO_LIMITS, timeout)
+                        .getSummary()
+                        .idleSlices())
+                .isEmpty();
+    }
+
+    private FutureTask<AppendStatus> startBlockedAppend(SliceAppender appender) {
+        appendUntil(appender, Long.MAX_VALUE);
+        long offset = appender.getNextOffset();
+        long fullCount = fixture.log.getStatistics().fullCount();
+        FutureTask<AppendStatus> task =
+                new FutureTask<>(() -> appender.append(offset, offset + 1, RecordEncoding.JSON, new byte[99], 0, 99));
+        new Thread(task).start();
+        while (fixture.log.getStatistics().fullCount() == fullCount && !task.isDone()) {
+            Thread.onSpinWait();
+        }
+        assertThat(task).isNotDone();
+        return task;
+    }
+
+    private static Align createAlign(String... sliceNames) {
+        Align.Builder align = Align.newBuilder().setJobUuid("job-1");
+        for (String name : sliceNames) {
+            align.addSlices(Slice.newBuilder().setName(name));
+        }
+        return align.build();
+    }
+}

@@ -1,0 +1,183 @@
+package io.epochsink.harness;
+
+import com.google.common.base.Preconditions;
+import io.epochsink.admin.AdminClient;
+import io.epochsink.admin.JobFile;
+import io.epochsink.harness.cluster.ClusterFile;
+import io.epochsink.harness.cluster.ClusterOptions;
+import io.epochsink.harness.cluster.ClusterProcess;
+import io.epochsink.harness.cluster.ClusterStartup;
+import io.epochsink.harness.cluster.LocalCluster;
+import io.epochsink.harness.cluster.PortAllocator;
+import io.epochsink.harness.cluster.Role;
+import io.epochsink.harness.util.DurationFormat;
+import io.epochsink.protocol.security.TransportSecurity;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.storage.CatalogOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Starts or resumes a cluster of detached local processes. */
+@Command(
+        description = {
+            "Starts the table simulator, coordinators and writers on free loopback ports, submits the jobs, writes"
+                    + " DIRECTORY/cluster.json, and returns once each job has aligned.",
+            "On an existing DIRECTORY it resumes that cluster, with its earlier settings as the defaults.",
+            "If the catalog properties name a catalog (uri, type or catalog-impl), it replaces the simulator."
+        })
+@SuppressWarnings("NullAway.Init") // picocli sets required options and defaults.
+public final class ClusterUpCommand implements Callable<Integer> {
+    private static final int DEFAULT_WRITER_PROCESS_COUNT = 2;
+
+    @Option(
+            names = "--dir",
+            required = true,
+            paramLabel = "DIRECTORY",
+            description = "For data, logs and cluster.json.")
+    private Path directory;
+
+    @Option(names = "--job", paramLabel = "FILE", description = "A job file. May be repeated.")
+    private List<Path> jobPaths = new ArrayList<>();
+
+    @Option(names = "--coordinators", paramLabel = "N", description = "Coordinator nodes (default: 1).")
+    private @Nullable Integer coordinatorCount;
+
+    @Option(names = "--writer-processes", paramLabel = "N", description = "Writer processes (default: 2).")
+    private @Nullable Integer writerProcessCount;
+
+    @Option(
+            names = "--standby-writers",
+            paramLabel = "N",
+            description = "Writers of each job beyond its writer count, for failover and rescaling up (default: 0).")
+    private int standbyWriterCount;
+
+    @Option(
+            names = "--timeout",
+            defaultValue = "120s",
+            converter = DurationFormat.class,
+            paramLabel = "DURATION",
+            description = "For each step of the start (default: ${DEFAULT-VALUE}).")
+    private Duration timeout;
+
+    @Mixin
+    private CatalogOptions catalogOptions;
+
+    @Override
+    public Integer call() throws IOException {
+        List<JobFile> jobFiles = jobPaths.stream().map(JobFile::read).toList();
+        Map<String, Integer> hostedWriters = countHostedWriters(jobFiles);
+        Path realDirectory = Files.createDirectories(directory).toRealPath();
+        Optional<LocalCluster> previous =
+                ClusterFile.readIfPresent(realDirectory).map(file -> LocalCluster.openCluster(realDirectory));
+        previous.ifPresent(cluster ->
+                cluster.getFile().hostedWriters().forEach((job, count) -> hostedWriters.merge(job, count, Math::max)));
+        Preconditions.checkArgument(!hostedWriters.isEmpty(), "--job is required for a new cluster");
+
+        var ports = new PortAllocator(
+                realDirectory,
+                previous.map(cluster -> cluster.getFile().ports()).orElse(Map.of()));
+        LocalCluster cluster = LocalCluster.createCluster(createOptions(realDirectory, hostedWriters, previous), ports);
+        previous.ifPresent(previousCluster -> stopReplacedProcesses(previousCluster, cluster));
+        startCluster(cluster, jobFiles);
+        System.out.printf(
+                "Jobs %s are aligned. Coordinators: %s%nDetails: %s%n",
+                hostedWriters.keySet(),
+                String.join(",", cluster.getFile().coordinators()),
+                ClusterFile.getPath(realDirectory));
+        return 0;
+    }
+
+    private Map<String, Integer> countHostedWriters(List<JobFile> jobFiles) {
+        Preconditions.checkArgument(
+                standbyWriterCount >= 0, "--standby-writers is %s, expected 0 or more", standbyWriterCount);
+        Map<String, Integer> hostedWriters = new TreeMap<>();
+        for (JobFile file : jobFiles) {
+            JobSpec spec = file.buildSpec(Instant.now());
+            Preconditions.checkArgument(
+                    !hostedWriters.containsKey(spec.getName()), "Two job files have the name %s", spec.getName());
+            // The application brings the writers of such a job.
+            boolean embedded = spec.getSource().getType().equals("application");
+            hostedWriters.put(spec.getName(), embedded ? 0 : spec.getWriterCount() + standbyWriterCount);
+        }
+        return hostedWriters;
+    }
+
+    private ClusterOptions createOptions(
+            Path realDirectory, Map<String, Integer> hostedWriters, Optional<LocalCluster> previous) {
+        int previousCoordinatorCount = countProcesses(previous, Role.COORDINATOR, 1);
+        int coordinators = coordinatorCount == null ? previousCoordinatorCount : coordinatorCount;
+        int writerProcesses = writerProcessCount == null
+                ? countProcesses(previous, Role.WRITER, DEFAULT_WRITER_PROCESS_COUNT)
+                : writerProcessCount;
+        Preconditions.checkArgument(coordinators >= 1, "--coordinators is %s, expected 1 or more", coordinators);
+        Preconditions.checkArgument(
+                writerProcesses >= 1, "--writer-processes is %s, expected 1 or more", writerProcesses);
+        Preconditions.checkArgument(
+                previous.isEmpty() || coordinators == previousCoordinatorCount,
+                "--coordinators is %s, but the cluster in %s was created with %s",
+                coordinators,
+                directory,
+                previousCoordinatorCount);
+        Map<String, String> catalog = new TreeMap<>();
+        previous.ifPresent(cluster -> catalog.putAll(cluster.getFile().catalog()));
+        if (countProcesses(previous, Role.TABLE_SIM, 0) > 0) {
+            catalog.keySet().removeAll(List.of("type", "uri"));
+        }
+        catalog.putAll(catalogOptions.loadProperties());
+        return new ClusterOptions(
+                realDirectory,
+                coordinators,
+                writerProcesses,
+                hostedWriters,
+                ClusterOptions.Placement.SPREAD,
+                catalog,
+                Map.of(),
+                /* recordsHistory= */ false,
+                /* proxied= */ false);
+    }
+
+    private void startCluster(LocalCluster cluster, List<JobFile> jobFiles) {
+        List<ClusterProcess> stoppedProcesses = cluster.getProcesses().stream()
+                .filter(process -> !process.isRunning())
+                .toList();
+        try (var admin = new AdminClient(
+                cluster.getFile().coordinators(), TransportSecurity.LOOPBACK_PLAINTEXT, Duration.ofSeconds(3))) {
+            var startup = new ClusterStartup(cluster, admin, timeout);
+            startup.startProcesses();
+            startup.submitJobs(jobFiles);
+            startup.waitForAlignment();
+        } catch (RuntimeException e) {
+            LocalCluster.stopProcesses(stoppedProcesses);
+            throw e;
+        }
+    }
+
+    private static int countProcesses(Optional<LocalCluster> cluster, Role role, int defaultCount) {
+        return cluster.map(found -> found.getProcesses(role).size())
+                .filter(count -> count > 0)
+                .orElse(defaultCount);
+    }
+
+    /** Stops the running processes whose command has changed, because jobs or processes were added. */
+    private static void stopReplacedProcesses(LocalCluster previous, LocalCluster current) {
+        List<ProcessHandle> kept = current.getProcesses().stream()
+                .flatMap(process -> process.findHandle().stream())
+                .toList();
+        LocalCluster.stopProcesses(previous.getProcesses().stream()
+                .filter(process -> process.findHandle().filter(kept::contains).isEmpty())
+                .toList());
+    }
+}

@@ -1,0 +1,119 @@
+package io.epochsink.harness.bench;
+
+import io.epochsink.admin.AdminClient;
+import io.epochsink.harness.cluster.ClusterOptions;
+import io.epochsink.harness.cluster.ClusterPlanner;
+import io.epochsink.harness.cluster.ClusterProcess;
+import io.epochsink.harness.cluster.ClusterStartup;
+import io.epochsink.harness.cluster.LocalCluster;
+import io.epochsink.harness.cluster.PortAllocator;
+import io.epochsink.harness.cluster.Processes;
+import io.epochsink.harness.cluster.Role;
+import io.epochsink.harness.fault.Network;
+import io.epochsink.harness.load.RunPlan;
+import io.epochsink.harness.scenario.FaultSchedule;
+import io.epochsink.harness.scenario.FaultType;
+import io.epochsink.harness.scenario.Scenario;
+import io.epochsink.protocol.security.TransportSecurity;
+import io.epochsink.tablesim.api.TableSimClient;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** The processes of one run, and clients of them. No process outlives this object or its JVM. */
+final class BenchCluster implements AutoCloseable {
+    private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(2);
+
+    private final PortAllocator ports;
+    private final ClusterOptions options;
+    private final LocalCluster cluster;
+    private final Network network;
+    private final TransportSecurity security = TransportSecurity.LOOPBACK_PLAINTEXT;
+    private final AdminClient admin;
+    private final TableSimClient simulator;
+    private final Process watchdog;
+
+    BenchCluster(Scenario scenario, Path directory) throws IOException {
+        ports = new PortAllocator(directory, Map.of());
+        List<String> writerArguments = new ArrayList<>(scenario.cluster().writerArguments());
+        writerArguments.add("--max-log-bytes=" + scenario.cluster().maxLogBytes());
+        options = new ClusterOptions(
+                directory,
+                scenario.cluster().coordinators(),
+                scenario.cluster().writerProcesses(),
+                RunPlan.getHostedWriters(scenario),
+                scenario.cluster().placement(),
+                Map.of(),
+                Map.of(
+                        Role.TABLE_SIM, scenario.getSimulatorArguments(),
+                        Role.COORDINATOR, scenario.cluster().coordinatorArguments(),
+                        Role.WRITER, writerArguments),
+                /* recordsHistory= */ true,
+                FaultSchedule.expandFaults(scenario).stream()
+                        .anyMatch(fault -> fault.type().getCategory() == FaultType.Category.NETWORK));
+        cluster = LocalCluster.createCluster(options, ports);
+        watchdog =
+                Processes.runOnExit(Processes.createLauncherCommand("cluster", "down", "--dir", directory.toString()));
+        network = new Network(cluster);
+        admin = new AdminClient(cluster.getFile().coordinators(), security, ADMIN_TIMEOUT);
+        simulator = new TableSimClient(URI.create("http://" + ports.getAddress(ClusterPlanner.SIMULATOR_ID)));
+    }
+
+    /** Returns once every writer process runs and the coordinators answer. */
+    void startProcesses() {
+        getStartup().startProcesses();
+        for (ClusterProcess writer : cluster.getProcesses(Role.WRITER)) {
+            Path historyFile = ClusterPlanner.getHistoryFile(cluster.getDirectory(), writer.getId());
+            cluster.waitUntil(
+                    STARTUP_TIMEOUT,
+                    () -> historyFile.toFile().length() > 1,
+                    () -> writer.getId() + " has not started");
+        }
+        // With no job yet, this waits for the first answer.
+        getStartup().waitForAlignment();
+    }
+
+    ClusterStartup getStartup() {
+        return new ClusterStartup(cluster, admin, STARTUP_TIMEOUT);
+    }
+
+    LocalCluster getCluster() {
+        return cluster;
+    }
+
+    ClusterPlanner getPlanner() {
+        return new ClusterPlanner(options, ports);
+    }
+
+    Network getNetwork() {
+        return network;
+    }
+
+    TransportSecurity getSecurity() {
+        return security;
+    }
+
+    AdminClient getAdmin() {
+        return admin;
+    }
+
+    TableSimClient getSimulator() {
+        return simulator;
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (Role role : Role.values()) {
+            cluster.killProcesses(role);
+        }
+        watchdog.destroy();
+        admin.close();
+        network.close();
+        ports.releasePorts();
+    }
+}

@@ -1,0 +1,184 @@
+package io.epochsink.harness.bench;
+
+import io.epochsink.admin.JobFile;
+import io.epochsink.harness.check.Violation;
+import io.epochsink.harness.cluster.ClusterPlanner;
+import io.epochsink.harness.cluster.ClusterProcess;
+import io.epochsink.harness.cluster.LocalCluster;
+import io.epochsink.harness.cluster.Role;
+import io.epochsink.harness.fault.FaultContext;
+import io.epochsink.harness.fault.FaultInjector;
+import io.epochsink.harness.history.CommitCall;
+import io.epochsink.harness.history.InjectedFault;
+import io.epochsink.harness.load.RunPlan;
+import io.epochsink.harness.measure.ResourceSampler;
+import io.epochsink.harness.measure.ResourceUsage;
+import io.epochsink.harness.reader.TableAccess;
+import io.epochsink.harness.scenario.Scenario;
+import io.epochsink.harness.util.Threads;
+import io.epochsink.harness.util.WallClock;
+import io.epochsink.tablesim.api.Latency;
+import io.epochsink.tablesim.api.Settings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs a scenario on a local cluster: start, load with faults, drain, and check. */
+public final class BenchRun {
+    /** Lets the last Saved reach every writer's history. */
+    private static final Duration NOTIFICATION_DELAY = Duration.ofSeconds(1);
+
+    private final BenchCluster bench;
+    private final LocalCluster cluster;
+    private final RunPlan plan;
+    private final TableAccess access;
+    private final List<JobFile> jobFiles;
+
+    private BenchRun(BenchCluster bench, RunPlan plan, TableAccess access) {
+        this.bench = bench;
+        this.cluster = bench.getCluster();
+        this.plan = plan;
+        this.access = access;
+        this.jobFiles = plan.createJobDefinitions().stream()
+                .map(RunPlan::parseJobDefinition)
+                .toList();
+    }
+
+    /** Runs {@code scenario} with its files in the empty {@code directory}, and prints its progress. */
+    public static Report runScenario(Scenario scenario, Path directory, Duration progressInterval) throws IOException {
+        // Rejects an invalid job before any process starts.
+        new RunPlan(scenario, 0).createJobLoads();
+        try (var bench = new BenchCluster(scenario, directory)) {
+            System.out.printf(
+                    "Starting %d processes in %s%n",
+                    bench.getCluster().getProcesses().size(), directory);
+            bench.startProcesses();
+            int threadCount = Math.max(4, Runtime.getRuntime().availableProcessors());
+            try (var access = new TableAccess(bench.getCluster().getFile().catalog(), threadCount)) {
+                var plan = new RunPlan(
+                        scenario, Instant.now().plus(scenario.startDelay()).toEpochMilli());
+                Recording recording = new BenchRun(bench, plan, access).recordRun(progressInterval);
+                return new ReportBuilder(plan, recording).buildReport(Duration.ZERO);
+            }
+        }
+    }
+
+    private Recording recordRun(Duration progressInterval) {
+        startJobs();
+        List<TableWatcher> watchers = plan.getTables().stream()
+                .map(table -> new TableWatcher(access, plan, table))
+                .toList();
+        watchers.forEach(TableWatcher::startReaders);
+        var injector = new FaultInjector(new FaultContext(
+                plan,
+                jobFiles,
+                cluster,
+                bench.getPlanner(),
+                bench.getNetwork(),
+                bench.getAdmin(),
+                bench.getSecurity(),
+                bench.getSimulator(),
+                access,
+                this::printEvent));
+        CompletableFuture<Void> faults = Threads.startTask("faults", injector::injectFaults);
+        CompletableFuture<ResourceUsage> usage = CompletableFuture.supplyAsync(
+                () -> ResourceSampler.measureUsage(
+                        this::listProcesses, plan.getMeasureStartMicros(), plan.getLoadEndMicros()),
+                task -> Threads.startThread("resource-sampler", task));
+        var progress = new JobProgress(bench.getAdmin(), access, plan.createJobLoads());
+        printProgress(progress, progressInterval);
+        faults.join();
+
+        List<Violation> violations =
+                new ArrayList<>(progress.waitUntilDrained(plan.scenario().drainTimeout()));
+        WallClock.sleepFor(NOTIFICATION_DELAY);
+        long endMicros = WallClock.getMicros();
+        violations.addAll(injector.findCrashes());
+        printEvent(progress.formatProgress());
+        cluster.killProcesses(Role.WRITER);
+        cluster.killProcesses(Role.COORDINATOR);
+        readTables(watchers);
+        return createRecording(watchers, injector.getInjectedFaults(), usage.join(), violations, endMicros);
+    }
+
+    /** Submits the jobs. The store is immediate meanwhile, so that they align before the load starts. */
+    private void startJobs() {
+        Settings settings = bench.getSimulator().getSettings();
+        bench.getSimulator().updateSettings(current -> current.withCommitLatency(Latency.NONE));
+        bench.getStartup().submitJobs(jobFiles);
+        bench.getSimulator().updateSettings(current -> settings);
+        bench.getStartup().waitForAlignment();
+        printEvent(
+                WallClock.getMicros() <= plan.getLoadStartMicros()
+                        ? "aligned"
+                        : "aligned after the start of the load, which counts against freshness; raise start_delay");
+    }
+
+    private void printProgress(JobProgress progress, Duration interval) {
+        long intervalMicros = WallClock.toMicros(interval);
+        for (long micros = plan.getLoadStartMicros() + intervalMicros;
+                micros < plan.getLoadEndMicros();
+                micros += intervalMicros) {
+            if (micros >= WallClock.getMicros()) {
+                WallClock.sleepUntil(micros);
+                printEvent(progress.formatProgress());
+            }
+        }
+        WallClock.sleepUntil(plan.getLoadEndMicros());
+    }
+
+    private void readTables(List<TableWatcher> watchers) {
+        printEvent("reading every snapshot and every row");
+        bench.getSimulator().updateSettings(current -> current.withGetLatency(Latency.NONE));
+        watchers.forEach(TableWatcher::requestStop);
+        watchers.parallelStream().forEach(TableWatcher::finishReading);
+        printEvent("checking the histories");
+    }
+
+    private Recording createRecording(
+            List<TableWatcher> watchers,
+            List<InjectedFault> faults,
+            ResourceUsage usage,
+            List<Violation> violations,
+            long endMicros) {
+        return new Recording(
+                cluster.getProcesses(Role.WRITER).stream()
+                        .map(writer -> ClusterPlanner.getHistoryFile(cluster.getDirectory(), writer.getId()))
+                        .filter(file -> file.toFile().exists())
+                        .toList(),
+                bench.getSimulator().getHistory(0).stream()
+                        .map(CommitCall::fromSimulator)
+                        .toList(),
+                watchers.stream()
+                        .flatMap(watcher -> watcher.getSnapshots().stream())
+                        .toList(),
+                watchers.stream()
+                        .flatMap(watcher -> watcher.getObservations().stream())
+                        .toList(),
+                faults,
+                usage,
+                violations,
+                endMicros);
+    }
+
+    private Map<ProcessHandle, String> listProcesses() {
+        Map<ProcessHandle, String> roles = new HashMap<>(Map.of(ProcessHandle.current(), "harness"));
+        for (ClusterProcess process : cluster.getProcesses()) {
+            process.findHandle()
+                    .ifPresent(handle -> roles.put(handle, process.getRole().getLabel()));
+        }
+        return roles;
+    }
+
+    private void printEvent(String text) {
+        System.out.printf(
+                Locale.ROOT, "%7.1f s  %s%n", (WallClock.getMicros() - plan.getLoadStartMicros()) / 1e6, text);
+    }
+}

@@ -1,0 +1,26 @@
+package io.epochsink.harness.bench;
+
+import io.epochsink.harness.check.Violation;
+import io.epochsink.harness.history.CommitCall;
+import io.epochsink.harness.history.InjectedFault;
+import io.epochsink.harness.history.Observation;
+import io.epochsink.harness.measure.ResourceUsage;
+import io.epochsink.harness.reader.SnapshotRecorder.RecordedSnapshot;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The evidence from which a run is judged.
+ *
+ * @param snapshots oldest first within each table
+ * @param violations those that were found while the run went on
+ */
+public record Recording(
+        List<Path> writerHistoryFiles,
+        List<CommitCall> calls,
+        List<RecordedSnapshot> snapshots,
+        List<Observation> observations,
+        List<InjectedFault> faults,
+        ResourceUsage usage,
+        List<Violation> violations,
+        long endMicros) {}

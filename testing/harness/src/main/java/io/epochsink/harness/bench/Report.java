@@ -1,0 +1,122 @@
+package io.epochsink.harness.bench;
+
+import io.epochsink.harness.check.Violation;
+import io.epochsink.harness.measure.Figures.FaultFigures;
+import io.epochsink.harness.measure.Freshness;
+import io.epochsink.harness.measure.Percentiles;
+import io.epochsink.harness.scenario.Scenario;
+import io.epochsink.harness.util.Json;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The JSON report of a run. docs/benchmarks.md describes the keys. */
+public record Report(
+        int formatVersion,
+        long seed,
+        List<Violation> violations,
+        long eventsSent,
+        long eventsInTable,
+        long eventsDeadLettered,
+        Percentiles freshnessMs,
+        Percentiles freshnessWithWarmupMs,
+        Map<String, Percentiles> floorFreshnessMs,
+        Percentiles closeToSavedMs,
+        Percentiles overheadMs,
+        Percentiles overheadBeforeCallMs,
+        double maxStallMs,
+        long committedEpochs,
+        long rounds,
+        Map<String, Long> refusals,
+        long commitRequests,
+        long appliedCommits,
+        long snapshotsRead,
+        long liveFileCount,
+        long metadataBytes,
+        long maxLogBytes,
+        Map<String, Double> cpuCores,
+        Map<String, Long> rssBytes,
+        Trend early,
+        Trend late,
+        List<FaultFigures> faults,
+        Scenario scenario,
+        List<Freshness.Sample> freshnessSeries) {
+    static final int FORMAT_VERSION = 1;
+    private static final int MAX_PRINTED_VIOLATIONS = 20;
+
+    /** The figures of one tenth of the measured time. */
+    public record Trend(Percentiles overheadMs, long metadataBytes, Map<String, Long> rssBytes) {}
+
+    /** Prints the summary, writes the report to {@code file} if there is one, and returns the exit code. */
+    public int publishReport(@Nullable Path file) {
+        System.out.println(formatSummary());
+        if (file != null) {
+            Json.writeFile(file, this);
+        }
+        return violations.isEmpty() ? 0 : 1;
+    }
+
+    /** Returns the violations and then the headline figures. */
+    private String formatSummary() {
+        List<String> lines = new ArrayList<>();
+        violations.stream().limit(MAX_PRINTED_VIOLATIONS).forEach(violation -> lines.add("VIOLATION " + violation));
+        addLine(
+                lines,
+                "scenario",
+                "%s, seed %d, %d s"
+                        .formatted(scenario.name(), seed, scenario.duration().toSeconds()));
+        addLine(
+                lines,
+                "events",
+                "%d sent, %d in the table, %d dead letters".formatted(eventsSent, eventsInTable, eventsDeadLettered));
+        addLine(
+                lines,
+                "commits",
+                "%d epochs, %d requests, %d rounds, %d live files, %d metadata bytes"
+                        .formatted(committedEpochs, commitRequests, rounds, liveFileCount, metadataBytes));
+        addLine(lines, "cpu cores", formatMap(cpuCores, "%.2f", 1));
+        addLine(lines, "peak rss MB", formatMap(rssBytes, "%.0f", 1e6));
+        if (!faults.isEmpty()) {
+            addLine(lines, "stall ms", formatStalls());
+        }
+        addLine(lines, "overhead ms", overheadMs.toString());
+        addLine(lines, "close to saved ms", closeToSavedMs.toString());
+        addLine(
+                lines,
+                "floor p99 ms",
+                floorFreshnessMs.entrySet().stream()
+                        .map(floor -> floor.getKey() + " "
+                                + Math.round(floor.getValue().p99()))
+                        .collect(Collectors.joining("  ")));
+        addLine(lines, "freshness ms", freshnessMs.toString());
+        addLine(lines, "violations", Integer.toString(violations.size()));
+        return String.join(System.lineSeparator(), lines);
+    }
+
+    private String formatStalls() {
+        double[] stalls =
+                faults.stream().mapToDouble(FaultFigures::stallMs).sorted().toArray();
+        return String.format(
+                Locale.ROOT,
+                "median %.0f  worst %.0f  worst catch-up %.0f  (%d faults)",
+                (stalls[(stalls.length - 1) / 2] + stalls[stalls.length / 2]) / 2,
+                stalls[stalls.length - 1],
+                faults.stream().mapToDouble(FaultFigures::catchUpMs).max().orElse(0),
+                stalls.length);
+    }
+
+    private static String formatMap(Map<String, ? extends Number> values, String format, double unit) {
+        return values.entrySet().stream()
+                .map(entry -> entry.getKey() + " "
+                        + String.format(Locale.ROOT, format, entry.getValue().doubleValue() / unit))
+                .collect(Collectors.joining("  "));
+    }
+
+    private static void addLine(List<String> lines, String label, String text) {
+        lines.add("%-19s%s".formatted(label, text));
+    }
+}

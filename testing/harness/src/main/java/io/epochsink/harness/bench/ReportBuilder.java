@@ -1,0 +1,167 @@
+package io.epochsink.harness.bench;
+
+import io.epochsink.harness.check.Checker;
+import io.epochsink.harness.check.Violation;
+import io.epochsink.harness.history.CommitCall;
+import io.epochsink.harness.history.JobHistory;
+import io.epochsink.harness.history.Observation;
+import io.epochsink.harness.history.OffsetCounts;
+import io.epochsink.harness.history.RunHistory;
+import io.epochsink.harness.history.WriterEvent;
+import io.epochsink.harness.history.WriterHistoryFiles;
+import io.epochsink.harness.load.JobLoad;
+import io.epochsink.harness.load.RunPlan;
+import io.epochsink.harness.measure.Figures;
+import io.epochsink.harness.measure.FloorModel;
+import io.epochsink.harness.measure.Percentiles;
+import io.epochsink.harness.measure.RunTimes;
+import io.epochsink.harness.reader.SnapshotRecorder.RecordedSnapshot;
+import io.epochsink.harness.scenario.Scenario;
+import io.epochsink.harness.util.WallClock;
+import io.epochsink.tablesim.api.Latency;
+import io.epochsink.tablesim.api.StoreMode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Checks a recording and computes its figures. */
+public final class ReportBuilder {
+    private final RunPlan plan;
+    private final Scenario scenario;
+    private final Recording recording;
+    private final RunHistory history;
+    private final Figures figures;
+
+    public ReportBuilder(RunPlan plan, Recording recording) {
+        this.plan = plan;
+        this.scenario = plan.scenario();
+        this.recording = recording;
+        this.history = RunHistory.joinHistories(
+                plan.createJobLoads(),
+                WriterHistoryFiles.readEvents(recording.writerHistoryFiles()),
+                recording.calls(),
+                recording.observations());
+        this.figures = new Figures(
+                history,
+                recording.faults(),
+                new RunTimes(
+                        plan.getLoadStartMicros(),
+                        plan.getMeasureStartMicros(),
+                        plan.getLoadEndMicros(),
+                        recording.endMicros()));
+    }
+
+    public Report buildReport(Duration maxClockSkew) {
+        List<Violation> violations = new ArrayList<>(Checker.checkHistory(
+                history, new Checker.Limits(maxClockSkew, scenario.cluster().maxLogBytes())));
+        violations.addAll(recording.violations());
+        Map<String, RecordedSnapshot> lastSnapshots = new TreeMap<>();
+        recording.snapshots().forEach(snapshot -> lastSnapshots.put(snapshot.table(), snapshot));
+        return new Report(
+                Report.FORMAT_VERSION,
+                scenario.seed(),
+                violations,
+                history.jobs().stream()
+                        .mapToLong(job -> job.getLoad().countEvents())
+                        .sum(),
+                countRows(Observation.Kind.FINAL_SCAN),
+                countRows(Observation.Kind.DEAD_LETTERS),
+                figures.getFreshness(),
+                figures.getFreshnessWithWarmup(),
+                computeFloors(),
+                figures.getCloseToSaved(),
+                figures.getOverhead(0, 1),
+                figures.getOverheadBeforeCall(),
+                figures.getMaxStallMillis(),
+                history.jobs().stream().mapToLong(job -> job.getEpochs().size()).sum(),
+                history.jobs().stream().mapToLong(job -> job.getRounds().size()).sum(),
+                streamEvents(WriterEvent.Refusal.class)
+                        .collect(Collectors.groupingBy(WriterEvent.Refusal::code, TreeMap::new, Collectors.counting())),
+                streamCalls().count(),
+                streamCalls().filter(CommitCall::isApplied).count(),
+                recording.observations().stream()
+                        .map(Observation::snapshotId)
+                        .distinct()
+                        .count(),
+                lastSnapshots.values().stream()
+                        .mapToLong(last ->
+                                Long.parseLong(last.parseSnapshot().summary().getOrDefault("total-data-files", "0")))
+                        .sum(),
+                lastSnapshots.values().stream()
+                        .mapToLong(RecordedSnapshot::metadataBytes)
+                        .max()
+                        .orElse(0),
+                streamEvents(WriterEvent.Report.class)
+                        .mapToLong(WriterEvent.Report::logBytes)
+                        .max()
+                        .orElse(0),
+                recording.usage().cpuCores(),
+                recording.usage().rssBytes(),
+                computeTrend(0.1, 0.2, recording.usage().earlyRssBytes()),
+                computeTrend(0.9, 1, recording.usage().lateRssBytes()),
+                figures.getFaults(),
+                scenario,
+                figures.getFreshnessSeries());
+    }
+
+    private long countRows(Observation.Kind kind) {
+        return recording.observations().stream()
+                .filter(observation -> observation.kind() == kind)
+                .flatMap(observation -> observation.rows().entrySet().stream())
+                .filter(job -> !job.getKey().equals(JobLoad.OUTSIDE_JOB))
+                .mapToLong(job -> OffsetCounts.countRows(job.getValue()))
+                .sum();
+    }
+
+    private Report.Trend computeTrend(double startFraction, double endFraction, Map<String, Long> rssBytes) {
+        double lengthMicros = (double) (plan.getLoadEndMicros() - plan.getMeasureStartMicros());
+        long metadataBytes = recording.snapshots().stream()
+                .filter(snapshot -> {
+                    double fraction = (snapshot.timeUs() - plan.getMeasureStartMicros()) / lengthMicros;
+                    return fraction >= startFraction && fraction <= endFraction;
+                })
+                .mapToLong(RecordedSnapshot::metadataBytes)
+                .max()
+                .orElse(0);
+        return new Report.Trend(figures.getOverhead(startFraction, endFraction), metadataBytes, rssBytes);
+    }
+
+    /** Runs the ideal committers on the latencies that the first table's calls drew from the start of the load. */
+    private Map<String, Percentiles> computeFloors() {
+        String table = plan.getTables().get(0);
+        long firstCallIndex = streamCalls()
+                .filter(call -> call.table().equals(table) && call.receivedMicros() < plan.getLoadStartMicros())
+                .count();
+        Latency latency = scenario.store().commitLatency().toLatency();
+        boolean serialized = scenario.store().mode() == StoreMode.SERIALIZED;
+        var workload = new FloorModel.Workload(
+                history.getJobsOfTable(table).size(),
+                WallClock.toMicros(scenario.jobs().epochInterval()),
+                WallClock.toMicros(scenario.warmup()),
+                WallClock.toMicros(scenario.duration()),
+                serialized,
+                index -> latency.getDraw(scenario.seed(), table, firstCallIndex + index)
+                        .latencyMicros());
+        Map<String, Percentiles> floors = new LinkedHashMap<>();
+        for (FloorModel.Policy policy : FloorModel.Policy.values()) {
+            if (!(serialized && policy.isHedged())) {
+                floors.put(policy.name().toLowerCase(Locale.ROOT), FloorModel.computeFreshness(policy, workload));
+            }
+        }
+        return floors;
+    }
+
+    private Stream<CommitCall> streamCalls() {
+        return history.callsByTable().values().stream().flatMap(List::stream);
+    }
+
+    private <T extends WriterEvent> Stream<T> streamEvents(Class<T> type) {
+        return history.jobs().stream().flatMap((JobHistory job) -> job.getEvents(type).stream());
+    }
+}

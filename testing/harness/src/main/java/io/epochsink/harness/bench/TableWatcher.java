@@ -1,0 +1,93 @@
+package io.epochsink.harness.bench;
+
+import io.epochsink.harness.history.Observation;
+import io.epochsink.harness.load.RunPlan;
+import io.epochsink.harness.reader.SnapshotRecorder;
+import io.epochsink.harness.reader.SnapshotRecorder.RecordedSnapshot;
+import io.epochsink.harness.reader.SnapshotScanner.Shard;
+import io.epochsink.harness.reader.TableAccess;
+import io.epochsink.harness.reader.TableReader;
+import io.epochsink.harness.scenario.Scenario;
+import io.epochsink.harness.util.Threads;
+import io.epochsink.harness.util.WallClock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The readers of one existing table during a run and after it. */
+final class TableWatcher {
+    private final SnapshotRecorder recorder;
+    private final TableReader reader;
+    private final Scenario.Reader options;
+    private final List<RecordedSnapshot> snapshots = Collections.synchronizedList(new ArrayList<>());
+    private final List<Observation> observations = Collections.synchronizedList(new ArrayList<>());
+    private final List<CompletableFuture<Void>> tasks = new ArrayList<>();
+    private volatile boolean stopping;
+    private int scannedCount;
+
+    TableWatcher(TableAccess access, RunPlan plan, String table) {
+        this.recorder = new SnapshotRecorder(access, table);
+        this.reader = new TableReader(access, table, plan.createAllLoads(), Shard.ALL);
+        this.options = plan.scenario().reader();
+    }
+
+    void startReaders() {
+        repeatUntilStopped(
+                "snapshot-recorder", SnapshotRecorder.POLL_INTERVAL, () -> snapshots.addAll(recorder.pollSnapshots()));
+        if (options.concurrent()) {
+            repeatUntilStopped("concurrent-reader", Duration.ofMillis(100), this::scanNewSnapshots);
+        }
+        if (!options.slowScanDelay().isZero()) {
+            repeatUntilStopped("slow-reader", Duration.ofMillis(100), this::scanSlowly);
+        }
+    }
+
+    void requestStop() {
+        stopping = true;
+    }
+
+    /** Reads the snapshots that are still unread, and then the whole table. */
+    void finishReading() {
+        requestStop();
+        tasks.forEach(CompletableFuture::join);
+        snapshots.addAll(recorder.pollSnapshots());
+        scanNewSnapshots();
+        if (!snapshots.isEmpty()) {
+            observations.addAll(reader.scanFinalState(snapshots.get(snapshots.size() - 1)));
+        }
+    }
+
+    List<RecordedSnapshot> getSnapshots() {
+        return List.copyOf(snapshots);
+    }
+
+    List<Observation> getObservations() {
+        return List.copyOf(observations);
+    }
+
+    private void scanNewSnapshots() {
+        while (scannedCount < snapshots.size()) {
+            observations.add(reader.scanNextSnapshot(snapshots.get(scannedCount++)));
+        }
+    }
+
+    /** Picks the next snapshot, and reads it only after the delay. */
+    private void scanSlowly() {
+        int index = snapshots.size();
+        WallClock.waitUntil(options.slowScanDelay(), () -> stopping);
+        if (index < snapshots.size()) {
+            observations.add(reader.scanOldSnapshot(snapshots.get(index)));
+        }
+    }
+
+    private void repeatUntilStopped(String name, Duration interval, Runnable step) {
+        tasks.add(Threads.startTask(name, () -> {
+            while (!stopping) {
+                step.run();
+                WallClock.sleepFor(interval);
+            }
+        }));
+    }
+}

@@ -1,0 +1,2 @@
+/** Runs a scenario and reports on it. */
+package io.epochsink.harness.bench;

@@ -1,0 +1,185 @@
+package io.epochsink.harness.check;
+
+import io.epochsink.harness.check.Violation.Promise;
+import io.epochsink.harness.history.JobHistory;
+import io.epochsink.harness.history.JobHistory.CommittedEpoch;
+import io.epochsink.harness.history.Round;
+import io.epochsink.harness.history.WriterEvent;
+import io.epochsink.harness.history.WriterEvent.Align;
+import io.epochsink.harness.history.WriterEvent.Report;
+import io.epochsink.harness.history.WriterEvent.Saved;
+import io.epochsink.harness.history.WriterEvent.Writer;
+import java.util.Optional;
+
+/** Compares what the writers of one job reported and were told with the epochs that the catalog applied. */
+final class EpochCheck {
+    private final JobHistory job;
+    private final String jobName;
+    private final long skewMicros;
+    private final Violations violations;
+
+    EpochCheck(JobHistory job, long skewMicros, Violations violations) {
+        this.job = job;
+        this.jobName = job.getLoad().name();
+        this.skewMicros = skewMicros;
+        this.violations = violations;
+    }
+
+    /** P1: no writer is told that an epoch is saved before the table has it, with the same offsets. */
+    void checkAcknowledgements() {
+        for (Saved saved : job.getEvents(Saved.class)) {
+            checkCommittedPosition(Promise.P1, saved, saved.epoch(), saved.slices(), saved.endOffsets());
+        }
+    }
+
+    /** P5: before an epoch was applied, one owner had reported each slice, from where the previous epoch ended. */
+    void checkOwnership() {
+        for (CommittedEpoch epoch : job.getEpochs()) {
+            Writer[] owners = new Writer[job.getLoad().getSliceCount()];
+            long[] previousEndOffsets = job.getEndOffsets(epoch.epoch() - 1);
+            for (Report report : epoch.reports()) {
+                if (report.timeMicros() - skewMicros <= epoch.call().appliedMicros()) {
+                    checkReport(report, owners, previousEndOffsets);
+                }
+            }
+            for (int slice = 0; slice < owners.length; slice++) {
+                if (owners[slice] == null) {
+                    violations.addViolation(
+                            Promise.P5,
+                            jobName,
+                            "epoch %d was committed without a report for slice %d in round %s",
+                            epoch.epoch(),
+                            slice,
+                            epoch.round().map(Round::id).orElse("(none)"));
+                    break;
+                }
+            }
+        }
+    }
+
+    /** P6: a round resumes exactly after the last committed epoch, at that epoch's offsets. */
+    void checkResumption() {
+        long previousResumeEpoch = 0;
+        for (Round round : job.getRounds()) {
+            if (round.getResumeEpoch() < previousResumeEpoch) {
+                violations.addViolation(
+                        Promise.P6,
+                        jobName,
+                        "round %s resumes at epoch %d, but an earlier round resumed at %d",
+                        round.id(),
+                        round.getResumeEpoch(),
+                        previousResumeEpoch);
+            }
+            previousResumeEpoch = round.getResumeEpoch();
+            for (Align align : round.aligns()) {
+                checkCommittedPosition(Promise.P6, align, align.resumeEpoch() - 1, align.slices(), align.offsets());
+            }
+        }
+        for (CommittedEpoch epoch : job.getEpochs()) {
+            epoch.round()
+                    .filter(round -> round.getFirstAlignMicros() - skewMicros
+                            > epoch.call().appliedMicros())
+                    .ifPresent(round -> violations.addViolation(
+                            Promise.P6,
+                            jobName,
+                            "round %s resumes at epoch %d, but epoch %d was already committed",
+                            round.id(),
+                            round.getResumeEpoch(),
+                            epoch.epoch()));
+        }
+    }
+
+    /** P7: logs stay within their limit. */
+    void checkLogSizes(long maxLogBytes) {
+        for (Report report : job.getEvents(Report.class)) {
+            if (report.logBytes() > maxLogBytes) {
+                violations.addViolation(
+                        Promise.P7,
+                        jobName,
+                        "the log of %s held %d bytes at epoch %d; the limit is %d",
+                        report.writer(),
+                        report.logBytes(),
+                        report.epoch(),
+                        maxLogBytes);
+            }
+        }
+    }
+
+    /** By the end of the run, the committed epochs cover every event. */
+    void checkCompletion() {
+        long[] endOffsets = job.getEndOffsets(Long.MAX_VALUE);
+        for (int slice = 0; slice < endOffsets.length; slice++) {
+            long eventCount = job.getLoad().countEvents(slice);
+            if (endOffsets[slice] != eventCount) {
+                violations.addViolation(
+                        Promise.LIVENESS,
+                        jobName,
+                        "the committed epochs end at offset %d of slice %d, which has %d events",
+                        endOffsets[slice],
+                        slice,
+                        eventCount);
+                return;
+            }
+        }
+    }
+
+    private void checkReport(Report report, Writer[] owners, long[] previousEndOffsets) {
+        for (int index = 0; index < report.slices().length; index++) {
+            int slice = report.slices()[index];
+            if (owners[slice] != null && !owners[slice].equals(report.writer())) {
+                violations.addViolation(
+                        Promise.P5,
+                        jobName,
+                        "slice %d of epoch %d has two owners in round %s: %s and %s",
+                        slice,
+                        report.epoch(),
+                        report.round(),
+                        owners[slice],
+                        report.writer());
+            }
+            owners[slice] = report.writer();
+            if (report.startOffsets()[index] != previousEndOffsets[slice]) {
+                violations.addViolation(
+                        Promise.P5,
+                        jobName,
+                        "slice %d of epoch %d starts at offset %d, but the previous epoch ends at %d",
+                        slice,
+                        report.epoch(),
+                        report.startOffsets()[index],
+                        previousEndOffsets[slice]);
+            }
+        }
+    }
+
+    /** Checks that when {@code event} told its writer so, {@code epoch} was committed and ended at {@code offsets}. */
+    private void checkCommittedPosition(Promise promise, WriterEvent event, long epoch, int[] slices, long[] offsets) {
+        Optional<Long> appliedMicros =
+                job.findEpoch(epoch).map(found -> found.call().appliedMicros());
+        if (epoch > 0 && appliedMicros.orElse(Long.MAX_VALUE) - skewMicros > event.timeMicros()) {
+            violations.addViolation(
+                    promise,
+                    jobName,
+                    "%s was told at %d us that epoch %d is committed, but the catalog %s",
+                    event.writer(),
+                    event.timeMicros(),
+                    epoch,
+                    appliedMicros.map(time -> "applied it at " + time + " us").orElse("never applied it"));
+            return;
+        }
+        long[] endOffsets = job.getEndOffsets(epoch);
+        for (int index = 0; index < slices.length; index++) {
+            if (offsets[index] != endOffsets[slices[index]]) {
+                violations.addViolation(
+                        promise,
+                        jobName,
+                        "%s was told that epoch %d ends at offset %d of slice %d, but the committed epoch ends at %d",
+                        event.writer(),
+                        epoch,
+                        offsets[index],
+                        slices[index],
+                        endOffsets[slices[index]]);
+                return;
+            }
+        }
+    }
+}

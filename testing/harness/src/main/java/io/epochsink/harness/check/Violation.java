@@ -1,0 +1,27 @@
+package io.epochsink.harness.check;
+
+/**
+ * A broken promise.
+ *
+ * @param subject the job, table or process concerned
+ */
+public record Violation(Promise promise, String subject, String message) {
+    /** The promises of docs/guarantees.md. */
+    public enum Promise {
+        P1,
+        P2,
+        P3,
+        P4,
+        P5,
+        P6,
+        P7,
+        P8,
+        /** Once faults stop, every job saves all its events, and no process exits by itself. */
+        LIVENESS
+    }
+
+    @Override
+    public String toString() {
+        return promise + " " + subject + ": " + message;
+    }
+}

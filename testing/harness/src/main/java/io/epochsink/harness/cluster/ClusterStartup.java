@@ -1,0 +1,102 @@
+package io.epochsink.harness.cluster;
+
+import io.epochsink.admin.AdminClient;
+import io.epochsink.admin.AdminException;
+import io.epochsink.admin.JobFile;
+import io.epochsink.harness.util.Threads;
+import io.epochsink.protocol.v1.JobDetails;
+import io.epochsink.protocol.v1.JobStatus;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** Brings a local cluster from stopped processes to running jobs. Each step fails at once if a process exits. */
+public final class ClusterStartup {
+    private final LocalCluster cluster;
+    private final AdminClient admin;
+    private final Duration timeout;
+
+    /** {@code timeout} applies to each step. */
+    public ClusterStartup(LocalCluster cluster, AdminClient admin, Duration timeout) {
+        this.cluster = cluster;
+        this.admin = admin;
+        this.timeout = timeout;
+    }
+
+    /** Starts the processes that are not running, and waits until the services among them listen. */
+    public void startProcesses() {
+        for (Role role : Role.values()) {
+            cluster.startProcesses(role);
+        }
+        for (ClusterProcess process : cluster.getProcesses()) {
+            Integer port = cluster.getFile().ports().get(process.getId());
+            if (port != null) {
+                cluster.waitUntil(
+                        timeout, () -> isListening(port), () -> process.getId() + " does not listen on port " + port);
+            }
+        }
+    }
+
+    public void submitJobs(List<JobFile> jobFiles) {
+        // Each submission waits for a commit, so jobs are submitted concurrently.
+        CompletableFuture<Void> submissions = CompletableFuture.allOf(jobFiles.stream()
+                .map(file -> Threads.startTask(
+                        "submit", () -> admin.withTimeout(timeout).submitJob(file)))
+                .toArray(CompletableFuture[]::new));
+        cluster.waitUntil(timeout.multipliedBy(2), submissions::isDone, () -> "The jobs are not submitted");
+        submissions.join();
+    }
+
+    /** Waits until each job that is not paused runs with as many writers as it can have. */
+    public void waitForAlignment() {
+        var problem = new AtomicReference<String>();
+        cluster.waitUntil(
+                timeout,
+                () -> {
+                    problem.set(findUnalignedJob().orElse(""));
+                    return "".equals(problem.get());
+                },
+                () -> String.valueOf(problem.get()));
+    }
+
+    private Optional<String> findUnalignedJob() {
+        try {
+            for (JobDetails job : admin.listJobs()) {
+                JobStatus status = job.getStatus();
+                String name = job.getSpec().getName();
+                if (!job.getFailure().isEmpty()) {
+                    throw new IllegalStateException("Job " + name + " has failed: " + job.getFailure());
+                }
+                int hostedCount = cluster.getFile().hostedWriters().getOrDefault(name, 0);
+                int expectedCount =
+                        Math.min(Math.min(status.getTargetWriterCount(), status.getSliceCount()), hostedCount);
+                boolean aligned = status.getPhase().equals("running") && status.getWriterCount() >= expectedCount;
+                if (!aligned && hostedCount > 0 && !status.getPhase().equals("paused")) {
+                    return Optional.of("Job %s has not aligned: it is %s with %d of %d writers; blocked by: %s"
+                            .formatted(
+                                    name,
+                                    status.getPhase(),
+                                    status.getWriterCount(),
+                                    expectedCount,
+                                    status.getBlockedBy()));
+                }
+            }
+            return Optional.empty();
+        } catch (AdminException e) {
+            return Optional.of("The coordinators do not answer: " + e.getMessage());
+        }
+    }
+
+    public static boolean isListening(int port) {
+        try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            return socket.isConnected();
+        } catch (IOException e) {
+            return false;
+        }
+    }
+}

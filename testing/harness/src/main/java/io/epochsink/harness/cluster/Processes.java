@@ -1,0 +1,97 @@
+package io.epochsink.harness.cluster;
+
+import com.google.common.base.Splitter;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Operations on processes that {@link ProcessHandle} lacks. */
+public final class Processes {
+    private static final boolean HAS_PROC = Files.isDirectory(Path.of("/proc/self"));
+
+    private Processes() {}
+
+    /** Returns the command that runs the launcher of this installation with {@code arguments}. */
+    public static List<String> createLauncherCommand(String... arguments) {
+        String launcher = System.getProperty("epochsink.launcher");
+        if (launcher == null) {
+            throw new IllegalStateException(
+                    "The system property epochsink.launcher is not set; run this command through bin/epochsink");
+        }
+        List<String> command = new ArrayList<>(List.of(launcher));
+        command.addAll(List.of(arguments));
+        return command;
+    }
+
+    /** Runs {@code command} when this JVM exits, by SIGKILL too. Destroying the returned process cancels that. */
+    public static Process runOnExit(List<String> command) throws IOException {
+        // The shell reads from a pipe that only this JVM holds open.
+        List<String> shell = new ArrayList<>(List.of("sh", "-c", "read -r line; exec \"$@\"", "sh"));
+        shell.addAll(command);
+        return new ProcessBuilder(createDetachedCommand(shell))
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+    }
+
+    /** Prefixes {@code command} so that it keeps its pid and ignores the signals of this terminal. */
+    static List<String> createDetachedCommand(List<String> command) {
+        List<String> detached = new ArrayList<>(List.of(findProgram("setsid").isPresent() ? "setsid" : "nohup"));
+        detached.addAll(command);
+        return detached;
+    }
+
+    public static Optional<Path> findProgram(String name) {
+        return Splitter.on(File.pathSeparatorChar)
+                .splitToStream(System.getenv().getOrDefault("PATH", ""))
+                .map(directory -> Path.of(directory, name))
+                .filter(Files::isExecutable)
+                .findFirst();
+    }
+
+    /** Returns the arguments of a process; none if it has exited. */
+    static List<String> readArguments(ProcessHandle process) {
+        if (!HAS_PROC) {
+            return List.of(process.info().arguments().orElse(new String[0]));
+        }
+        // ProcessHandle.Info omits the arguments of a command line that is longer than one page.
+        try {
+            byte[] bytes = Files.readAllBytes(Path.of("/proc", Long.toString(process.pid()), "cmdline"));
+            return Splitter.on('\0').omitEmptyStrings().splitToList(new String(bytes, StandardCharsets.UTF_8));
+        } catch (IOException e) {
+            return List.of();
+        }
+    }
+
+    /** Returns false for a zombie too, which a container without an init process never reaps. */
+    static boolean isRunning(ProcessHandle process) {
+        if (!process.isAlive() || !HAS_PROC) {
+            return process.isAlive();
+        }
+        try {
+            List<String> status = Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "status"));
+            // The main thread is a zombie before the other threads have released the process's locks and ports.
+            return !(status.contains("State:\tZ (zombie)") && status.contains("Threads:\t1"));
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    static void sendSignal(ProcessHandle process, String signalName) {
+        try {
+            new ProcessBuilder("sh", "-c", "kill -s \"$0\" \"$1\"", signalName, Long.toString(process.pid()))
+                    .redirectError(ProcessBuilder.Redirect.DISCARD)
+                    .start()
+                    .onExit()
+                    .join();
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot send SIG" + signalName + " to process " + process.pid(), e);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package io.epochsink.harness.fault;
+
+import io.epochsink.harness.scenario.FaultType;
+import io.epochsink.tablesim.api.Fault;
+import io.epochsink.tablesim.api.TableSimClient;
+import io.epochsink.tablesim.api.Target;
+import java.io.UncheckedIOException;
+import java.util.SplittableRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Faults of the catalog and of object storage, through the simulator's control API. */
+final class StoreFaults {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreFaults.class);
+    private static final int[] CATALOG_STATUSES = {409, 429, 500, 502, 503, 504};
+    private static final int[] STORAGE_STATUSES = {500, 503};
+
+    private final TableSimClient simulator;
+
+    StoreFaults(TableSimClient simulator) {
+        this.simulator = simulator;
+    }
+
+    ActiveFault startFault(FaultType type, SplittableRandom random) {
+        return addRule(
+                switch (type) {
+                    case CATALOG_OUTAGE -> drawOutage(Target.CATALOG, random);
+                    case STORAGE_OUTAGE -> drawOutage(Target.STORAGE, random);
+                    case STORE_OUTAGE -> drawOutage(Target.ALL, random);
+                    case HELD_COMMIT -> Fault.hold(Target.COMMIT).withMaxCount(1);
+                    case HELD_REPLY -> Fault.hold(Target.COMMIT).afterApplying().withMaxCount(1);
+                    case ERROR_AFTER_APPLY ->
+                        drawError(Target.COMMIT, CATALOG_STATUSES, random).afterApplying();
+                    case RESET_AFTER_APPLY -> Fault.reset(Target.COMMIT).afterApplying();
+                    case SUCCESS_WITHOUT_APPLY -> Fault.skipApply();
+                    case CATALOG_ERRORS ->
+                        drawError(Target.CATALOG, CATALOG_STATUSES, random).withProbability(0.5);
+                    case STORAGE_ERRORS -> {
+                        Fault rule = drawError(Target.STORAGE, STORAGE_STATUSES, random)
+                                .withProbability(0.3);
+                        yield random.nextBoolean() ? rule.afterApplying() : rule;
+                    }
+                    case THROTTLE ->
+                        random.nextBoolean() ? Fault.throttle(Target.COMMIT, 0.5) : Fault.throttle(Target.PUT, 20);
+                    default -> throw new IllegalArgumentException(type + " is not a store fault");
+                });
+    }
+
+    ActiveFault addRule(Fault rule) {
+        TableSimClient.FaultHandle handle;
+        try {
+            handle = simulator.addFault(rule);
+        } catch (UncheckedIOException e) {
+            throw new ServiceUnavailableException(e);
+        }
+        String detail = rule.action() + " " + rule.target() + (rule.status() == 0 ? "" : " " + rule.status())
+                + (rule.retryAfterSeconds() == null ? "" : " with Retry-After");
+        return new ActiveFault(detail, () -> {
+            try {
+                handle.close();
+            } catch (UncheckedIOException e) {
+                LOG.debug("The rule {} ended with the simulator's process", rule, e);
+            }
+        });
+    }
+
+    private static Fault drawOutage(Target target, SplittableRandom random) {
+        return switch (random.nextInt(3)) {
+            case 0 -> Fault.hold(target);
+            case 1 -> Fault.reset(target);
+            default -> Fault.error(target, 503);
+        };
+    }
+
+    private static Fault drawError(Target target, int[] statuses, SplittableRandom random) {
+        Fault rule = Fault.error(target, statuses[random.nextInt(statuses.length)]);
+        return (rule.status() == 429 || rule.status() == 503) && random.nextBoolean()
+                ? rule.withRetryAfterSeconds(1)
+                : rule;
+    }
+}

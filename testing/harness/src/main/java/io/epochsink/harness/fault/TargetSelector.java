@@ -1,0 +1,129 @@
+package io.epochsink.harness.fault;
+
+import io.epochsink.admin.AdminException;
+import io.epochsink.harness.cluster.ClusterProcess;
+import io.epochsink.harness.cluster.Role;
+import io.epochsink.harness.scenario.FaultSpec;
+import io.epochsink.harness.scenario.FaultSpec.Target;
+import io.epochsink.harness.scenario.FaultType.Category;
+import io.epochsink.protocol.v1.NodeStatus;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/**
+ * Chooses the processes of a fault. Only one fault at a time stops or starts a process, and only one damages
+ * coordinators' disks: Raft keeps its log through the loss of a minority of them, and an operator handles the rest.
+ */
+final class TargetSelector {
+    private final FaultContext context;
+    private final List<ClusterProcess> initialProcesses;
+    private final Set<Object> heldResources = new HashSet<>();
+
+    private enum SharedResource {
+        COORDINATOR_DISKS
+    }
+
+    /** The processes of one fault. Closing it releases them for other faults. */
+    final class Targets implements AutoCloseable {
+        private final List<ClusterProcess> processes;
+        private final Set<Object> resources;
+
+        private Targets(List<ClusterProcess> processes, Set<Object> resources) {
+            this.processes = processes;
+            this.resources = resources;
+        }
+
+        List<ClusterProcess> getProcesses() {
+            return processes;
+        }
+
+        @Override
+        public void close() {
+            synchronized (TargetSelector.this) {
+                heldResources.removeAll(resources);
+            }
+        }
+    }
+
+    TargetSelector(FaultContext context) {
+        this.context = context;
+        this.initialProcesses = context.cluster().getProcesses();
+    }
+
+    /** Returns nothing if other faults hold the processes that {@code fault} needs. */
+    Optional<Targets> acquireTargets(FaultSpec fault, SplittableRandom random) {
+        Target target = fault.target();
+        if (target == null) {
+            return Optional.of(new Targets(List.of(), Set.of()));
+        }
+        List<ClusterProcess> candidates = new ArrayList<>(findCandidates(target));
+        Collections.shuffle(candidates, new Random(random.nextLong()));
+        int count = target == Target.ALL_WRITERS || target == Target.ALL_COORDINATORS
+                ? candidates.size()
+                : Math.min(candidates.size(), Objects.requireNonNullElse(fault.processes(), 1));
+        return acquireProcesses(fault.type().getCategory(), candidates, count);
+    }
+
+    private synchronized Optional<Targets> acquireProcesses(
+            Category category, List<ClusterProcess> candidates, int count) {
+        if (category == Category.NETWORK) {
+            return Optional.of(new Targets(candidates.subList(0, count), Set.of()));
+        }
+        List<ClusterProcess> processes = candidates.stream()
+                .filter(process -> !heldResources.contains(process))
+                .limit(count)
+                .toList();
+        Set<Object> resources = new HashSet<>(processes);
+        if (category == Category.DISK && candidates.get(0).getRole() == Role.COORDINATOR) {
+            resources.add(SharedResource.COORDINATOR_DISKS);
+        }
+        if (processes.size() < count || !Collections.disjoint(resources, heldResources)) {
+            return Optional.empty();
+        }
+        heldResources.addAll(resources);
+        return Optional.of(new Targets(processes, resources));
+    }
+
+    private List<ClusterProcess> findCandidates(Target target) {
+        Role role = switch (target) {
+            case WRITER, ALL_WRITERS -> Role.WRITER;
+            case COORDINATOR, ALL_COORDINATORS, JOB_OWNER, COMMITTER -> Role.COORDINATOR;
+            case TABLE_SIM -> Role.TABLE_SIM;
+        };
+        List<ClusterProcess> candidates = initialProcesses.stream()
+                .filter(process -> process.getRole() == role)
+                .toList();
+        String ownerId = findOwnerId(target);
+        List<ClusterProcess> owners = candidates.stream()
+                .filter(process -> process.getId().equals(ownerId))
+                .toList();
+        return owners.isEmpty() ? candidates : owners;
+    }
+
+    /** Returns an empty id if {@code target} is no owner, or if another fault has left the owner unknown. */
+    private String findOwnerId(Target target) {
+        try {
+            return switch (target) {
+                case JOB_OWNER ->
+                    context.admin().getJobStatus(context.getJobNames().get(0)).getOwner();
+                case COMMITTER ->
+                    context.admin().getClusterStatus().getNodesList().stream()
+                            .filter(node -> node.getTablesList()
+                                    .contains(context.plan().getTables().get(0)))
+                            .map(NodeStatus::getId)
+                            .findFirst()
+                            .orElse("");
+                default -> "";
+            };
+        } catch (AdminException e) {
+            return "";
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package io.epochsink.harness.history;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+
+/**
+ * One commit request, as the catalog recorded it.
+ *
+ * @param appliedMicros {@link #NEVER} if the table did not change
+ * @param repliedMicros {@link #NEVER} if there was no reply
+ * @param snapshots the snapshots that the request adds, parents first
+ * @param mainSnapshotId where the request moves main; {@link #NO_SNAPSHOT} if it does not
+ */
+public record CommitCall(
+        String table,
+        long receivedMicros,
+        long appliedMicros,
+        long repliedMicros,
+        List<Snapshot> snapshots,
+        long mainSnapshotId) {
+    public static final long NEVER = Long.MAX_VALUE;
+    public static final long NO_SNAPSHOT = -1;
+
+    /** The summary of an outside client's snapshot has the offset of its one row under this key. */
+    public static final String OUTSIDE_OFFSET_KEY = "harness.outside-offset";
+
+    public record Snapshot(long id, long parentId, Map<String, String> summary) {
+        /** Returns the epoch of {@code job} that this snapshot adds. */
+        public OptionalLong findEpoch(String job) {
+            return findNumber("epochsink.epoch." + job);
+        }
+
+        public OptionalLong findNumber(String summaryKey) {
+            String value = summary.get(summaryKey);
+            return value == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(value));
+        }
+    }
+
+    /** Converts an entry of the simulator's history. */
+    public static CommitCall fromSimulator(io.epochsink.tablesim.api.CommitCall call) {
+        return new CommitCall(
+                call.table(),
+                call.receivedAtMicros(),
+                call.appliedAtMicros() == 0 ? NEVER : call.appliedAtMicros(),
+                call.repliedAtMicros() == 0 ? NEVER : call.repliedAtMicros(),
+                call.changes().snapshots().stream()
+                        .map(added -> new Snapshot(
+                                added.snapshotId(),
+                                Objects.requireNonNullElse(added.parentId(), NO_SNAPSHOT),
+                                added.summary()))
+                        .toList(),
+                Objects.requireNonNullElse(call.changes().mainSnapshotId(), NO_SNAPSHOT));
+    }
+
+    public boolean isApplied() {
+        return appliedMicros != NEVER;
+    }
+}

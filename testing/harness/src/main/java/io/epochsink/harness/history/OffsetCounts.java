@@ -1,0 +1,88 @@
+package io.epochsink.harness.history;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * How many times each (slice, offset) of one job occurs. Counts may be negative, so the content of a snapshot is the
+ * sum of its files, and two contents are equal exactly if their difference is empty.
+ */
+public final class OffsetCounts {
+    private static final int OFFSET_BITS = 44;
+    private static final long OFFSET_MASK = (1L << OFFSET_BITS) - 1;
+    private static final int FIELDS_PER_RUN = 4;
+
+    /** By position, the change of the count there. Adjacent ranges cancel, so the size is twice the run count. */
+    private final TreeMap<Long, Integer> steps = new TreeMap<>();
+
+    /** Each offset from {@code startOffset} up to {@code endOffset}, exclusive, occurs {@code count} times. */
+    public record Run(int slice, long startOffset, long endOffset, int count) {
+        @Override
+        public String toString() {
+            return "slice " + slice + " offsets [" + startOffset + ", " + endOffset + ")";
+        }
+    }
+
+    public void addRange(int slice, long startOffset, long endOffset, int count) {
+        if (startOffset != endOffset) {
+            addStep(((long) slice << OFFSET_BITS) + startOffset, count);
+            addStep(((long) slice << OFFSET_BITS) + endOffset, -count);
+        }
+    }
+
+    /** Adds {@code factor} times the counts that {@link #encodeRuns} returned. */
+    public void addRuns(long[] runs, int factor) {
+        for (int index = 0; index < runs.length; index += FIELDS_PER_RUN) {
+            int slice = (int) runs[index];
+            long startOffset = runs[index + 1];
+            addRange(slice, startOffset, startOffset + runs[index + 2], factor * (int) runs[index + 3]);
+        }
+    }
+
+    /** Returns the runs whose count is not zero, in order. */
+    public List<Run> getRuns() {
+        List<Run> runs = new ArrayList<>();
+        long start = 0;
+        int count = 0;
+        for (Map.Entry<Long, Integer> step : steps.entrySet()) {
+            if (count != 0) {
+                runs.add(new Run(
+                        (int) (start >>> OFFSET_BITS), start & OFFSET_MASK, step.getKey() & OFFSET_MASK, count));
+            }
+            start = step.getKey();
+            count += step.getValue();
+        }
+        return runs;
+    }
+
+    /** Returns slice, start offset, length and count of each run: the compact form for files and caches. */
+    public long[] encodeRuns() {
+        List<Run> runs = getRuns();
+        long[] encoded = new long[runs.size() * FIELDS_PER_RUN];
+        int index = 0;
+        for (Run run : runs) {
+            encoded[index++] = run.slice();
+            encoded[index++] = run.startOffset();
+            encoded[index++] = run.endOffset() - run.startOffset();
+            encoded[index++] = run.count();
+        }
+        return encoded;
+    }
+
+    /** Returns the sum of the counts that {@link #encodeRuns} returned. */
+    public static long countRows(long[] runs) {
+        long rowCount = 0;
+        for (int index = 0; index < runs.length; index += FIELDS_PER_RUN) {
+            rowCount += runs[index + 2] * runs[index + 3];
+        }
+        return rowCount;
+    }
+
+    private void addStep(long position, int change) {
+        if (steps.merge(position, change, Integer::sum) == 0) {
+            steps.remove(position);
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package io.epochsink.harness.history;
+
+/** Something that a writer sent or was told. The arrays of one event are parallel. */
+@SuppressWarnings("ArrayRecordComponent") // A run has millions of events, which are never compared.
+public sealed interface WriterEvent {
+    /** One writer during one life of its process. */
+    record Writer(String id, String process) {
+        @Override
+        public String toString() {
+            return id + " (" + process + ")";
+        }
+    }
+
+    Writer writer();
+
+    long timeMicros();
+
+    record Join(Writer writer, long timeMicros, long sequence) implements WriterEvent {}
+
+    record Refusal(Writer writer, long timeMicros, String code) implements WriterEvent {}
+
+    record Align(
+            Writer writer, long timeMicros, String round, long sequence, long resumeEpoch, int[] slices, long[] offsets)
+            implements WriterEvent {}
+
+    /** Recorded before the report is sent, so every report that a coordinator received is in the history. */
+    record Report(
+            Writer writer,
+            long timeMicros,
+            String round,
+            long epoch,
+            long scheduledCloseMillis,
+            int[] slices,
+            long[] startOffsets,
+            long[] endOffsets,
+            long logBytes)
+            implements WriterEvent {}
+
+    record Saved(Writer writer, long timeMicros, String round, long epoch, int[] slices, long[] endOffsets)
+            implements WriterEvent {}
+}

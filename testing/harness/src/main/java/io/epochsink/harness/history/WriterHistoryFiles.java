@@ -1,0 +1,115 @@
+package io.epochsink.harness.history;
+
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import io.epochsink.harness.history.WriterEvent.Writer;
+import io.epochsink.harness.util.Json;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Reads the files that writer processes write with --history-file. */
+public final class WriterHistoryFiles {
+    private final Path file;
+    private final Map<String, List<WriterEvent>> eventsByJob = new HashMap<>();
+    private final Interner<Writer> writers = Interners.newStrongInterner();
+    private int startCount;
+    private String process;
+
+    /** The union of the fields of all line types. */
+    @SuppressWarnings("ArrayRecordComponent") // Lines are never compared.
+    private record Line(
+            String type,
+            long timeUs,
+            String job,
+            String writer,
+            String round,
+            String code,
+            long sequence,
+            long resumeEpoch,
+            long epoch,
+            long scheduledCloseMs,
+            long logBytes,
+            int[] slices,
+            long[] offsets,
+            long[] startOffsets,
+            long[] endOffsets) {}
+
+    private WriterHistoryFiles(Path file) {
+        this.file = file;
+        this.process = file.getFileName().toString();
+    }
+
+    /** Returns the events of each job, in order of time. */
+    public static Map<String, List<WriterEvent>> readEvents(List<Path> files) {
+        Map<String, List<WriterEvent>> merged = new HashMap<>();
+        for (var events :
+                files.parallelStream().map(WriterHistoryFiles::readFile).toList()) {
+            events.forEach((job, jobEvents) ->
+                    merged.computeIfAbsent(job, unused -> new ArrayList<>()).addAll(jobEvents));
+        }
+        merged.values().parallelStream()
+                .forEach(events -> events.sort(Comparator.comparingLong(WriterEvent::timeMicros)));
+        return merged;
+    }
+
+    private static Map<String, List<WriterEvent>> readFile(Path file) {
+        var reader = new WriterHistoryFiles(file);
+        Json.readLines(file, Line.class, reader::addLine);
+        return reader.eventsByJob;
+    }
+
+    private void addLine(Line line) {
+        switch (line.type()) {
+            case "start" -> process = file.getFileName() + ", start " + ++startCount;
+            case "join" -> addEvent(line, new WriterEvent.Join(getWriter(line), line.timeUs(), line.sequence()));
+            case "refusal" -> addEvent(line, new WriterEvent.Refusal(getWriter(line), line.timeUs(), line.code()));
+            case "align" ->
+                addEvent(
+                        line,
+                        new WriterEvent.Align(
+                                getWriter(line),
+                                line.timeUs(),
+                                line.round(),
+                                line.sequence(),
+                                line.resumeEpoch(),
+                                line.slices(),
+                                line.offsets()));
+            case "report" ->
+                addEvent(
+                        line,
+                        new WriterEvent.Report(
+                                getWriter(line),
+                                line.timeUs(),
+                                line.round().intern(),
+                                line.epoch(),
+                                line.scheduledCloseMs(),
+                                line.slices(),
+                                line.startOffsets(),
+                                line.endOffsets(),
+                                line.logBytes()));
+            case "saved" ->
+                addEvent(
+                        line,
+                        new WriterEvent.Saved(
+                                getWriter(line),
+                                line.timeUs(),
+                                line.round().intern(),
+                                line.epoch(),
+                                line.slices(),
+                                line.endOffsets()));
+            default -> {} // No check uses the other types.
+        }
+    }
+
+    private Writer getWriter(Line line) {
+        return writers.intern(new Writer(line.writer(), process));
+    }
+
+    private void addEvent(Line line, WriterEvent event) {
+        eventsByJob.computeIfAbsent(line.job(), unused -> new ArrayList<>()).add(event);
+    }
+}

@@ -1,0 +1,36 @@
+package io.epochsink.harness.load;
+
+import io.epochsink.sources.events.EventModel;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** The events that one job must write to its table. */
+public record JobLoad(String name, String table, EventModel model) {
+    /** The value of the job column in the rows that an outside client appends. */
+    public static final String OUTSIDE_JOB = "outside";
+
+    public int getSliceCount() {
+        return model.getOptions().sliceCount();
+    }
+
+    public long countEvents(int slice) {
+        return model.countDueEvents(slice, EventModel.NEVER);
+    }
+
+    public long countEvents() {
+        return IntStream.range(0, getSliceCount()).mapToLong(this::countEvents).sum();
+    }
+
+    public long countBadRecords() {
+        return IntStream.range(0, getSliceCount())
+                .mapToLong(
+                        slice -> streamBadOffsets(slice, 0, countEvents(slice)).count())
+                .sum();
+    }
+
+    public LongStream streamBadOffsets(int slice, long startOffset, long endOffset) {
+        return model.getOptions().badRecordFraction() == 0
+                ? LongStream.empty()
+                : LongStream.range(startOffset, endOffset).filter(offset -> model.isBadRecord(slice, offset));
+    }
+}

@@ -1,0 +1,2 @@
+/** The events of a scenario, and their delivery through Kafka. */
+package io.epochsink.harness.load;

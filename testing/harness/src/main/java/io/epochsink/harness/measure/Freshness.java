@@ -1,0 +1,75 @@
+package io.epochsink.harness.measure;
+
+import io.epochsink.harness.load.JobLoad;
+import java.util.ArrayList;
+import java.util.List;
+import org.HdrHistogram.Histogram;
+
+/** The time from each event's scheduled arrival until it was saved. */
+public final class Freshness {
+    private final RunTimes times;
+    private final Histogram measured = Percentiles.createHistogram();
+    private final Histogram withWarmup = Percentiles.createHistogram();
+    private final List<Histogram> bySecond = new ArrayList<>();
+
+    /** The freshness, in milliseconds, of the events that arrived in second {@code atS} of the load. */
+    public record Sample(int atS, long eventCount, double p50, double p99, double max) {}
+
+    public Freshness(RunTimes times) {
+        this.times = times;
+    }
+
+    public void addJob(JobLoad load, SliceProgress progress) {
+        for (int slice = 0; slice < load.getSliceCount(); slice++) {
+            for (SliceProgress.Step step : progress.getSteps(slice)) {
+                for (long offset = step.startOffset(); offset < step.endOffset(); offset++) {
+                    addEvent(load.model().getScheduledMicros(slice, offset), step.timeMicros());
+                }
+            }
+        }
+    }
+
+    public void addAll(Freshness other) {
+        measured.add(other.measured);
+        withWarmup.add(other.withWarmup);
+        for (int second = 0; second < other.bySecond.size(); second++) {
+            getSecond(second).add(other.bySecond.get(second));
+        }
+    }
+
+    public Percentiles getMeasured() {
+        return Percentiles.fromHistogram(measured);
+    }
+
+    Percentiles getWithWarmup() {
+        return Percentiles.fromHistogram(withWarmup);
+    }
+
+    List<Sample> getSeries() {
+        List<Sample> series = new ArrayList<>();
+        for (Histogram histogram : bySecond) {
+            Percentiles values = Percentiles.fromHistogram(histogram);
+            series.add(new Sample(series.size(), values.count(), values.p50(), values.p99(), values.max()));
+        }
+        return series;
+    }
+
+    private void addEvent(long arrivalMicros, long savedMicros) {
+        if (arrivalMicros > times.endMicros()) {
+            return;
+        }
+        long ageMicros = Math.max(0, savedMicros - arrivalMicros);
+        withWarmup.recordValue(ageMicros);
+        if (times.isMeasured(arrivalMicros)) {
+            measured.recordValue(ageMicros);
+        }
+        getSecond((int) ((arrivalMicros - times.loadStartMicros()) / 1_000_000)).recordValue(ageMicros);
+    }
+
+    private Histogram getSecond(int second) {
+        while (bySecond.size() <= second) {
+            bySecond.add(new Histogram(2));
+        }
+        return bySecond.get(second);
+    }
+}

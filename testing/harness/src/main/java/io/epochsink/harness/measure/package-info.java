@@ -1,0 +1,2 @@
+/** The figures of a run, computed from its histories. */
+package io.epochsink.harness.measure;

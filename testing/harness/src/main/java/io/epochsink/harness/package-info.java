@@ -1,0 +1,2 @@
+/** The commands cluster, bench, bench-part and demo. */
+package io.epochsink.harness;

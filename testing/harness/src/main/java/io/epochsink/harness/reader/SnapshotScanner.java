@@ -1,0 +1,203 @@
+package io.epochsink.harness.reader;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
+import io.epochsink.harness.history.CommitCall;
+import io.epochsink.harness.history.Observation;
+import io.epochsink.harness.history.Observation.Kind;
+import io.epochsink.harness.history.OffsetCounts;
+import io.epochsink.harness.load.JobLoad;
+import io.epochsink.harness.reader.DataFileReader.Content;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.exceptions.NotFoundException;
+
+/**
+ * Reads a series of snapshots of one table, each as its difference from the previous one. It goes by the live files of
+ * each snapshot, not by what the snapshot claims to add, and reads each manifest and each file once.
+ */
+public final class SnapshotScanner {
+    private static final int FILES_PER_BATCH = 10_000;
+    private static final int MAX_ERROR_COUNT = 10;
+
+    private final TableAccess access;
+    private final String tableName;
+    private final Table table;
+    private final RowVerifier verifier;
+    private final Kind kind;
+    private final Shard shard;
+
+    /** By manifest of the previous snapshot, the locations of its live files in this shard. */
+    private final Map<String, List<String>> filesByManifest = new HashMap<>();
+
+    private final Map<String, LiveFile> liveFiles = new HashMap<>();
+    private long previousSnapshotId = CommitCall.NO_SNAPSHOT;
+
+    /** One of {@code count} disjoint sets of a table's files. */
+    public record Shard(int index, int count) {
+        public static final Shard ALL = new Shard(0, 1);
+
+        public Shard {
+            if (index < 0 || index >= count) {
+                throw new IllegalArgumentException("shard index is " + index + ", expected 0 to " + (count - 1));
+            }
+        }
+
+        boolean containsFile(String location) {
+            int hash = Hashing.murmur3_32_fixed()
+                    .hashString(location, StandardCharsets.UTF_8)
+                    .asInt();
+            return Math.floorMod(hash, count) == index;
+        }
+    }
+
+    /** {@code referenceCount} exceeds 1 only if a file was committed twice. */
+    private static final class LiveFile {
+        final Content content;
+        int referenceCount;
+
+        LiveFile(Content content) {
+            this.content = content;
+        }
+    }
+
+    /**
+     * Creates a scanner.
+     *
+     * @param tableName the name in observations; for dead letters, that of the main table
+     * @param loads everything that writes to the table
+     */
+    public SnapshotScanner(
+            TableAccess access, String tableName, Table table, List<JobLoad> loads, Kind kind, Shard shard) {
+        this.access = access;
+        this.tableName = tableName;
+        this.table = table;
+        this.verifier = new RowVerifier(loads);
+        this.kind = kind;
+        this.shard = shard;
+    }
+
+    /** Returns the rows of {@code snapshot} minus those of the last snapshot whose manifests could be read. */
+    public Observation scanSnapshot(Snapshot snapshot) {
+        Map<String, Integer> referenceChanges = new HashMap<>();
+        Map<String, DataFile> newFiles = new ConcurrentHashMap<>();
+        List<String> errors = new ArrayList<>();
+        long baseSnapshotId = previousSnapshotId;
+        try {
+            compareManifests(snapshot, referenceChanges, newFiles);
+            previousSnapshotId = snapshot.snapshotId();
+        } catch (NotFoundException | CompletionException e) {
+            errors.add("cannot read its manifests: " + Throwables.getRootCause(e));
+        }
+        for (List<DataFile> batch : Lists.partition(new ArrayList<>(newFiles.values()), FILES_PER_BATCH)) {
+            List<Content> contents = access.mapInParallel(batch, this::readFile);
+            for (int index = 0; index < batch.size(); index++) {
+                liveFiles.put(batch.get(index).location(), new LiveFile(contents.get(index)));
+                errors.addAll(contents.get(index).errors());
+            }
+        }
+        return new Observation(
+                kind,
+                tableName,
+                snapshot.snapshotId(),
+                baseSnapshotId,
+                shard.index(),
+                shard.count(),
+                applyReferenceChanges(referenceChanges),
+                errors.stream().limit(MAX_ERROR_COUNT).toList());
+    }
+
+    private void compareManifests(
+            Snapshot snapshot, Map<String, Integer> referenceChanges, Map<String, DataFile> newFiles) {
+        List<ManifestFile> manifests = TableAccess.callWithRetries(() -> snapshot.allManifests(access.getFileIo()));
+        Set<String> paths = manifests.stream().map(ManifestFile::path).collect(Collectors.toCollection(HashSet::new));
+        if (paths.size() != manifests.size()) {
+            throw new CompletionException(new IllegalStateException("the manifest list names a manifest twice"));
+        }
+        List<ManifestFile> added = manifests.stream()
+                .filter(manifest -> !filesByManifest.containsKey(manifest.path()))
+                .toList();
+        List<List<String>> addedLocations = access.mapInParallel(
+                added, manifest -> TableAccess.callWithRetries(() -> readManifest(manifest, newFiles)));
+        filesByManifest.forEach((path, locations) -> {
+            if (!paths.contains(path)) {
+                locations.forEach(location -> referenceChanges.merge(location, -1, Integer::sum));
+            }
+        });
+        filesByManifest.keySet().retainAll(paths);
+        for (int index = 0; index < added.size(); index++) {
+            filesByManifest.put(added.get(index).path(), addedLocations.get(index));
+            addedLocations.get(index).forEach(location -> referenceChanges.merge(location, 1, Integer::sum));
+        }
+    }
+
+    private List<String> readManifest(ManifestFile manifest, Map<String, DataFile> newFiles) {
+        if (manifest.content() != ManifestContent.DATA) {
+            throw new IllegalStateException("no client of the run deletes rows, but found " + manifest.path());
+        }
+        List<String> locations = new ArrayList<>();
+        try (var entries = ManifestFiles.read(manifest, access.getFileIo(), table.specs())) {
+            for (DataFile file : entries) {
+                if (shard.containsFile(file.location())) {
+                    locations.add(file.location());
+                    if (!liveFiles.containsKey(file.location())) {
+                        newFiles.put(file.location(), file);
+                    }
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return locations;
+    }
+
+    private Content readFile(DataFile file) {
+        try {
+            return DataFileReader.readFile(
+                    file,
+                    access.readObject(file.location()),
+                    table.schema(),
+                    kind == Kind.DEAD_LETTERS ? verifier::verifyDeadLetter : verifier::verifyEvent);
+        } catch (NotFoundException e) {
+            return new Content(Map.of(), List.of("file " + file.location() + " does not exist"));
+        }
+    }
+
+    private Map<String, long[]> applyReferenceChanges(Map<String, Integer> referenceChanges) {
+        Map<String, OffsetCounts> counts = new HashMap<>();
+        referenceChanges.values().removeIf(change -> change == 0);
+        referenceChanges.forEach((location, change) -> {
+            LiveFile file = Objects.requireNonNull(liveFiles.get(location));
+            file.content
+                    .rows()
+                    .forEach((job, runs) -> counts.computeIfAbsent(job, unused -> new OffsetCounts())
+                            .addRuns(runs, change));
+            file.referenceCount += change;
+            if (file.referenceCount == 0) {
+                liveFiles.remove(location);
+            }
+        });
+        Map<String, long[]> rows = new TreeMap<>();
+        counts.forEach((job, jobCounts) -> rows.put(job, jobCounts.encodeRuns()));
+        return rows;
+    }
+}

@@ -1,0 +1,57 @@
+package io.epochsink.harness.reader;
+
+import io.epochsink.harness.history.Observation;
+import io.epochsink.harness.history.Observation.Kind;
+import io.epochsink.harness.load.JobLoad;
+import io.epochsink.harness.reader.SnapshotRecorder.RecordedSnapshot;
+import io.epochsink.harness.reader.SnapshotScanner.Shard;
+import io.epochsink.storage.DeadLetterTable;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.iceberg.Table;
+
+/** The scans of one shard of one existing table. */
+public final class TableReader {
+    private final TableAccess access;
+    private final String tableName;
+    private final Table table;
+    private final List<JobLoad> loads;
+    private final Shard shard;
+    private final SnapshotScanner incrementalScanner;
+
+    /** {@code allLoads} may include jobs of other tables. */
+    public TableReader(TableAccess access, String tableName, List<JobLoad> allLoads, Shard shard) {
+        this.access = access;
+        this.tableName = tableName;
+        this.table = access.loadTable(tableName);
+        this.loads =
+                allLoads.stream().filter(load -> load.table().equals(tableName)).toList();
+        this.shard = shard;
+        this.incrementalScanner = createScanner(table, Kind.INCREMENTAL);
+    }
+
+    /** Reads what {@code snapshot} changed since the snapshot of the previous call. Not thread-safe. */
+    public Observation scanNextSnapshot(RecordedSnapshot snapshot) {
+        return incrementalScanner.scanSnapshot(snapshot.parseSnapshot());
+    }
+
+    /** Reads every file of a snapshot that may have been expired and compacted since it was current. */
+    public Observation scanOldSnapshot(RecordedSnapshot snapshot) {
+        return createScanner(table, Kind.SLOW_SCAN).scanSnapshot(snapshot.parseSnapshot());
+    }
+
+    /** Reads every file of the run's last snapshot, and of the dead-letter table. */
+    public List<Observation> scanFinalState(RecordedSnapshot lastSnapshot) {
+        List<Observation> observations = new ArrayList<>();
+        observations.add(createScanner(table, Kind.FINAL_SCAN).scanSnapshot(lastSnapshot.parseSnapshot()));
+        access.findTable(DeadLetterTable.getTableName(tableName))
+                .filter(deadLetters -> deadLetters.currentSnapshot() != null)
+                .ifPresent(deadLetters -> observations.add(
+                        createScanner(deadLetters, Kind.DEAD_LETTERS).scanSnapshot(deadLetters.currentSnapshot())));
+        return observations;
+    }
+
+    private SnapshotScanner createScanner(Table scannedTable, Kind kind) {
+        return new SnapshotScanner(access, tableName, scannedTable, loads, kind, shard);
+    }
+}

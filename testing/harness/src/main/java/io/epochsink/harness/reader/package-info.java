@@ -1,0 +1,2 @@
+/** Reads tables with Iceberg's own reader, and compares each row with the regenerated event. */
+package io.epochsink.harness.reader;

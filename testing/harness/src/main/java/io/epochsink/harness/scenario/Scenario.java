@@ -1,0 +1,120 @@
+package io.epochsink.harness.scenario;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.epochsink.harness.cluster.ClusterOptions.Placement;
+import io.epochsink.tablesim.api.Latency;
+import io.epochsink.tablesim.api.StoreMode;
+import java.time.Duration;
+import java.util.List;
+
+/** A scenario with every default resolved. docs/benchmarks.md describes the keys. */
+public record Scenario(
+        String name,
+        String description,
+        long seed,
+        Duration duration,
+        Duration startDelay,
+        Duration warmup,
+        Duration drainTimeout,
+        Cluster cluster,
+        Jobs jobs,
+        Load load,
+        Store store,
+        Reader reader,
+        List<FaultSpec> faults,
+        RandomFaults randomFaults) {
+
+    public Scenario {
+        checkArgument(!duration.isZero(), "duration must be positive");
+        Duration maxWarmup = duration.dividedBy(2);
+        warmup = warmup.compareTo(maxWarmup) > 0 ? maxWarmup : warmup;
+    }
+
+    public record Cluster(
+            int coordinators,
+            int writerProcesses,
+            Placement placement,
+            int standbyWriters,
+            long maxLogBytes,
+            boolean security,
+            List<String> coordinatorArguments,
+            List<String> writerArguments) {
+        public Cluster {
+            checkArgument(coordinators >= 1, "coordinators is %s, expected 1 or more", coordinators);
+            checkArgument(writerProcesses >= 1, "writer_processes is %s, expected 1 or more", writerProcesses);
+            checkArgument(standbyWriters >= 0, "standby_writers is %s, expected 0 or more", standbyWriters);
+        }
+    }
+
+    /** {@code options} holds further keys of each job's file. */
+    public record Jobs(
+            int count, boolean sharedTable, int writers, int slices, Duration epochInterval, ObjectNode options) {
+        public Jobs {
+            checkArgument(count >= 1, "count is %s, expected 1 or more", count);
+        }
+    }
+
+    /** Job i gets a share of {@code eventsPerSecond} in proportion to (i + 1) to the power of -{@code jobSkew}. */
+    public record Load(
+            Source source,
+            double eventsPerSecond,
+            double jobSkew,
+            List<RateChange> rateChanges,
+            int hotKeys,
+            double hotKeyFraction,
+            int idleSlices,
+            int payloadBytes,
+            double badRecordFraction) {}
+
+    public enum Source {
+        GENERATOR,
+        KAFKA
+    }
+
+    /** From {@code at} on, the rate is {@code factor} times the initial one. */
+    public record RateChange(Duration at, double factor) {}
+
+    public record Store(
+            StoreMode mode,
+            Storage storage,
+            LatencySpec commitLatency,
+            LatencySpec putLatency,
+            LatencySpec getLatency) {}
+
+    public enum Storage {
+        SIMULATOR,
+        MINIO
+    }
+
+    public record LatencySpec(Duration median, Duration p99) {
+        public LatencySpec {
+            checkArgument(median.compareTo(p99) <= 0, "median %s exceeds p99 %s", median, p99);
+        }
+
+        public Latency toLatency() {
+            return Latency.of(median, p99);
+        }
+
+        String formatArgument() {
+            return median.toMillis() + "," + p99.toMillis();
+        }
+    }
+
+    /** A {@code slowScanDelay} of zero means no slow reader. */
+    public record Reader(boolean concurrent, Duration slowScanDelay) {}
+
+    /** A {@code meanInterval} of zero means no random faults. */
+    public record RandomFaults(Duration meanInterval, Duration maxDuration, List<FaultType> excludedTypes) {}
+
+    /** Returns the arguments of the table-sim command that select this scenario's store. */
+    public List<String> getSimulatorArguments() {
+        return List.of(
+                "--seed=" + seed,
+                "--mode=" + store.mode(),
+                "--commit-latency=" + store.commitLatency().formatArgument(),
+                "--put-latency=" + store.putLatency().formatArgument(),
+                "--get-latency=" + store.getLatency().formatArgument());
+    }
+}

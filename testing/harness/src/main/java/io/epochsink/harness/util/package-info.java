@@ -1,0 +1,2 @@
+/** JSON, time and thread utilities of the harness. */
+package io.epochsink.harness.util;

@@ -5,7 +5,9 @@ import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.Column;
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.sources.events.EventModel;
 import io.epochsink.sources.options.Durations;
+import io.epochsink.sources.options.GeneratorOptions;
 import io.epochsink.sources.options.SourceSpecs;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.definition.TableDefinition;
@@ -96,8 +98,8 @@ public final class JobFile {
                         "idle_slice_timeout", Duration.ofMillis(1), Duration.ofDays(7), DEFAULT_IDLE_SLICE_TIMEOUT))
                 .setMaxSnapshotsPerRequest(getInt("max_snapshots_per_request", Limits.MAX_SNAPSHOTS_PER_REQUEST, 1));
         find("on_bad_record").ifPresent(value -> spec.setBadRecordPolicy(value.parseText(JobFile::parsePolicy)));
-        readTableDefinition(spec);
         readSource(spec, defaultStartTime);
+        readTableDefinition(spec);
         return spec.build();
     }
 
@@ -115,6 +117,9 @@ public final class JobFile {
             });
             checkTable(columns, spec);
         });
+        if (spec.getColumnsCount() == 0 && SourceSpecs.parseOptions(spec.getSource()) instanceof GeneratorOptions) {
+            spec.addAllColumns(EventModel.COLUMNS);
+        }
         for (YamlValue field : find("partition_by").map(YamlValue::asList).orElse(List.of())) {
             checkTable(field, spec.addPartitionBy(field.asText()));
         }

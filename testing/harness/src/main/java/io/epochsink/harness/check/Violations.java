@@ -1,6 +1,7 @@
 package io.epochsink.harness.check;
 
 import com.google.errorprone.annotations.FormatMethod;
+import com.google.errorprone.annotations.FormatString;
 import io.epochsink.harness.check.Violation.Promise;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,7 +16,7 @@ final class Violations {
     private final Map<String, Integer> counts = new HashMap<>();
 
     @FormatMethod
-    synchronized void addViolation(Promise promise, String subject, String format, Object... arguments) {
+    synchronized void addViolation(Promise promise, String subject, @FormatString String format, Object... arguments) {
         if (counts.merge(promise + " " + subject, 1, Integer::sum) <= MAX_COUNT_PER_KEY) {
             violations.add(new Violation(promise, subject, String.format(format, arguments)));
         }

@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Disturbances by operators and by other clients of the cluster or the table. */
 final class ClientFaults {
-    private static final Duration RESUME_TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration RESUME_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration PROCESS_START_TIME = Duration.ofSeconds(2);
 
     private final FaultContext context;

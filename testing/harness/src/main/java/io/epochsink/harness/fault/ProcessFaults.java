@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 
 /** Faults that stop, pause or restart processes, and damage their disks. */
 final class ProcessFaults {
-    private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
 
     private final FaultContext context;
 

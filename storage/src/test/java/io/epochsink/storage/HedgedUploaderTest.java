@@ -1,0 +1,100 @@
+package io.epochsink.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochsink.tablesim.TableSim;
+import io.epochsink.tablesim.api.Fault;
+import io.epochsink.tablesim.api.Target;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class HedgedUploaderTest {
+    private static final String LOCATION = "s3://warehouse/object";
+
+    private final HedgePolicy policy = HedgePolicy.createDefault();
+    private TableSim simulator;
+    private ObjectStorage storage;
+    private HedgedUploader uploader;
+
+    @BeforeEach
+    void startSimulator(@TempDir Path directory) throws IOException {
+        simulator = TableSim.start(directory);
+        storage = ObjectStorage.create(simulator.getCatalogProperties());
+        uploader = new HedgedUploader(storage, policy);
+    }
+
+    @AfterEach
+    void stopSimulator() {
+        uploader.close();
+        storage.close();
+        simulator.close();
+    }
+
+    @Test
+    void duplicatesARequestThatHangs() throws Exception {
+        recordUploads(32, Duration.ofMillis(30));
+        CompletableFuture<Void> upload;
+        try (var hold = simulator.createClient().addFault(Fault.hold(Target.PUT))) {
+            upload = uploader.uploadObject(LOCATION, new byte[] {7});
+            // After the read timeout, a second request could be a retry.
+            hold.waitUntilTriggered(2, S3Timeouts.READ_TIMEOUT.minusSeconds(1));
+        }
+        upload.get();
+        assertThat(storage.getObject(LOCATION)).containsExactly(7);
+    }
+
+    @Test
+    void retriesBeyondTheAttemptsOfOneCall() throws Exception {
+        simulator.createClient().addFault(Fault.error(Target.PUT, 503).withMaxCount(S3Timeouts.MAX_ATTEMPTS + 1));
+        uploader.uploadObject(LOCATION, new byte[] {7}).get();
+        assertThat(storage.getObject(LOCATION)).containsExactly(7);
+    }
+
+    @Test
+    void failsOnAnInvalidLocation() {
+        assertThatThrownBy(uploader.uploadObject("hdfs://warehouse/object", new byte[1])::get)
+                .hasCauseInstanceOf(IllegalArgumentException.class);
+    }
+
+    @Test
+    void followsTheLatencyOfTheStore() {
+        assertThat(policy.registerUpload()).isEmpty();
+        recordUploads(300, Duration.ofMillis(40));
+        assertThat(policy.registerUpload()).hasValue(Duration.ofMillis(40).toNanos());
+        recordUploads(300, Duration.ofMillis(900));
+        assertThat(policy.registerUpload()).hasValue(Duration.ofMillis(900).toNanos());
+    }
+
+    @Test
+    void boundsTheExtraRequestsWhenEveryUploadIsSlow() {
+        long hedgeCount = IntStream.range(0, 1_000)
+                .filter(index -> policy.registerUpload().isEmpty() && policy.tryAcquireHedge())
+                .count();
+        assertThat(hedgeCount).isBetween(100L, 150L);
+    }
+
+    @Test
+    void stopsHedgingAfterAFailure() {
+        recordUploads(100, Duration.ofMillis(30));
+        assertThat(policy.tryAcquireHedge()).isTrue();
+        policy.recordFailure();
+        assertThat(policy.tryAcquireHedge()).isFalse();
+    }
+
+    private void recordUploads(int count, Duration latency) {
+        for (int index = 0; index < count; index++) {
+            policy.registerUpload();
+            policy.recordLatency(latency.toNanos());
+        }
+    }
+}

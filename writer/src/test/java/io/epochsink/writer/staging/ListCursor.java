@@ -1,0 +1,59 @@
+package io.epochsink.writer.staging;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Iterator;
+import java.util.List;
+
+/** A cursor over records in memory. */
+final class ListCursor implements RecordCursor {
+    private final Iterator<Entry> entries;
+    private Entry current;
+
+    record Entry(int slice, long offset, RecordEncoding encoding, ByteBuffer payload) {
+        /** The payload is surrounded by other bytes, as it is in a log. */
+        static Entry create(int slice, long offset, RecordEncoding encoding, byte[] payload) {
+            ByteBuffer padded =
+                    ByteBuffer.allocate(payload.length + 4).put((byte) '{').slice();
+            padded.put((byte) '{').put(payload).put((byte) '}');
+            return new Entry(slice, offset, encoding, padded.position(1).limit(1 + payload.length));
+        }
+
+        static Entry createJson(int slice, long offset, String json) {
+            return create(slice, offset, RecordEncoding.JSON, json.getBytes(StandardCharsets.UTF_8));
+        }
+    }
+
+    ListCursor(List<Entry> entries) {
+        this.entries = entries.iterator();
+    }
+
+    @Override
+    public boolean next() {
+        current = entries.hasNext() ? entries.next() : null;
+        return current != null;
+    }
+
+    @Override
+    public int getSlice() {
+        return current.slice();
+    }
+
+    @Override
+    public long getOffset() {
+        return current.offset();
+    }
+
+    @Override
+    public RecordEncoding getEncoding() {
+        return current.encoding();
+    }
+
+    @Override
+    public ByteBuffer getPayload() {
+        return current.payload();
+    }
+
+    @Override
+    public void close() {}
+}

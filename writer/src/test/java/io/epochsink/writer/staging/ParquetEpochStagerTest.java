@@ -1,0 +1,206 @@
+package io.epochsink.writer.staging;
+
+import static io.epochsink.writer.staging.ListCursor.Entry.createJson;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.apache.iceberg.types.Types.NestedField.optional;
+import static org.apache.iceberg.types.Types.NestedField.required;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.epochsink.protocol.Limits;
+import io.epochsink.protocol.StagedFileNames;
+import io.epochsink.protocol.v1.Align;
+import io.epochsink.protocol.v1.BadRecordPolicy;
+import io.epochsink.protocol.v1.Slice;
+import io.epochsink.protocol.v1.StagedFile;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.data.Record;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class ParquetEpochStagerTest {
+    private static final Schema SCHEMA = new Schema(
+            required(1, "id", Types.LongType.get()),
+            optional(2, "time", Types.TimestampType.withZone()),
+            optional(3, "tags", Types.ListType.ofOptional(5, Types.StringType.get())),
+            optional(4, "weight", Types.DoubleType.get()));
+    private static final Align ALIGN = StagingFixture.createAlign(SCHEMA);
+
+    @AutoClose
+    private final StagingFixture fixture = new StagingFixture();
+
+    @Test
+    void stagesNoFileForAnEmptyEpoch() {
+        assertThat(fixture.stageJson(ALIGN, List.of())).isEqualTo(new StagedEpoch(List.of(), List.of(), Map.of()));
+        assertThat(fixture.storage.objects).isEmpty();
+    }
+
+    @Test
+    void givesEachStagingNewValidNames() {
+        StagedFileNames names =
+                new StagedFileNames(ALIGN.getRound(), StagingFixture.EPOCH, StagingFixture.MEMBER_INDEX);
+        fixture.stager.warmUp(ALIGN);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            StagedFile file = fixture.stageJson(ALIGN, createLines(1)).files().get(0);
+            assertThat(names.isValidName(file.getName())).isTrue();
+        }
+        assertThat(fixture.storage.objects).hasSize(2);
+    }
+
+    @Test
+    void movesBadRecordsToDeadLettersWithoutPartialRows() {
+        Align align = ALIGN.toBuilder()
+                .addSlices(Slice.newBuilder().setName("a.jsonl"))
+                .addSlices(Slice.newBuilder().setName("b.jsonl"))
+                .build();
+        String halfValid = "{\"id\":2,\"tags\":[\"x\",\"y\",3]}";
+        byte[] rejected = RecordLimits.encodeRejectedRecord("too long", ByteBuffer.wrap(new byte[] {1, 0, 2}));
+        StagedEpoch epoch = fixture.startStaging(
+                        align,
+                        List.of(
+                                createJson(0, 10, "{\"id\":1,\"tags\":[\"a\"]}"),
+                                createJson(1, 20, halfValid),
+                                ListCursor.Entry.create(0, 11, RecordEncoding.REJECTED, rejected),
+                                createJson(1, 21, "{\"id\":3,\"tags\":[\"b\"]}")))
+                .join();
+
+        assertThat(fixture.readRows(epoch, SCHEMA))
+                .extracting(row -> row.get(0), row -> row.get(2))
+                .containsExactly(tuple(1L, List.of("a")), tuple(3L, List.of("b")));
+        assertThat(fixture.readDeadLetters(epoch))
+                .map(row -> IntStream.range(0, row.size()).mapToObj(row::get).toList())
+                .containsExactly(
+                        List.of(
+                                "parcels",
+                                1,
+                                "b.jsonl",
+                                20L,
+                                StagingFixture.EPOCH,
+                                ByteBuffer.wrap(halfValid.getBytes(UTF_8)),
+                                "field tags.element (string): expected a string, but found 3"),
+                        List.of(
+                                "parcels",
+                                0,
+                                "a.jsonl",
+                                11L,
+                                StagingFixture.EPOCH,
+                                ByteBuffer.wrap(new byte[] {1, 0, 2}),
+                                "too long"));
+    }
+
+    @Test
+    void acceptsARecordUpToTheSizeLimit() {
+        String largest = "{\"id\":1}" + " ".repeat(RecordLimits.MAX_RECORD_BYTES - 8);
+        StagedEpoch epoch = fixture.stageJson(ALIGN, List.of(largest, largest + " "));
+        assertThat(fixture.readRows(epoch, SCHEMA)).hasSize(1);
+        assertThat((String) fixture.readDeadLetters(epoch).get(0).getField("reason"))
+                .contains("the limit is " + RecordLimits.MAX_RECORD_BYTES);
+    }
+
+    @Test
+    void failsOnABadRecordUnderTheFailPolicy() {
+        Align.Builder align = ALIGN.toBuilder();
+        align.getSpecBuilder().setBadRecordPolicy(BadRecordPolicy.BAD_RECORD_POLICY_FAIL);
+        var staging =
+                fixture.startStaging(align.build(), List.of(createJson(0, 1, "{\"id\":1}"), createJson(4, 9, "{}")));
+        assertThatThrownBy(staging::join).cause().isInstanceOfSatisfying(BadRecordException.class, failure -> {
+            assertThat(failure.getSlice()).isEqualTo(4);
+            assertThat(failure.getOffset()).isEqualTo(9);
+            assertThat(failure).hasMessageContaining("field id");
+        });
+        assertThat(fixture.storage.objects).isEmpty();
+    }
+
+    @Test
+    void tracksTheHighestEventTimeOfEachSliceOverValidRecords() {
+        Align.Builder align = ALIGN.toBuilder();
+        align.getSpecBuilder().setEventTimeColumn("time");
+        List<ListCursor.Entry> records = List.of(
+                createJson(0, 0, "{\"id\":1,\"time\":\"1970-01-01T00:00:05Z\"}"),
+                createJson(1, 0, "{\"id\":1,\"time\":\"1969-12-31T23:59:59Z\"}"),
+                createJson(0, 1, "{\"id\":1,\"time\":\"1970-01-01T00:00:02Z\"}"),
+                createJson(0, 2, "{\"time\":\"2999-01-01T00:00:00Z\"}"),
+                createJson(2, 0, "{\"id\":1}"));
+        assertThat(fixture.startStaging(align.build(), records).join().maxEventTimeMicros())
+                .isEqualTo(Map.of(0, 5_000_000L, 1, -1_000_000L));
+    }
+
+    @Test
+    void namesTheRecordCountThatFitsOneReport() {
+        Align align = StagingFixture.createAlign(
+                SCHEMA, PartitionSpec.builderFor(SCHEMA).truncate("id", 2).build(), Map.of());
+        int fittingCount = 2 * (Limits.MAX_FILES_PER_REPORT - 1);
+        assertThatThrownBy(() -> fixture.stageJson(align, createLines(5_000)))
+                .cause()
+                .isInstanceOfSatisfying(
+                        EpochTooLargeException.class,
+                        failure -> assertThat(failure.getMaxRecordCount()).isEqualTo(fittingCount));
+        assertThat(fixture.storage.objects).isEmpty();
+        assertThat(fixture.stageJson(align, createLines(fittingCount)).files()).hasSize(fittingCount / 2);
+    }
+
+    @Test
+    void startsANewFileAtTheTargetSize() {
+        Align align = StagingFixture.createAlign(
+                SCHEMA,
+                PartitionSpec.unpartitioned(),
+                Map.of("write.target-file-size-bytes", "1000", "write.parquet.page-row-limit", "100"));
+        StagedEpoch epoch = fixture.stageJson(align, createLines(2_000));
+        assertThat(epoch.files()).hasSizeGreaterThan(1);
+        assertThat(fixture.readRows(epoch, SCHEMA))
+                .map(row -> ((Long) row.get(0)).intValue())
+                .isEqualTo(IntStream.range(0, 2_000).boxed().toList());
+    }
+
+    @Test
+    void letsReadersSkipRowGroupsButNeverANan() {
+        String plain = stageFile("{\"id\":1,\"weight\":0.0}", "{\"id\":2,\"weight\":2}");
+        String withNan = stageFile("{\"id\":1,\"weight\":1}", "{\"id\":2,\"weight\":NaN}");
+        assertThat(fixture.readFile(plain, SCHEMA, Expressions.greaterThan("weight", 5.0)))
+                .isEmpty();
+        assertThat(fixture.readFile(plain, SCHEMA, Expressions.equal("id", 2L))).hasSize(2);
+        assertThat(fixture.readFile(withNan, SCHEMA, Expressions.greaterThan("weight", 5.0)))
+                .hasSize(2);
+    }
+
+    @Test
+    void retriesUntilStorageRecovers() throws InterruptedException {
+        fixture.storage.isUnavailable = true;
+        CompletableFuture<StagedEpoch> staging = fixture.startStaging(ALIGN, List.of(createJson(0, 0, "{\"id\":1}")));
+        fixture.storage.failedPuts.acquire(3);
+        assertThat(staging).isNotDone();
+        fixture.storage.isUnavailable = false;
+        assertThat(fixture.readRows(staging.join(), SCHEMA)).map(Record::size).containsExactly(4);
+    }
+
+    @Test
+    void cancelsRequestsWhenClosed() throws InterruptedException {
+        fixture.storage.isUnavailable = true;
+        List<ListCursor.Entry> records = List.of(createJson(0, 0, "{\"id\":1}"));
+        CompletableFuture<StagedEpoch> staging = fixture.startStaging(ALIGN, records);
+        fixture.storage.failedPuts.acquire();
+        fixture.stager.close();
+        assertThat(staging).isCancelled();
+        assertThat(fixture.startStaging(ALIGN, records)).isCancelled();
+    }
+
+    private String stageFile(String... lines) {
+        return StagingFixture.getLocation(
+                fixture.stageJson(ALIGN, List.of(lines)).files().get(0));
+    }
+
+    private static List<String> createLines(int count) {
+        return IntStream.range(0, count).mapToObj(id -> "{\"id\":" + id + "}").toList();
+    }
+}

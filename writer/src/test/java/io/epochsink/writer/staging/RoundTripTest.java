@@ -1,0 +1,209 @@
+package io.epochsink.writer.staging;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.protobuf.ByteString;
+import io.epochsink.protocol.v1.Align;
+import io.epochsink.protocol.v1.ColumnStatistics;
+import io.epochsink.protocol.v1.StagedFile;
+import io.epochsink.storage.parquet.ParquetMerger;
+import io.epochsink.writer.staging.RandomTables.Table;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.Combinators;
+import net.jqwik.api.EdgeCasesMode;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.PropertyDefaults;
+import net.jqwik.api.Provide;
+import net.jqwik.api.lifecycle.AfterProperty;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.MetricsConfig;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.data.Record;
+import org.apache.iceberg.data.parquet.GenericParquetWriter;
+import org.apache.iceberg.inmemory.InMemoryOutputFile;
+import org.apache.iceberg.io.FileAppender;
+import org.apache.iceberg.parquet.Parquet;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.util.ByteBuffers;
+
+/** Random schemas and rows, checked against Iceberg's own Parquet reader and writer. */
+@PropertyDefaults(tries = 150, edgeCases = EdgeCasesMode.NONE)
+class RoundTripTest {
+    private static final String METRICS_MODE = "write.metadata.metrics.default";
+
+    private final StagingFixture fixture = new StagingFixture();
+
+    @AfterProperty
+    void closeFixture() {
+        fixture.close();
+    }
+
+    @Provide
+    Arbitrary<Table> tables() {
+        return RandomTables.generateTables();
+    }
+
+    /** The small limits give files with several pages and row groups. */
+    @Provide
+    Arbitrary<Map<String, String>> writeProperties() {
+        return Combinators.combine(
+                        Arbitraries.of("zstd", "gzip", "snappy", "uncompressed"),
+                        Arbitraries.of("7", "20000"),
+                        Arbitraries.of("400", "100000000"),
+                        Arbitraries.of("truncate(16)", "truncate(2)", "full", "counts", "none"))
+                .as((codec, pageRowLimit, rowGroupBytes, metricsMode) -> Map.of(
+                        "write.parquet.compression-codec",
+                        codec,
+                        "write.parquet.page-row-limit",
+                        pageRowLimit,
+                        "write.parquet.row-group-size-bytes",
+                        rowGroupBytes,
+                        METRICS_MODE,
+                        metricsMode));
+    }
+
+    @Property
+    void stagesJson(@ForAll("tables") Table table, @ForAll("writeProperties") Map<String, String> properties)
+            throws IOException {
+        List<byte[]> payloads = new ArrayList<>();
+        for (Record row : table.rows()) {
+            ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+            try (JsonGenerator generator = new JsonFactory().createGenerator(bytes)) {
+                writeJson(RandomTables.convertToJava(row), generator);
+            }
+            payloads.add(bytes.toByteArray());
+        }
+        StagedEpoch epoch = fixture.stagePayloads(createAlign(table, properties), RecordEncoding.JSON, payloads);
+
+        assertThat(fixture.readDeadLetters(epoch)).isEmpty();
+        StagedFile file = epoch.files().get(0);
+        checkFile(StagingFixture.getLocation(file), file, table, properties);
+    }
+
+    @Property
+    void stagesTypedRows(@ForAll("tables") Table table, @ForAll("writeProperties") Map<String, String> properties)
+            throws IOException {
+        StagedFile file = stageTypedRows(createAlign(table, properties), table.rows());
+        checkFile(StagingFixture.getLocation(file), file, table, properties);
+    }
+
+    @Property
+    void mergesFiles(
+            @ForAll("tables") Table table,
+            @ForAll("writeProperties") Map<String, String> stagingProperties,
+            @ForAll("writeProperties") Map<String, String> mergeProperties)
+            throws IOException {
+        List<ParquetMerger.Input> inputs = new ArrayList<>();
+        List<Record> rows = table.rows();
+        for (int start = 0, count = 1; start < rows.size(); start += count, count += 4) {
+            StagedFile file = stageTypedRows(
+                    createAlign(table, stagingProperties), rows.subList(start, Math.min(rows.size(), start + count)));
+            inputs.add(
+                    new ParquetMerger.Input(StagingFixture.getLocation(file), file.getSizeBytes(), file.getRowCount()));
+        }
+        try (ParquetMerger merger = new ParquetMerger(fixture.storage)) {
+            var merged = merger.mergeFiles(inputs, table.schema(), mergeProperties, () -> "s3://warehouse/merged");
+            assertThat(merged).hasSize(1);
+            checkFile(merged.get(0).location(), merged.get(0).description(), table, mergeProperties);
+        }
+    }
+
+    private static Align createAlign(Table table, Map<String, String> properties) {
+        return StagingFixture.createAlign(table.schema(), PartitionSpec.unpartitioned(), properties);
+    }
+
+    @SuppressWarnings("unchecked") // A record converts to a map by field name.
+    private StagedFile stageTypedRows(Align align, List<Record> rows) {
+        RowEncoder encoder = RowEncoder.create(align.getLayout());
+        List<byte[]> payloads = rows.stream()
+                .map(row -> encoder.encodeRow((Map<String, Object>) RandomTables.convertToJava(row)))
+                .toList();
+        return fixture.stagePayloads(align, RecordEncoding.ROW, payloads)
+                .files()
+                .get(0);
+    }
+
+    private void checkFile(String location, StagedFile file, Table table, Map<String, String> properties)
+            throws IOException {
+        assertThat(RandomTables.convertToJava(fixture.readFile(location, table.schema())))
+                .isEqualTo(RandomTables.convertToJava(table.rows()));
+        assertThat(file.getRowCount()).isEqualTo(table.rows().size());
+        assertThat(file.getSizeBytes()).isEqualTo(fixture.storage.getObject(location).length);
+
+        Metrics expected = computeIcebergMetrics(table, properties.get(METRICS_MODE));
+        assertThat(file.getColumnsList().stream().map(ColumnStatistics::getFieldId))
+                .containsExactlyInAnyOrderElementsOf(expected.columnSizes().keySet());
+        for (ColumnStatistics actual : file.getColumnsList()) {
+            int id = actual.getFieldId();
+            assertThat(actual.hasValueCount() ? actual.getValueCount() : null)
+                    .isEqualTo(expected.valueCounts().get(id));
+            assertThat(actual.hasNullCount() ? actual.getNullCount() : null)
+                    .isEqualTo(expected.nullValueCounts().get(id));
+            assertThat(actual.hasNanCount() ? actual.getNanCount() : null)
+                    .isEqualTo(expected.nanValueCounts().get(id));
+            boolean isUuid = table.schema().findType(id).typeId() == Type.TypeID.UUID;
+            assertThat(actual.hasLowerBound() ? actual.getLowerBound() : null)
+                    .isEqualTo(
+                            isUuid ? null : convertBound(expected.lowerBounds().get(id)));
+            assertThat(actual.hasUpperBound() ? actual.getUpperBound() : null)
+                    .isEqualTo(
+                            isUuid ? null : convertBound(expected.upperBounds().get(id)));
+        }
+    }
+
+    private static ByteString convertBound(ByteBuffer bound) {
+        return bound == null ? null : ByteString.copyFrom(bound.duplicate());
+    }
+
+    private static Metrics computeIcebergMetrics(Table table, String metricsMode) throws IOException {
+        FileAppender<Record> appender = Parquet.write(new InMemoryOutputFile())
+                .schema(table.schema())
+                .set("write.parquet.compression-codec", "uncompressed")
+                .set("parquet.statistics.truncate.length", "1000")
+                .metricsConfig(MetricsConfig.from(Map.of(METRICS_MODE, metricsMode), table.schema(), null))
+                .createWriterFunc(GenericParquetWriter::create)
+                .build();
+        try (appender) {
+            appender.addAll(table.rows());
+        }
+        return appender.metrics();
+    }
+
+    private static void writeJson(Object value, JsonGenerator generator) throws IOException {
+        if (value instanceof Map<?, ?> map) {
+            generator.writeStartObject();
+            for (Map.Entry<?, ?> entry : map.entrySet()) {
+                generator.writeFieldName(formatText(entry.getKey()));
+                writeJson(entry.getValue(), generator);
+            }
+            generator.writeEndObject();
+        } else if (value instanceof List<?> list) {
+            generator.writeStartArray();
+            for (Object element : list) {
+                writeJson(element, generator);
+            }
+            generator.writeEndArray();
+        } else if (value == null || value instanceof Number || value instanceof Boolean) {
+            generator.writeRawValue(String.valueOf(value));
+        } else {
+            generator.writeString(formatText(value));
+        }
+    }
+
+    private static String formatText(Object value) {
+        return value instanceof ByteBuffer bytes
+                ? Base64.getEncoder().encodeToString(ByteBuffers.toByteArray(bytes))
+                : value.toString();
+    }
+}

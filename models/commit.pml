@@ -205,9 +205,6 @@ active [2] proctype committer() {
         me.adoption = (me.adoption == LOAD_BASE -> STEP_AFTER_BASE :
             (me.adoption == BRANCH_MOVED -> READ_POSITION : me.adoption))
     }
-#ifdef NO_CONFIRMING_LOAD
-    :: IS_BEHIND -> assert(false)
-#endif
     :: atomic { /* commit the next epoch */
         IS_CONSISTENT && me.adoption == IDLE && NEXT_EPOCH != 0 ->
         next = NEXT_EPOCH;

@@ -29,6 +29,7 @@
     <module>testing/table-sim</module>
     <module>testing/kafka-broker</module>
     <module>testing/harness</module>
+    <module>testing/simulation</module>
     <module>cli</module>
     <module>dist</module>
   </modules>
@@ -175,6 +176,16 @@
         <groupId>io.epochsink</groupId>
         <artifactId>epochsink-cli</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochsink</groupId>
+        <artifactId>epochsink-simulation</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>ch.qos.logback</groupId>
+        <artifactId>logback-classic</artifactId>
+        <version>1.5.18</version>
       </dependency>
       <dependency>
         <groupId>info.picocli</groupId>

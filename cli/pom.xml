@@ -13,6 +13,10 @@
   <dependencies>
     <dependency>
       <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-simulation</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.epochsink</groupId>
       <artifactId>epochsink-coordinator</artifactId>
     </dependency>
     <dependency>
@@ -34,7 +38,6 @@
     <dependency>
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-classic</artifactId>
-      <version>1.5.18</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -53,15 +53,15 @@ final class JobReconciler {
         if (!next.getCommitted().equals(job.getCommitted())) {
             suspicion = null;
         }
-        job = next;
-        if (adoption != null && adoption.isFinished(job)) {
-            adoption = null;
-        }
-        if (Jobs.isFailed(job)) {
+        if (Jobs.isFailed(job) || Jobs.isFailed(next)) {
             // After a resume, everything is checked again.
             adoption = null;
             suspicion = null;
             failure = null;
+        }
+        job = next;
+        if (adoption != null && adoption.isFinished(job)) {
+            adoption = null;
         }
     }
 
@@ -81,23 +81,29 @@ final class JobReconciler {
     }
 
     void reconcile(TableView view, CommitPlan plan) {
+        try {
+            planNextStep(view, plan);
+        } catch (InvalidJobException invalid) {
+            failure = String.valueOf(invalid.getMessage());
+        }
+        if (failure != null && !Jobs.isFailed(job)) {
+            addUpdate(plan, JobUpdate.newBuilder().setFailJob(failure));
+        }
+    }
+
+    private void planNextStep(TableView view, CommitPlan plan) {
         Comparison comparison = Comparison.compare(job, view);
         if (comparison instanceof Comparison.Consistent consistent) {
             recordCommit(consistent.inTable(), plan);
         }
-        if (Jobs.isFailed(job)) {
+        if (Jobs.isFailed(job) || failure != null) {
             return;
         }
         if (comparison instanceof Comparison.TableBehind behind) {
             confirmLoss(behind.reason());
         } else {
             suspicion = null;
-            if (failure == null) {
-                planProgress(view, comparison, plan);
-            }
-        }
-        if (failure != null) {
-            addUpdate(plan, JobUpdate.newBuilder().setFailJob(failure));
+            planProgress(view, comparison, plan);
         }
     }
 
@@ -142,13 +148,7 @@ final class JobReconciler {
     }
 
     private void planEpochs(TableView view, List<PreparedEpoch> remaining, CommitPlan plan) {
-        TableLayout layout;
-        try {
-            layout = view.getLayout(job.getSpec());
-        } catch (InvalidJobException invalid) {
-            failure = String.valueOf(invalid.getMessage());
-            return;
-        }
+        TableLayout layout = view.getLayout(job.getSpec());
         if (!layout.equals(job.getLayout())) {
             ChangeLayout.Builder change =
                     ChangeLayout.newBuilder().setExpected(job.getLayout()).setLayout(layout);

@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.epochsink</groupId>
+    <artifactId>epochsink-parent</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>epochsink-simulation</artifactId>
+  <description>Deterministic simulation of the production state machines</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-coordinator</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-writer</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,81 @@
+package io.epochsink.simulation;
+
+import io.epochsink.coordinator.node.NodeSettings;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.simulation.runtime.Scheduler;
+import io.epochsink.simulation.store.StoreProfile;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * The sizes, rates and latencies of one run. Every writer process hosts {@code writersPerProcess} writers of each job.
+ *
+ * @param sliceCount per job; a job whose spec has no fixed slice count discovers them
+ * @param recordsPerSecond per job
+ */
+public record Configuration(
+        int nodeCount,
+        int processCount,
+        int writersPerProcess,
+        List<JobSpec> jobs,
+        int sliceCount,
+        double recordsPerSecond,
+        double skew,
+        long maxLogBytes,
+        Duration maxNetworkDelay,
+        StoreProfile store,
+        NodeSettings settings) {
+
+    public int getWriterCapacity() {
+        return processCount * writersPerProcess;
+    }
+
+    /** Returns the highest writer count to which a job can be rescaled and still be complete. */
+    int getMaxWriterCount() {
+        return Math.min(sliceCount, getWriterCapacity());
+    }
+
+    static Configuration drawConfiguration(Scheduler scheduler) {
+        RandomGenerator random = scheduler.getRandom();
+        int processCount = random.nextInt(1, 5);
+        int writersPerProcess = random.nextInt(1, 4);
+        int sliceCount = random.nextInt(1, 14);
+        boolean sharedTable = random.nextBoolean();
+        List<JobSpec> jobs = new ArrayList<>();
+        for (int count = scheduler.drawElement(List.of(1, 1, 2, 3)); jobs.size() < count; ) {
+            int writerCount = random.nextInt(1, Math.min(sliceCount, processCount * writersPerProcess) + 1);
+            jobs.add(JobSpec.newBuilder()
+                    .setName("job" + jobs.size())
+                    .setTable(sharedTable ? "shared" : "table" + jobs.size())
+                    .setWriterCount(writerCount)
+                    .setMinWriterCount(scheduler.drawChance(0.7) ? 1 : random.nextInt(1, writerCount + 1))
+                    .setEpochIntervalMs(scheduler.drawElement(List.of(300, 1_000, 1_000, 2_000)))
+                    .setFixedSliceCount(scheduler.drawChance(0.7) ? sliceCount : 0)
+                    .setMaxSnapshotsPerRequest(scheduler.drawElement(List.of(1, 1, 4)))
+                    .build());
+        }
+        return new Configuration(
+                scheduler.drawElement(List.of(1, 2, 3)),
+                processCount,
+                writersPerProcess,
+                jobs,
+                sliceCount,
+                scheduler.drawElement(List.of(1, 10, 10, 40)),
+                scheduler.drawElement(List.of(1, 3, 100)),
+                scheduler.drawElement(List.of(4 << 10, 16 << 10, 1 << 20)),
+                scheduler.drawDuration(0.5, 60),
+                drawStoreProfile(scheduler),
+                NodeSettings.DEFAULTS);
+    }
+
+    static StoreProfile drawStoreProfile(Scheduler scheduler) {
+        Duration median = scheduler.drawDuration(10, 1_500);
+        return new StoreProfile(
+                median,
+                median.multipliedBy(scheduler.getRandom().nextInt(1, 8)),
+                scheduler.drawChance(0.4),
+                scheduler.drawChance(0.3));
+    }
+}

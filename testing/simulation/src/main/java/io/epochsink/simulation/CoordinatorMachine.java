@@ -1,0 +1,99 @@
+package io.epochsink.simulation;
+
+import io.epochsink.coordinator.node.CoordinatorNode;
+import io.epochsink.coordinator.node.NodeEnvironment;
+import io.epochsink.coordinator.node.NodeObserver;
+import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.coordinator.state.ReplicatedLog;
+import io.epochsink.protocol.v1.ExpireNode;
+import io.epochsink.protocol.v1.NodeState;
+import io.epochsink.protocol.v1.RefusalCode;
+import io.epochsink.protocol.v1.RegisterNode;
+import io.epochsink.protocol.v1.RoundSummary;
+import io.epochsink.simulation.runtime.Network;
+import io.epochsink.simulation.runtime.SimulatedProcess;
+import io.epochsink.simulation.store.SimulatedWarehouse;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a production coordinator node, and stands in for the liveness detection of the Raft layer. */
+final class CoordinatorMachine extends Machine implements NodeObserver {
+    private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
+    private static final Duration NODE_TIMEOUT = Duration.ofSeconds(1);
+
+    private @Nullable CoordinatorNode node;
+    private long lastHeartbeatNanos;
+
+    CoordinatorMachine(World world, String name) {
+        super(world, name);
+        detectFailure();
+    }
+
+    CoordinatorNode getNode() {
+        return Objects.requireNonNull(node);
+    }
+
+    /** Expires the node whether or not it has failed. */
+    void expireNode() {
+        NodeState registered = world.getLog().getState().getNodesMap().get(name);
+        if (registered != null) {
+            world.getLog()
+                    .applyRecord(ClusterTransitions.newRecord()
+                            .setExpireNode(
+                                    ExpireNode.newBuilder().setNodeId(name).setIncarnation(registered.getIncarnation()))
+                            .build());
+        }
+    }
+
+    @Override
+    void startProgram(SimulatedProcess process) {
+        SimulatedLog log = world.getLog();
+        ReplicatedLog client = log.createClient(process);
+        SimulatedWarehouse warehouse =
+                new SimulatedWarehouse(world.scheduler, world.network, process, world.objects, world.tables);
+        NodeState identity = NodeState.newBuilder()
+                .setId(name)
+                .setAddress(name)
+                .setIncarnation(world.createUuid())
+                .build();
+        CoordinatorNode started = new CoordinatorNode(
+                name,
+                identity.getIncarnation(),
+                new NodeEnvironment(process, client, warehouse, world.configuration.settings(), this));
+        node = started;
+        log.addReplica(process, started::onClusterState);
+        sendHeartbeat(process, client, identity);
+    }
+
+    @Override
+    public void onRefusal(String job, RefusalCode code) {
+        world.scheduler.countBranch("refusal: " + code);
+    }
+
+    @Override
+    public void onRoundAligned(String job, RoundSummary round) {
+        world.scheduler.countBranch("round: " + round.getReason().replaceAll("(\\w*\\d[\\w-]*(, )?)+", "N"));
+    }
+
+    private void sendHeartbeat(SimulatedProcess process, ReplicatedLog client, NodeState identity) {
+        if (!world.network.isBlocked(name, Network.LOG) && !world.network.isBlocked(Network.LOG, name)) {
+            lastHeartbeatNanos = world.scheduler.getNowNanos();
+            if (!world.getLog().getState().getNodesMap().containsValue(identity)) {
+                RegisterNode.Builder registration =
+                        RegisterNode.newBuilder().setNode(identity).setProposedClusterUuid(world.createUuid());
+                var unused = client.append(ClusterTransitions.newRecord()
+                        .setRegisterNode(registration)
+                        .build());
+            }
+        }
+        process.schedule(HEARTBEAT_INTERVAL, () -> sendHeartbeat(process, client, identity));
+    }
+
+    private void detectFailure() {
+        if (world.scheduler.getNowNanos() - lastHeartbeatNanos > NODE_TIMEOUT.toNanos()) {
+            expireNode();
+        }
+        world.scheduler.schedule(HEARTBEAT_INTERVAL, this::detectFailure);
+    }
+}

@@ -1,0 +1,31 @@
+package io.epochsink.simulation;
+
+/** The kinds of fault. {@link FaultInjector} applies them. */
+enum Fault {
+    KILL_PROCESS,
+    LOSE_MACHINE,
+    LOSE_POWER_EVERYWHERE,
+    PAUSE_PROCESS,
+    PARTITION,
+    SLOW_NETWORK,
+    SKEW_CLOCK,
+    SUSPECT_NODE,
+    REBALANCE,
+    DAMAGE_DISK,
+    FILL_DISK,
+    DUPLICATE_WRITER_ID,
+    STOP_WRITER,
+    RESCALE,
+    PAUSE_JOB,
+    RESUBMIT_JOB,
+    ADD_SLICE,
+    STORE_OUTAGE,
+    CHANGE_STORE_PROFILE,
+    EXTERNAL_COMMIT,
+    CHANGE_SCHEMA,
+    MAINTENANCE,
+    DELETE_STAGED_FILES,
+    LOSE_COORDINATOR_STATE,
+    RESTORE_COORDINATOR_STATE,
+    ROLL_BACK_TABLE
+}

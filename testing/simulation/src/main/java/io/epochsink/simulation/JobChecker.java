@@ -1,0 +1,222 @@
+package io.epochsink.simulation;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Multimap;
+import io.epochsink.protocol.v1.Align;
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.Report;
+import io.epochsink.protocol.v1.RoundId;
+import io.epochsink.protocol.v1.RoundStatus;
+import io.epochsink.protocol.v1.SliceRange;
+import io.epochsink.protocol.v1.WriterAssignment;
+import io.epochsink.simulation.runtime.Scheduler;
+import io.epochsink.simulation.store.ObjectStore;
+import io.epochsink.simulation.writer.SimulatedSource;
+import io.epochsink.table.api.CompletedEpoch;
+import io.epochsink.writer.SavedEpoch;
+import io.epochsink.writer.SliceWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Checks promises P1 to P8 for one job, at the event that could break each. It compares the table's rows with the
+ * source itself, so it does not rely on the coordinator's validation of reports.
+ */
+final class JobChecker {
+    private final Scheduler scheduler;
+    private final String jobName;
+    private final SimulatedSource source;
+    private final ObjectStore objects;
+    /** The epochs in the table; epoch N is at index N - 1. */
+    private final List<CompletedEpoch> tableEpochs = new ArrayList<>();
+
+    private final Multimap<RoundId, String> recordedMembers = HashMultimap.create();
+    private JobState job = JobState.getDefaultInstance();
+    private long highestRecordedEpoch;
+    private long tableRowCount;
+    private boolean failureExpected;
+    private LongConsumer freshnessRecorder = nanos -> {};
+
+    JobChecker(Scheduler scheduler, String jobName, SimulatedSource source, ObjectStore objects) {
+        this.scheduler = scheduler;
+        this.jobName = jobName;
+        this.source = source;
+        this.objects = objects;
+    }
+
+    SimulatedSource getSource() {
+        return source;
+    }
+
+    long getEpochCount() {
+        return tableEpochs.size();
+    }
+
+    /** Sets what receives, in nanoseconds, the time from each record's arrival until its writer learns it is saved. */
+    void setFreshnessRecorder(LongConsumer recorder) {
+        freshnessRecorder = recorder;
+    }
+
+    /** From now on, the job must stop instead of making progress. */
+    void expectFailure() {
+        failureExpected = !tableEpochs.isEmpty();
+    }
+
+    /** Returns whether every record is saved and the job has all its writers, or it has failed as it should. */
+    boolean hasConverged() {
+        if (failureExpected) {
+            return !job.getFailure().isEmpty();
+        }
+        return tableRowCount == source.getRecordCount()
+                && job.getCommitted().getTotalRowCount() == tableRowCount
+                && job.getRoundStatus() == RoundStatus.ROUND_STATUS_ASSIGNED
+                && job.getMembersCount() == job.getSpec().getWriterCount();
+    }
+
+    String describeProgress() {
+        return "job %s has %d of %d records in the table and %d of %d writers"
+                .formatted(
+                        jobName,
+                        tableRowCount,
+                        source.getRecordCount(),
+                        job.getMembersCount(),
+                        job.getSpec().getWriterCount());
+    }
+
+    void onEpochAdded(Checkpoint checkpoint) {
+        CompletedEpoch epoch = objects.getLedgerEntry(checkpoint.getDigest());
+        long number = checkpoint.getEpoch();
+        check(!failureExpected, () -> "P4: epoch " + number + " was added to a table that lacks an earlier one");
+        check(number == tableEpochs.size() + 1, () -> "P4: epoch " + number + " follows epoch " + tableEpochs.size());
+        List<Integer> reportedSlices = epoch.reports().stream()
+                .flatMap(report -> report.getRangesList().stream())
+                .map(SliceRange::getSlice)
+                .sorted()
+                .toList();
+        check(
+                reportedSlices.equals(IntStream.range(0, checkpoint.getEndOffsetsCount())
+                                .boxed()
+                                .toList())
+                        && epoch.reports().stream()
+                                        .map(Report::getRound)
+                                        .distinct()
+                                        .count()
+                                == 1,
+                () -> "P5: epoch " + number + " has the slices " + reportedSlices + ", or reports of several rounds");
+        List<ObjectStore.Row> expectedRows = new ArrayList<>();
+        for (int slice = 0; slice < checkpoint.getEndOffsetsCount(); slice++) {
+            long start = getEndOffset(tableEpochs.size(), slice);
+            long end = checkpoint.getEndOffsets(slice);
+            check(end >= start, () -> "P2: epoch " + number + " moves a slice back to offset " + end);
+            for (long offset :
+                    source.getRecords(slice).subMap(start, Math.max(start, end)).keySet()) {
+                expectedRows.add(new ObjectStore.Row(slice, offset));
+            }
+        }
+        List<ObjectStore.Row> rows = readRows(epoch);
+        check(
+                rows.equals(expectedRows),
+                () -> "P2, P3: epoch " + number + " adds " + rows + " instead of " + expectedRows);
+        tableEpochs.add(epoch);
+        tableRowCount += rows.size();
+    }
+
+    void onJobState(JobState next) {
+        job = next;
+        Checkpoint committed = job.getCommitted();
+        long number = committed.getEpoch();
+        check(
+                number == 0
+                        || (number <= tableEpochs.size()
+                                && getEpoch(number).checkpoint().equals(committed)),
+                () -> "P1: epoch " + number + " is recorded as committed, and is not in the table");
+        check(
+                job.getPreparedCount() <= 2 * job.getSpec().getMaxSnapshotsPerRequest(),
+                () -> "P7: " + job.getPreparedCount() + " epochs are prepared");
+        check(failureExpected || job.getFailure().isEmpty(), () -> "The job stopped: " + job.getFailure());
+        highestRecordedEpoch = Math.max(highestRecordedEpoch, number);
+        if (job.getRoundStatus() == RoundStatus.ROUND_STATUS_ASSIGNED) {
+            recordedMembers.putAll(job.getRound(), job.getMembersList());
+        }
+    }
+
+    void onAlignSent(Align align) {
+        long previousEpoch = align.getResumeEpoch() - 1;
+        // A deposed coordinator may be out of date, but can still resume only where a committed epoch ended.
+        boolean isCurrent =
+                job.getRound().equals(align.getRound()) && job.getRoundStatus() == RoundStatus.ROUND_STATUS_ASSIGNED;
+        check(
+                isCurrent
+                        ? previousEpoch == job.getCommitted().getEpoch() && job.getPreparedCount() == 0
+                        : previousEpoch <= highestRecordedEpoch,
+                () -> "P6: writers resume at epoch " + align.getResumeEpoch() + ", with epoch "
+                        + job.getCommitted().getEpoch() + " committed and " + job.getPreparedCount() + " prepared");
+        for (WriterAssignment assignment : align.getAssignmentsList()) {
+            check(
+                    recordedMembers.containsEntry(align.getRound(), assignment.getWriterId()),
+                    () -> "P8: writer " + assignment.getWriterId() + " is admitted outside a recorded round");
+            for (int index = 0; index < assignment.getSlicesCount(); index++) {
+                int slice = assignment.getSlices(index);
+                check(
+                        assignment.getResumeOffsets(index) == getEndOffset(previousEpoch, slice),
+                        () -> "P6: slice " + slice + " does not resume where epoch " + previousEpoch + " ended");
+            }
+        }
+    }
+
+    void onSaved(SavedEpoch saved) {
+        long number = saved.epoch();
+        check(number <= highestRecordedEpoch, () -> "P1: epoch " + number + " is announced before it is recorded");
+        for (SliceRange range : saved.ranges()) {
+            check(
+                    range.getEndOffset() == getEndOffset(number, range.getSlice()),
+                    () -> "P2: a writer is told that a range is saved in epoch " + number + ", which has another");
+            source.getRecords(range.getSlice())
+                    .subMap(range.getStartOffset(), range.getEndOffset())
+                    .values()
+                    .forEach(arrivalNanos -> freshnessRecorder.accept(scheduler.getNowNanos() - arrivalNanos));
+        }
+    }
+
+    void checkSavedOffset(SliceWriter slice) {
+        check(
+                slice.getSavedOffset() <= getEndOffset(highestRecordedEpoch, slice.getSlice()),
+                () -> "P1: slice " + slice.getSlice() + " counts as saved up to offset " + slice.getSavedOffset());
+    }
+
+    private List<ObjectStore.Row> readRows(CompletedEpoch epoch) {
+        List<ObjectStore.Row> rows = new ArrayList<>();
+        for (String location : ObjectStore.listFileLocations(epoch)) {
+            objects.findFile(location)
+                    .ifPresentOrElse(
+                            rows::addAll, () -> check(false, () -> "P2: missing file " + location + " is added"));
+        }
+        rows.sort(Comparator.comparingInt(ObjectStore.Row::slice).thenComparingLong(ObjectStore.Row::offset));
+        return rows;
+    }
+
+    /** Returns where the table's epoch ended for {@code slice}, or -1 if the table has no such epoch. */
+    private long getEndOffset(long epoch, int slice) {
+        if (epoch > tableEpochs.size()) {
+            return -1;
+        }
+        Checkpoint checkpoint =
+                epoch == 0 ? Checkpoint.getDefaultInstance() : getEpoch(epoch).checkpoint();
+        return slice < checkpoint.getEndOffsetsCount() ? checkpoint.getEndOffsets(slice) : 0;
+    }
+
+    private CompletedEpoch getEpoch(long number) {
+        return tableEpochs.get((int) number - 1);
+    }
+
+    private void check(boolean condition, Supplier<String> violation) {
+        if (!condition) {
+            scheduler.reportViolation(jobName + ": " + violation.get());
+        }
+    }
+}

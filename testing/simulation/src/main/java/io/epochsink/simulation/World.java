@@ -1,0 +1,179 @@
+package io.epochsink.simulation;
+
+import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.protocol.v1.AlterJob;
+import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.SubmitJob;
+import io.epochsink.simulation.runtime.Network;
+import io.epochsink.simulation.runtime.Scheduler;
+import io.epochsink.simulation.store.ObjectStore;
+import io.epochsink.simulation.store.SimulatedTable;
+import io.epochsink.simulation.writer.SimulatedApplication;
+import io.epochsink.simulation.writer.SimulatedSource;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** All machines and services of one run, wired to the checkers. */
+final class World {
+    /** Longer than the longest exclusion of a writer together with the longest timeout of a stuck epoch. */
+    private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(8);
+
+    private static final Duration WRITER_CHECK_INTERVAL = Duration.ofMillis(500);
+    /** A loss of power can bring back deleted segments, which count until the writer's next alignment. */
+    private static final int MAX_RECOVERED_LOG_FACTOR = 2;
+
+    final Scheduler scheduler;
+    final Configuration configuration;
+    final Network network;
+    final ObjectStore objects = new ObjectStore();
+    final SortedMap<String, SimulatedTable> tables = new TreeMap<>();
+    final SortedMap<String, JobChecker> checkers = new TreeMap<>();
+    final List<CoordinatorMachine> coordinators = new ArrayList<>();
+    final List<WriterMachine> writers = new ArrayList<>();
+    private SimulatedLog log;
+    private double messageFaultProbability;
+
+    World(Scheduler scheduler, Configuration configuration) {
+        this.scheduler = scheduler;
+        this.configuration = configuration;
+        network = new Network(scheduler, configuration.maxNetworkDelay());
+        log = new SimulatedLog(scheduler, network, ClusterTransitions.INITIAL_STATE, this::checkClusterState);
+    }
+
+    /** Starts every machine and source, and submits the jobs. */
+    void start() {
+        for (JobSpec job : configuration.jobs()) {
+            tables.computeIfAbsent(
+                    job.getTable(),
+                    table -> new SimulatedTable(
+                            scheduler,
+                            table,
+                            configuration.store(),
+                            (name, epoch) -> getChecker(name).onEpochAdded(epoch)));
+            SimulatedSource source =
+                    new SimulatedSource(scheduler, configuration.sliceCount(), job.getFixedSliceCount() == 0);
+            source.startProducing(configuration.recordsPerSecond(), configuration.skew());
+            checkers.put(job.getName(), new JobChecker(scheduler, job.getName(), source, objects));
+        }
+        for (int index = 0; index < configuration.nodeCount(); index++) {
+            coordinators.add(new CoordinatorMachine(this, "c" + index));
+        }
+        for (int index = 0; index < configuration.processCount(); index++) {
+            writers.add(new WriterMachine(this, "w" + index, "w" + index));
+        }
+        listMachines().forEach(Machine::startIfStopped);
+        configuration.jobs().forEach(this::submitJob);
+        checkWriters();
+    }
+
+    void runFor(Duration duration) {
+        scheduler.runUntil(() -> false, duration);
+    }
+
+    /** Stops the sources, and reports a violation unless every job then saves all its records with all its writers. */
+    void awaitConvergence() {
+        checkers.values().forEach(checker -> checker.getSource().stopProducing());
+        scheduler.runUntil(this::hasConverged, CONVERGENCE_TIMEOUT);
+        if (!hasConverged()) {
+            scheduler.reportViolation("No progress without faults: "
+                    + checkers.values().stream()
+                            .filter(checker -> !checker.hasConverged())
+                            .map(JobChecker::describeProgress)
+                            .collect(Collectors.joining("; ")));
+        }
+    }
+
+    SimulatedLog getLog() {
+        return log;
+    }
+
+    /** Kills every coordinator, and starts them again with {@code state}. The jobs are submitted again. */
+    void replaceClusterState(ClusterState state) {
+        coordinators.forEach(machine -> machine.kill(true));
+        log.destroy();
+        log = new SimulatedLog(scheduler, network, state, this::checkClusterState);
+        log.setFaultProbability(messageFaultProbability);
+        checkClusterState(state);
+        coordinators.forEach(Machine::startIfStopped);
+        configuration.jobs().forEach(this::submitJob);
+    }
+
+    void submitJob(JobSpec job) {
+        log.applyRecord(ClusterTransitions.newRecord()
+                .setSubmitJob(SubmitJob.newBuilder().setSpec(job).setProposedUuid(createUuid()))
+                .build());
+    }
+
+    void alterJob(AlterJob.Builder alteration) {
+        log.applyRecord(ClusterTransitions.newRecord().setAlterJob(alteration).build());
+    }
+
+    double getMessageFaultProbability() {
+        return messageFaultProbability;
+    }
+
+    /** Sets how often a session message is repeated, a record is lost or repeated, and a commit call misbehaves. */
+    void setMessageFaultProbability(double probability) {
+        messageFaultProbability = probability;
+        log.setFaultProbability(probability);
+        tables.values().forEach(table -> table.setFaultProbability(probability));
+    }
+
+    JobChecker getChecker(String job) {
+        return Objects.requireNonNull(checkers.get(job), job);
+    }
+
+    SimulatedTable getTable(String name) {
+        return Objects.requireNonNull(tables.get(name), name);
+    }
+
+    CoordinatorMachine getCoordinator(String name) {
+        return coordinators.stream()
+                .filter(machine -> machine.name.equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    List<Machine> listMachines() {
+        return Stream.<Machine>concat(coordinators.stream(), writers.stream()).toList();
+    }
+
+    String createUuid() {
+        return Long.toHexString(scheduler.getRandom().nextLong());
+    }
+
+    private boolean hasConverged() {
+        return checkers.values().stream().allMatch(JobChecker::hasConverged);
+    }
+
+    private void checkClusterState(ClusterState state) {
+        checkers.forEach((job, checker) -> {
+            if (state.containsJobs(job)) {
+                checker.onJobState(state.getJobsOrThrow(job));
+            }
+        });
+    }
+
+    /** These values can only be polled. The saved offset never falls, so a violation cannot be missed for long. */
+    private void checkWriters() {
+        for (WriterMachine machine : writers) {
+            for (SimulatedApplication application : machine.getApplications()) {
+                application
+                        .getSlices()
+                        .forEach(getChecker(application.getWriter().getJobName())::checkSavedOffset);
+                long logBytes = application.getWriter().getStatistics().logBytes();
+                if (logBytes > configuration.maxLogBytes() * MAX_RECOVERED_LOG_FACTOR) {
+                    scheduler.reportViolation("P7: a log of " + machine.name + " has " + logBytes + " bytes");
+                }
+            }
+        }
+        scheduler.schedule(WRITER_CHECK_INTERVAL, this::checkWriters);
+    }
+}

@@ -1,0 +1,69 @@
+package io.epochsink.simulation;
+
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.simulation.runtime.SimulatedProcess;
+import io.epochsink.simulation.writer.SimulatedApplication;
+import io.epochsink.simulation.writer.SimulatedDisk;
+import io.epochsink.simulation.writer.SimulatedStager;
+import io.epochsink.writer.WriterClient;
+import io.epochsink.writer.WriterEnvironment;
+import io.epochsink.writer.session.SessionContext;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Runs a production writer client, with writers of every job. */
+final class WriterMachine extends Machine {
+    private final String writerIdPrefix;
+    private final Map<String, SimulatedDisk> disks = new TreeMap<>();
+    private final List<SimulatedApplication> applications = new ArrayList<>();
+
+    WriterMachine(World world, String name, String writerIdPrefix) {
+        super(world, name);
+        this.writerIdPrefix = writerIdPrefix;
+    }
+
+    Collection<SimulatedDisk> getDisks() {
+        return disks.values();
+    }
+
+    List<SimulatedApplication> getApplications() {
+        return applications;
+    }
+
+    @Override
+    void startProgram(SimulatedProcess process) {
+        SessionContext session = new SessionContext(
+                process,
+                (address, listener) -> new SimulatedStream(world, this, world.getCoordinator(address), listener),
+                new SimulatedStager(world.scheduler, world.network, name, world.objects),
+                process,
+                world.scheduler.splitRandom());
+        WriterEnvironment environment = new WriterEnvironment(
+                session,
+                (job, writerId) ->
+                        disks.computeIfAbsent(job + "/" + writerId, key -> new SimulatedDisk(world.scheduler)),
+                process,
+                process,
+                () -> {});
+        List<String> seeds = world.scheduler.drawChance(0.5)
+                ? world.coordinators.stream().map(machine -> machine.name).toList()
+                : List.of(world.scheduler.drawElement(world.coordinators).name);
+        WriterClient client = WriterClient.create(environment, seeds, world.configuration.maxLogBytes(), name);
+        applications.clear();
+        for (JobSpec job : world.configuration.jobs()) {
+            JobChecker checker = world.getChecker(job.getName());
+            for (int index = 0; index < world.configuration.writersPerProcess(); index++) {
+                applications.add(new SimulatedApplication(
+                        process,
+                        client,
+                        job.getName(),
+                        writerIdPrefix + "-" + index,
+                        checker.getSource(),
+                        checker::onSaved));
+            }
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Simulated time, processes and networking. */
+package io.epochsink.simulation.runtime;

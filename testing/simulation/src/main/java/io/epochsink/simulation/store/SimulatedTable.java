@@ -1,0 +1,183 @@
+package io.epochsink.simulation.store;
+
+import com.google.protobuf.ByteString;
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.simulation.runtime.Scheduler;
+import io.epochsink.simulation.runtime.SimulatedProcess;
+import io.epochsink.table.api.CallOutcome;
+import io.epochsink.table.api.CommitBatch;
+import io.epochsink.table.api.CommitRequest;
+import io.epochsink.table.api.Watermark;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * One table in a compare-and-swap catalog. Like a real one it compares only the head of the branch: it does not look at
+ * watermarks, never deduplicates, and goes on with a call whose caller has died.
+ */
+public final class SimulatedTable {
+    /** A request, with the process that built it. */
+    record Request(long baseSnapshotId, CommitBatch batch, SimulatedProcess sender) implements CommitRequest {
+        @Override
+        public String getOperationId() {
+            return Long.toString(baseSnapshotId);
+        }
+    }
+
+    private static final List<CallOutcome> ERRORS = List.of(
+            new CallOutcome.Conflict(),
+            new CallOutcome.Throttled(Duration.ofSeconds(1)),
+            new CallOutcome.Failed("simulated error"));
+
+    private final Scheduler scheduler;
+    private final RandomGenerator latencyRandom;
+    private final BiConsumer<String, Checkpoint> onEpochAdded;
+    private StoreProfile profile;
+    private TableState state;
+    private double faultProbability;
+    private long freeNanos;
+    private long nextSnapshotId = 1;
+    private long callCount;
+    private boolean maintenancePending;
+
+    /** {@code onEpochAdded} receives the job name and checkpoint of each epoch that a snapshot adds. */
+    public SimulatedTable(
+            Scheduler scheduler, String name, StoreProfile profile, BiConsumer<String, Checkpoint> onEpochAdded) {
+        this.scheduler = scheduler;
+        this.profile = profile;
+        this.onEpochAdded = onEpochAdded;
+        latencyRandom = scheduler.splitRandom();
+        state = new TableState(name, -1, false, 0, Map.of());
+    }
+
+    public TableState getState() {
+        return state;
+    }
+
+    public long getCallCount() {
+        return callCount;
+    }
+
+    public void setProfile(StoreProfile profile) {
+        this.profile = profile;
+    }
+
+    /** Sets the probability of each of: a very late request, a lost request, a wrong reply, a lost reply. */
+    public void setFaultProbability(double probability) {
+        faultProbability = probability;
+    }
+
+    public void requestMaintenance() {
+        maintenancePending = true;
+    }
+
+    public void changeSchema() {
+        state = new TableState(
+                state.name(), state.headSnapshotId(), state.headExternal(), state.schemaId() + 1, state.watermarks());
+    }
+
+    /** Makes one commit call as another client would, on the current head, and passes on whether it was applied. */
+    public void commitExternally(Consumer<Boolean> onReply) {
+        long baseSnapshotId = state.headSnapshotId();
+        boolean[] applied = {false};
+        serveCall(
+                () -> {
+                    applied[0] = state.headSnapshotId() == baseSnapshotId;
+                    if (applied[0]) {
+                        addSnapshot(true, state.watermarks());
+                    }
+                },
+                () -> onReply.accept(applied[0]));
+    }
+
+    /** Moves the branch to before every job's last epoch. As in Iceberg, the watermarks stay. */
+    public void rollBack() {
+        Map<String, Watermark> watermarks = new HashMap<>(state.watermarks());
+        watermarks.replaceAll((job, watermark) -> new Watermark(
+                watermark.jobUuid(), watermark.epoch(), watermark.digest(), "", Math.max(0, watermark.epoch() - 1)));
+        addSnapshot(true, watermarks);
+    }
+
+    boolean hasPendingMaintenance() {
+        return maintenancePending;
+    }
+
+    void receiveCall(Request request, Consumer<CallOutcome> reply) {
+        callCount++;
+        if (scheduler.drawChance(faultProbability)) {
+            scheduler.countBranch("request held in the catalog");
+            scheduler.schedule(scheduler.drawDuration(500, 20_000), () -> applyRequest(request));
+            reply.accept(scheduler.drawElement(ERRORS));
+            return;
+        }
+        boolean dropped = scheduler.drawChance(faultProbability);
+        boolean[] applied = {false};
+        serveCall(() -> applied[0] = !dropped && applyRequest(request), () -> {
+            if (dropped) {
+                scheduler.countBranch("request acknowledged and not applied");
+                reply.accept(new CallOutcome.Acknowledged());
+            } else if (scheduler.drawChance(faultProbability)) {
+                scheduler.countBranch(applied[0] ? "request applied and answered with an error" : "request failed");
+                reply.accept(scheduler.drawElement(ERRORS));
+            } else if (!scheduler.drawChance(faultProbability)) {
+                reply.accept(applied[0] ? new CallOutcome.Acknowledged() : new CallOutcome.Conflict());
+            }
+        });
+    }
+
+    private void serveCall(Runnable swap, Runnable reply) {
+        long latencyNanos = profile.drawLatency(latencyRandom).toNanos();
+        double swapFraction = latencyRandom.nextDouble();
+        long waitNanos = profile.serialized() ? Math.max(0, freeNanos - scheduler.getNowNanos()) : 0;
+        freeNanos = scheduler.getNowNanos() + waitNanos + latencyNanos;
+        long swapNanos = profile.swapsLast() ? latencyNanos : (long) (swapFraction * latencyNanos);
+        scheduler.schedule(Duration.ofNanos(waitNanos + swapNanos), swap);
+        scheduler.schedule(Duration.ofNanos(waitNanos + latencyNanos), reply);
+    }
+
+    private boolean applyRequest(Request request) {
+        if (request.baseSnapshotId() != state.headSnapshotId()) {
+            scheduler.countBranch("request lost the compare-and-swap");
+            return false;
+        }
+        if (!request.sender().isAlive()) {
+            scheduler.countBranch("request applied after its committer died");
+        }
+        Map<String, Watermark> watermarks = new HashMap<>(state.watermarks());
+        if (request.batch() instanceof CommitBatch.Fence fence) {
+            fence.newJobUuids()
+                    .forEach((job, uuid) -> watermarks.put(job, new Watermark(uuid, 0, ByteString.EMPTY, "", 0)));
+        } else if (request.batch() instanceof CommitBatch.Epochs epochs) {
+            epochs.jobs().forEach(job -> addEpochs(job, watermarks));
+        } else {
+            scheduler.countBranch("maintenance applied");
+            maintenancePending = false;
+        }
+        addSnapshot(false, watermarks);
+        return true;
+    }
+
+    private void addEpochs(CommitBatch.JobEpochs job, Map<String, Watermark> watermarks) {
+        if (job.epochs().size() > 1) {
+            scheduler.countBranch("chain of snapshots applied");
+        }
+        for (PreparedEpoch epoch : job.epochs()) {
+            Checkpoint checkpoint = epoch.getCheckpoint();
+            onEpochAdded.accept(job.job(), checkpoint);
+            watermarks.put(
+                    job.job(),
+                    new Watermark(
+                            job.jobUuid(), checkpoint.getEpoch(), checkpoint.getDigest(), "", checkpoint.getEpoch()));
+        }
+    }
+
+    private void addSnapshot(boolean external, Map<String, Watermark> watermarks) {
+        state = new TableState(state.name(), nextSnapshotId++, external, state.schemaId(), Map.copyOf(watermarks));
+    }
+}

@@ -1,0 +1,37 @@
+package io.epochsink.simulation.store;
+
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.table.api.TableView;
+import io.epochsink.table.api.Watermark;
+import java.util.Map;
+import java.util.Optional;
+
+/** One version of a simulated table's metadata. */
+public record TableState(
+        String name, long headSnapshotId, boolean headExternal, int schemaId, Map<String, Watermark> watermarks)
+        implements TableView {
+    @Override
+    public long getHeadSnapshotId() {
+        return headSnapshotId;
+    }
+
+    @Override
+    public boolean isHeadExternal() {
+        return headExternal;
+    }
+
+    @Override
+    public Optional<Watermark> findWatermark(String job) {
+        return Optional.ofNullable(watermarks.get(job));
+    }
+
+    @Override
+    public TableLayout getLayout(JobSpec spec) {
+        return TableLayout.newBuilder()
+                .setTableUuid(name)
+                .setSchemaJson(Integer.toString(schemaId))
+                .setDataLocation(name)
+                .build();
+    }
+}

@@ -1,0 +1,71 @@
+package io.epochsink.simulation.writer;
+
+import io.epochsink.protocol.v1.Slice;
+import io.epochsink.simulation.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** A job's replayable input: for each slice, the arrival time of the record at each offset. Offsets have holes. */
+public final class SimulatedSource {
+    private final Scheduler scheduler;
+    private final boolean discovered;
+    private final List<NavigableMap<Long, Long>> arrivalNanosBySlice = new ArrayList<>();
+    private boolean stopped;
+    private long recordCount;
+
+    /** A {@code discovered} source has named slices, which writers report to the coordinator. */
+    public SimulatedSource(Scheduler scheduler, int sliceCount, boolean discovered) {
+        this.scheduler = scheduler;
+        this.discovered = discovered;
+        IntStream.range(0, sliceCount).forEach(slice -> arrivalNanosBySlice.add(new TreeMap<>()));
+    }
+
+    /** Starts Poisson arrivals. With {@code skew} 1 the slices are equally busy; above, the first ones are busier. */
+    public void startProducing(double recordsPerSecond, double skew) {
+        double delaySeconds = scheduler.getRandom().nextExponential() / recordsPerSecond;
+        scheduler.schedule(Duration.ofNanos((long) (delaySeconds * 1e9)), () -> {
+            if (!stopped) {
+                NavigableMap<Long, Long> slice = getRecords(
+                        (int) (Math.pow(scheduler.getRandom().nextDouble(), skew) * arrivalNanosBySlice.size()));
+                long nextOffset = slice.isEmpty() ? 0 : slice.lastKey() + 1;
+                slice.put(nextOffset + (scheduler.drawChance(0.1) ? 3 : 0), scheduler.getNowNanos());
+                recordCount++;
+                startProducing(recordsPerSecond, skew);
+            }
+        });
+    }
+
+    public void stopProducing() {
+        stopped = true;
+    }
+
+    public void addSlice() {
+        if (discovered) {
+            arrivalNanosBySlice.add(new TreeMap<>());
+        }
+    }
+
+    public long getRecordCount() {
+        return recordCount;
+    }
+
+    /** Returns the arrival time by offset. */
+    public NavigableMap<Long, Long> getRecords(int slice) {
+        return arrivalNanosBySlice.get(slice);
+    }
+
+    /** Returns all slices if the job knows fewer, and none otherwise. Each is named by its index. */
+    List<Slice> discoverSlices(int knownSliceCount) {
+        if (!discovered || knownSliceCount == arrivalNanosBySlice.size()) {
+            return List.of();
+        }
+        return IntStream.range(0, arrivalNanosBySlice.size())
+                .mapToObj(slice ->
+                        Slice.newBuilder().setName(Integer.toString(slice)).build())
+                .toList();
+    }
+}

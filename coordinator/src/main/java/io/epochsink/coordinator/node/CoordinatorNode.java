@@ -69,7 +69,7 @@ public final class CoordinatorNode {
             }
         }
         jobsByTable.forEach((table, jobs) -> {
-            updateCommitter(table, state.getTablesOrThrow(table), jobs);
+            updateCommitter(table, state.getTablesOrDefault(table, Ownership.getDefaultInstance()), jobs);
             jobs.forEach(job -> updateCoordinator(state.getClusterUuid(), job, jobs.size() > 1));
         });
         Routing previous = routing;

@@ -1,0 +1,94 @@
+"""PyIceberg reads and alters a table while its job runs."""
+
+from datetime import datetime, timedelta
+
+from pyiceberg.table import Table
+from pyiceberg.types import StringType
+
+from cluster import JOB, Cluster, Row, get_watermark, wait_until
+from feeder import COLUMNS, DEPOT_COUNT, ROWS_PER_HOUR, START_TIME, Feeder, assert_prefixes, create_row
+
+
+def read_whole_epochs(table: Table) -> list[Row]:
+    """Read one version of the table, and assert that it holds exactly the epochs that its watermark counts."""
+    rows: list[Row] = table.scan().to_arrow().to_pylist()
+    assert len(rows) == get_watermark(table)["row_count"]
+    assert_prefixes((row["depot"], row["sequence"]) for row in rows)
+    return rows
+
+
+def test_reads_and_prunes_during_ingestion(cluster: Cluster) -> None:
+    with Feeder(cluster) as feeder:
+        cluster.start(cluster.write_job(COLUMNS, partition_by=["hour(event_time)"]))
+        row_count = 0
+        while row_count < 3 * ROWS_PER_HOUR * DEPOT_COUNT:
+            table = cluster.wait_for_rows(row_count + 1)
+            row_count = len(read_whole_epochs(table))
+        assert row_count <= feeder.row_count + ROWS_PER_HOUR
+
+    table = cluster.wait_for_rows(feeder.row_count)
+    file_count = len(list(table.scan().plan_files()))
+    hour_scan = table.scan(f"event_time < '{(START_TIME + timedelta(hours=1)).isoformat()}'")
+    assert len({task.file.partition[0] for task in hour_scan.plan_files()}) == 1
+    assert hour_scan.to_arrow().num_rows == ROWS_PER_HOUR * DEPOT_COUNT
+    sequence_scan = table.scan("sequence = 7")
+    assert len(list(sequence_scan.plan_files())) <= DEPOT_COUNT < file_count
+    assert sequence_scan.to_arrow().num_rows == DEPOT_COUNT
+
+
+def test_follows_an_added_column_and_a_changed_partition_spec(cluster: Cluster) -> None:
+    with Feeder(cluster) as feeder:
+        cluster.start(cluster.write_job(COLUMNS))
+        table = cluster.wait_for_rows(feeder.row_count)
+        earlier_round = cluster.get_status()["round"]
+        with table.update_schema() as schema:
+            schema.add_column("carrier", StringType())
+
+        def has_realigned() -> bool:
+            status = cluster.get_status()
+            return bool(status["round"] > earlier_round and status["phase"] == "running")
+
+        wait_until(has_realigned, "the writers have the new schema")
+        cluster.append_rows("depot-0-extra.jsonl", [create_row(DEPOT_COUNT, 0) | {"carrier": "rail"}])
+        with table.refresh().update_spec() as spec:
+            spec.add_identity("depot")
+
+        def has_both_specs() -> bool:
+            read_whole_epochs(table.refresh())
+            return {task.file.spec_id for task in table.scan().plan_files()} == {0, 1}
+
+        wait_until(has_both_specs, "the table has files of both partition specs")
+
+    table = cluster.wait_for_rows(feeder.row_count + 1)
+    assert len(read_whole_epochs(table)) == feeder.row_count + 1
+    assert table.scan("carrier = 'rail'").to_arrow()["depot"].to_pylist() == [DEPOT_COUNT]
+    assert table.scan("depot = 1").to_arrow().num_rows == feeder.next_sequence
+
+
+def get_source_time(table: Table) -> datetime | None:
+    source_time = get_watermark(table).get("source_time")
+    return datetime.fromisoformat(source_time) if source_time else None
+
+
+def test_publishes_the_source_time_of_the_slowest_slice(cluster: Cluster) -> None:
+    cluster.append_rows("fast.jsonl", [create_row(0, 5 * ROWS_PER_HOUR)])
+    cluster.append_rows("slow.jsonl", [create_row(1, 2 * ROWS_PER_HOUR), create_row(1, ROWS_PER_HOUR)])
+    cluster.start(cluster.write_job(COLUMNS, event_time_column="event_time"))
+    assert get_source_time(cluster.wait_for_rows(3)) == START_TIME + timedelta(hours=2)
+
+    cluster.append_rows("slow.jsonl", [create_row(1, 9 * ROWS_PER_HOUR)])
+    table = cluster.wait_for_rows(4)
+    assert get_source_time(table) == START_TIME + timedelta(hours=5)
+    summaries = [snapshot.summary for snapshot in table.snapshots() if snapshot.summary]
+    assert "2027-01-07T05:00:00Z" in [summary[f"epochsink.source-time.{JOB}"] for summary in summaries]
+
+
+def test_ignores_an_idle_slice_in_the_source_time(cluster: Cluster) -> None:
+    cluster.append_rows("idle.jsonl", [create_row(DEPOT_COUNT, 0)])
+    with Feeder(cluster):
+        cluster.start(cluster.write_job(COLUMNS, event_time_column="event_time", idle_slice_timeout="2s"))
+        table = cluster.load_table()
+        wait_until(lambda: (get_source_time(table.refresh()) or START_TIME) > START_TIME, "the source time advances")
+        source_time = get_source_time(table)
+        rows = read_whole_epochs(table)
+    assert source_time in {row["event_time"] for row in rows if row["depot"] < DEPOT_COUNT}

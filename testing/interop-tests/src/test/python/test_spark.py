@@ -1,0 +1,116 @@
+"""Spark reads and corrects a table while its job runs."""
+
+import os
+import re
+from collections.abc import Iterator
+from dataclasses import dataclass
+from datetime import timedelta
+
+import pytest
+from pyspark.sql import Row, SparkSession
+
+from cluster import REPOSITORY, TABLE, Cluster
+from feeder import COLUMNS, DEPOT_COUNT, ROWS_PER_HOUR, START_TIME, Feeder, assert_prefixes
+
+EVENTS = f"lake.{TABLE}"
+ROWS_PER_TABLE_HOUR = ROWS_PER_HOUR * DEPOT_COUNT
+
+
+@dataclass
+class Ingestion:
+    cluster: Cluster
+    feeder: Feeder
+    spark: SparkSession
+
+    def run_query(self, query: str) -> list[Row]:
+        return self.spark.sql(query).collect()
+
+    def wait_for_appended_rows(self) -> None:
+        self.cluster.wait_for_rows(self.feeder.row_count + 1)
+
+
+def start_spark(cluster: Cluster) -> SparkSession:
+    os.environ["SPARK_LOCAL_IP"] = "127.0.0.1"
+    jars = sorted((REPOSITORY / "testing/interop-tests/target/spark-jars").glob("*.jar"))
+    catalog = cluster.read_cluster_file()["catalog"]
+    catalog |= {"client.region": catalog["s3.region"], "s3.path-style-access": "true", "cache-enabled": "false"}
+    settings = {
+        "spark.driver.extraClassPath": os.pathsep.join(map(str, jars)),
+        "spark.driver.host": "127.0.0.1",
+        "spark.ui.enabled": "false",
+        "spark.sql.adaptive.enabled": "false",
+        "spark.sql.shuffle.partitions": "2",
+        "spark.sql.session.timeZone": "UTC",
+        "spark.sql.warehouse.dir": str(cluster.directory / "spark"),
+        "spark.sql.extensions": "org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions",
+        "spark.sql.catalog.lake": "org.apache.iceberg.spark.SparkCatalog",
+    } | {f"spark.sql.catalog.lake.{key}": value for key, value in catalog.items()}
+    return SparkSession.builder.master("local[2]").config(map=dict(settings)).getOrCreate()
+
+
+@pytest.fixture(scope="module")
+def ingestion(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Ingestion]:
+    """One job for all tests. They correct only rows of the first hour, and expect the later hours to be unchanged."""
+    cluster = Cluster(tmp_path_factory.mktemp("spark"))
+    try:
+        with Feeder(cluster) as feeder:
+            cluster.start(cluster.write_job(COLUMNS, partition_by=["hour(event_time)"], event_time_column="event_time"))
+            with start_spark(cluster) as spark:
+                cluster.wait_for_rows(4 * ROWS_PER_TABLE_HOUR)
+                yield Ingestion(cluster, feeder, spark)
+    finally:
+        cluster.stop()
+
+
+def test_reads_a_prefix_of_each_slice(ingestion: Ingestion) -> None:
+    row_counts = []
+    for _ in range(3):
+        rows = ingestion.run_query(f"SELECT depot, sequence FROM {EVENTS} WHERE sequence >= {ROWS_PER_HOUR}")
+        assert_prefixes((row.depot, row.sequence - ROWS_PER_HOUR) for row in rows)
+        row_counts.append(len(rows))
+        ingestion.wait_for_appended_rows()
+    assert row_counts[0] < row_counts[1] < row_counts[2]
+
+
+@pytest.mark.parametrize(
+    ("condition", "expected_row_count", "skip_metric"),
+    [
+        ("event_time >= '2027-01-07 01:00' AND event_time < '2027-01-07 02:00'", ROWS_PER_TABLE_HOUR, "DataManifests"),
+        (f"sequence = {ROWS_PER_HOUR + 7}", DEPOT_COUNT, "DataFiles"),
+    ],
+    ids=["partition", "statistics"],
+)
+def test_prunes_files(ingestion: Ingestion, condition: str, expected_row_count: int, skip_metric: str) -> None:
+    frame = ingestion.spark.sql(f"SELECT * FROM {EVENTS} WHERE {condition}")
+    assert len(frame.collect()) == expected_row_count
+    metrics = frame._jdf.queryExecution().executedPlan().collectLeaves().head().metrics()
+    matching_files = ingestion.run_query(f"SELECT DISTINCT _file FROM {EVENTS} WHERE {condition}")
+    assert metrics.apply("resultDataFiles").value() == len(matching_files)
+    assert metrics.apply(f"skipped{skip_metric}").value() > 0
+
+
+def test_documented_query_returns_only_complete_hours(ingestion: Ingestion) -> None:
+    page = (REPOSITORY / "docs/reading-tables.md").read_text().split("## Is this hour complete?")[1]
+    script = re.findall(r"```sql\n(.*?);\n```", page, re.DOTALL)[0]
+    *_, hours = (ingestion.run_query(statement) for statement in script.split(";\n"))
+
+    assert len(hours) >= 3
+    assert [row.hour.timestamp() for row in hours] == [
+        (START_TIME + timedelta(hours=index)).timestamp() for index in range(len(hours))
+    ]
+    assert {row.amount_cents for row in hours[1:]} == {100 * ROWS_PER_TABLE_HOUR}
+
+
+@pytest.mark.parametrize(("mode", "depot"), [("copy-on-write", 0), ("merge-on-read", 1)])
+def test_lands_a_correction(ingestion: Ingestion, mode: str, depot: int) -> None:
+    properties = f"'write.delete.mode' = '{mode}', 'write.update.mode' = '{mode}'"
+    ingestion.run_query(f"ALTER TABLE {EVENTS} SET TBLPROPERTIES ({properties})")
+    ingestion.run_query(f"DELETE FROM {EVENTS} WHERE depot = {depot} AND sequence = 3")
+    ingestion.run_query(f"UPDATE {EVENTS} SET amount_cents = 55 WHERE depot = {depot} AND sequence = 4")
+    ingestion.wait_for_appended_rows()
+
+    rows = ingestion.run_query(f"SELECT sequence, amount_cents FROM {EVENTS} WHERE depot = {depot} ORDER BY sequence")
+    assert [row.sequence for row in rows] == [sequence for sequence in range(len(rows) + 1) if sequence != 3]
+    assert [tuple(row) for row in rows if row.amount_cents != 100] == [(4, 55)]
+    scan = ingestion.cluster.load_table().scan(f"depot = {depot} and sequence < 5")
+    assert scan.to_arrow().sort_by("sequence")["amount_cents"].to_pylist() == [100, 100, 100, 55]

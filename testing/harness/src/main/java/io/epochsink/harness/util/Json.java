@@ -25,7 +25,7 @@ public final class Json {
     public static final ObjectMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
-            .disable(MapperFeature.AUTO_DETECT_GETTERS, MapperFeature.AUTO_DETECT_IS_GETTERS)
+            .enable(MapperFeature.REQUIRE_SETTERS_FOR_GETTERS)
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
             .configure(EnumFeature.WRITE_ENUMS_TO_LOWERCASE, true)
             .defaultPropertyInclusion(

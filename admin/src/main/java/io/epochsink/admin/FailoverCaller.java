@@ -24,7 +24,8 @@ import javax.net.ssl.SSLException;
 
 /** Repeats an idempotent call on the seed addresses in turn, until one node answers it. Thread-safe. */
 final class FailoverCaller implements AutoCloseable {
-    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+    private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
+    private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(500);
 
     private final List<String> addresses;
     private final TransportSecurity security;
@@ -45,6 +46,7 @@ final class FailoverCaller implements AutoCloseable {
     <T> T call(Duration timeout, Duration attemptTimeout, Function<AdminBlockingStub, T> method) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         Map<String, String> failures = new LinkedHashMap<>();
+        Duration retryDelay = MIN_RETRY_DELAY;
         while (true) {
             int firstIndex = preferredIndex;
             int handshakeFailureCount = 0;
@@ -72,7 +74,8 @@ final class FailoverCaller implements AutoCloseable {
                         Status.Code.UNAUTHENTICATED, "TLS handshake failed: " + formatFailures(failures));
             }
             attemptTimeout = Comparators.min(timeout, attemptTimeout.multipliedBy(2));
-            Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
+            Uninterruptibles.sleepUninterruptibly(retryDelay);
+ retryDelay = Comparators.min(MAX_RETRY_DELAY, retryDelay.multipliedBy(2));
         }
     }
 

@@ -17,9 +17,12 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Validates a submitted job against its table before recording it, so that a refused job leaves nothing to delete. */
 final class JobSubmitter {
+    private static final Logger LOG = LoggerFactory.getLogger(JobSubmitter.class);
     /** A spec is part of every Align and of every snapshot of the replicated state. */
     private static final int MAX_SPEC_BYTES = 1 << 20;
     /** Below the client's timeout for one attempt, so that the client learns the cause. */
@@ -71,6 +74,7 @@ final class JobSubmitter {
         if (error instanceof InvalidJobException) {
             return Status.FAILED_PRECONDITION.withDescription(error.getMessage());
         }
+        LOG.debug("Cannot create or load table {}", table, error);
         String cause =
                 error instanceof TimeoutException ? "the catalog does not answer" : ErrorMessages.describeError(error);
         return Status.UNAVAILABLE.withDescription("cannot create or load table " + table + ": " + cause);

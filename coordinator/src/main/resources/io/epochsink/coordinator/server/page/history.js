@@ -1,0 +1,37 @@
+// A job's saved epochs and rounds. Its owner forgets them when the job moves, so the page keeps what it has seen.
+import { getSavedUnixMillis } from "./health.js";
+
+const MAX_EPOCHS = 1_200;
+const MAX_ROUNDS = 100;
+
+export class JobHistory {
+  #jobUuid = null;
+  #epochs = new Map();
+  #rounds = new Map();
+
+  addStatus(job) {
+    if (job.job_uuid !== this.#jobUuid) {
+      this.#jobUuid = job.job_uuid;
+      this.#epochs.clear();
+      this.#rounds.clear();
+    }
+    job.recent_epochs.forEach((epoch) => this.#epochs.set(epoch.epoch, epoch));
+    job.recent_rounds.forEach((round) => this.#rounds.set(`${round.round.term}/${round.round.number}`, round));
+    removeOldest(this.#epochs, MAX_EPOCHS);
+    removeOldest(this.#rounds, MAX_ROUNDS);
+  }
+
+  /** The epochs saved at or after `startMillis`, oldest first. */
+  getEpochs(startMillis) {
+    return [...this.#epochs.values()].filter((epoch) => getSavedUnixMillis(epoch) >= startMillis);
+  }
+
+  /** Oldest first. */
+  getRounds() {
+    return [...this.#rounds.values()];
+  }
+}
+
+function removeOldest(map, maxSize) {
+  [...map.keys()].slice(0, -maxSize).forEach((key) => map.delete(key));
+}

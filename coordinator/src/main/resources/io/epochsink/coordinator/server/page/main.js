@@ -1,0 +1,79 @@
+// Polls the coordinator, and shows the view that the URL's fragment selects: "#/" or "#/jobs/NAME".
+import { updateChildren } from "./dom.js";
+import { formatTime } from "./format.js";
+import { JobHistory } from "./history.js";
+import { renderJob } from "./job.js";
+import { renderOverview } from "./overview.js";
+
+const POLL_INTERVAL_MILLIS = 1_000;
+const REQUEST_TIMEOUT_MILLIS = 5_000;
+/** The horizontal padding of the content and of a card, as in style.css. */
+const CHART_INSET_PIXELS = 82;
+
+const content = document.getElementById("content");
+const errorBanner = document.getElementById("error");
+const tooltip = document.getElementById("tooltip");
+let currentView = null;
+
+function openView() {
+  const jobName = /^#\/jobs\/([\w.-]+)$/.exec(location.hash)?.[1];
+  currentView = { jobName, history: new JobHistory() };
+  document.title = jobName ? `${jobName} · epochsink` : "epochsink";
+  document.getElementById("breadcrumb").textContent = jobName ?? "";
+  content.replaceChildren();
+  pollStatus(currentView);
+}
+
+async function pollStatus(view) {
+  while (view === currentView) {
+    const result = await fetchStatus(view.jobName ? `api/jobs/${view.jobName}` : "api/cluster");
+    if (view === currentView) {
+      showResult(view, result);
+    }
+    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MILLIS));
+  }
+}
+
+/** Returns either `status` and the coordinator's `nowMillis`, or `error`. */
+async function fetchStatus(path) {
+  try {
+    const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
+    if (!response.ok) {
+      return { error: `The coordinator answered: ${await response.text()}` };
+    }
+    // The header is truncated to whole seconds, so this is its upper bound.
+    return { status: await response.json(), nowMillis: Date.parse(response.headers.get("Date")) + 1_000 };
+  } catch {
+    return { error: "This coordinator does not answer. Anything shown below is out of date; try another node." };
+  }
+}
+
+function showResult(view, { status, nowMillis, error }) {
+  errorBanner.hidden = !error;
+  errorBanner.textContent = error ?? "";
+  document.body.classList.toggle("stale", Boolean(error));
+  if (error) {
+    return;
+  }
+  document.getElementById("connection").textContent = `updated ${formatTime(nowMillis)} UTC`;
+  if (view.jobName) {
+    view.history.addStatus(status);
+    updateChildren(content, renderJob(status, view.history, nowMillis, content.clientWidth - CHART_INSET_PIXELS));
+  } else {
+    updateChildren(content, renderOverview(status));
+  }
+}
+
+function showTooltip(event) {
+  const text = event.target.closest?.("[data-tooltip]")?.dataset.tooltip;
+  tooltip.hidden = !text;
+  if (text) {
+    tooltip.textContent = text;
+    tooltip.style.left = `${Math.max(0, Math.min(event.clientX + 14, innerWidth - tooltip.offsetWidth - 20))}px`;
+    tooltip.style.top = `${Math.max(0, event.clientY - tooltip.offsetHeight - 10)}px`;
+  }
+}
+
+addEventListener("hashchange", openView);
+addEventListener("pointermove", showTooltip);
+openView();

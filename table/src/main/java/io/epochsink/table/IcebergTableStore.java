@@ -20,7 +20,10 @@ import io.epochsink.table.commit.PinnedRequest;
 import io.epochsink.table.commit.RequestBuilder;
 import io.epochsink.table.commit.StagedFileVerifier;
 import io.epochsink.table.commit.TableClient;
+import io.epochsink.table.deadletter.DeadLetterPublisher;
 import io.epochsink.table.ledger.PositionReader;
+import io.epochsink.table.maintenance.MaintenanceResources;
+import io.epochsink.table.maintenance.TableMaintenance;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -30,17 +33,28 @@ final class IcebergTableStore implements TableStore {
     private final ObjectStorage storage;
     private final BlockingCalls calls;
     private final StagedFileVerifier verifier;
+    private final DeadLetterPublisher deadLetters;
+    private final TableMaintenance maintenance;
 
-    IcebergTableStore(String table, CatalogClient catalog, ObjectStorage storage, BlockingCalls calls) {
-        this.storage = storage;
+    IcebergTableStore(String table, CatalogClient catalog, BlockingCalls calls, MaintenanceResources resources) {
+        storage = resources.storage();
         this.calls = calls;
         client = new TableClient(catalog, storage, table);
         verifier = new StagedFileVerifier(storage, calls);
+        deadLetters = new DeadLetterPublisher(catalog, client, resources);
+        maintenance = new TableMaintenance(client, resources, deadLetters::getFirstNeededEpoch);
     }
 
     @Override
     public CompletableFuture<TableView> loadTable() {
-        return calls.submitCall(client::loadTable);
+        return calls.submitCall(() -> {
+            TableView view = client.loadTable();
+            if (view instanceof LoadedTable table) {
+                maintenance.observeView(table);
+                deadLetters.observeMainTable(table);
+            }
+            return view;
+        });
     }
 
     @Override
@@ -67,11 +81,14 @@ final class IcebergTableStore implements TableStore {
 
     @Override
     public boolean hasPendingMaintenance() {
-        return false;
+        return maintenance.needsOwnRequest();
     }
 
     @Override
-    public void close() {}
+    public void close() {
+        maintenance.close();
+        deadLetters.close();
+    }
 
     private BuildResult buildOnTable(LoadedTable base, CommitBatch batch) {
         if (batch instanceof CommitBatch.Epochs epochs) {
@@ -84,13 +101,17 @@ final class IcebergTableStore implements TableStore {
         }
         RequestBuilder request = client.startRequest(base);
         if (batch instanceof CommitBatch.Epochs epochs) {
+            maintenance.chainRewrites(request);
             EpochAppender.appendEpochs(request, epochs.jobs());
         } else if (batch instanceof CommitBatch.Fence fence) {
             EpochAppender.appendFence(request, fence.newJobUuids());
+        } else {
+            maintenance.addRewrites(request);
         }
         if (request.getSnapshotCount() == 0) {
             return new BuildResult.NothingToCommit();
         }
+        maintenance.addExpiry(request);
         return new BuildResult.Built(request.buildRequest(calls));
     }
 

@@ -8,8 +8,12 @@ import io.epochsink.table.api.TableStore;
 import io.epochsink.table.api.Warehouse;
 import io.epochsink.table.catalog.CatalogClient;
 import io.epochsink.table.ledger.EpochWriter;
+import io.epochsink.table.maintenance.MaintenanceResources;
+import io.epochsink.table.rewrite.LocalRewriteExecutor;
+import io.epochsink.table.rewrite.RewriteExecutor;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /** An Iceberg catalog and its object storage. */
 public final class IcebergWarehouse implements Warehouse, AutoCloseable {
@@ -17,10 +21,14 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
     private final ObjectStorage storage;
     private final BlockingCalls calls = new BlockingCalls();
     private final EpochWriter epochWriter;
+    private final LocalRewriteExecutor localRewrites;
+    private final MaintenanceResources resources;
 
-    private IcebergWarehouse(CatalogClient catalog, ObjectStorage storage) {
-        this.catalog = catalog;
-        this.storage = storage;
+    private IcebergWarehouse(Map<String, String> catalogProperties, UnaryOperator<RewriteExecutor> selectExecutor) {
+        catalog = new CatalogClient(catalogProperties);
+        storage = ObjectStorage.create(catalogProperties);
+        localRewrites = new LocalRewriteExecutor(storage);
+        resources = new MaintenanceResources(storage, calls, selectExecutor.apply(localRewrites));
         epochWriter = new EpochWriter(storage, calls);
     }
 
@@ -31,7 +39,13 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
      * @throws IllegalArgumentException if a property is invalid
      */
     public static IcebergWarehouse open(Map<String, String> catalogProperties) {
-        return new IcebergWarehouse(new CatalogClient(catalogProperties), ObjectStorage.create(catalogProperties));
+        return open(catalogProperties, UnaryOperator.identity());
+    }
+
+    /** {@code selectExecutor} receives the executor that runs rewrites in this process, and returns the one to use. */
+    public static IcebergWarehouse open(
+            Map<String, String> catalogProperties, UnaryOperator<RewriteExecutor> selectExecutor) {
+        return new IcebergWarehouse(catalogProperties, selectExecutor);
     }
 
     @Override
@@ -49,11 +63,12 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
 
     @Override
     public TableStore openTable(String table) {
-        return new IcebergTableStore(table, catalog, storage, calls);
+        return new IcebergTableStore(table, catalog, calls, resources);
     }
 
     @Override
     public void close() {
+        localRewrites.close();
         calls.close();
         catalog.close();
         storage.close();

@@ -3,6 +3,7 @@ package io.epochsink.table.catalog;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.time.Duration;
@@ -176,7 +177,7 @@ public final class CatalogClient implements AutoCloseable {
                         .formatted(
                                 action,
                                 redactor.redactText(properties.getOrDefault(CatalogProperties.URI, "")),
-                                com.google.common.base.Ascii.truncate(causes, MAX_CAUSE_LENGTH, "...")),
+                                Ascii.truncate(causes, MAX_CAUSE_LENGTH, "...")),
                 getHttpStatus(failure));
     }
 

@@ -1,5 +1,7 @@
 package io.epochsink.table.commit;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.PreparedEpoch;
@@ -95,6 +97,8 @@ public final class EpochAppender {
                             HexFormat.of().formatHex(checkpoint.getDigest().toByteArray()),
                             snapshot.snapshotId(),
                             snapshot.sequenceNumber(),
+                            requireNonNull(request.getBase().getWatermarks().get(job.job()))
+                                    .firstSequenceNumber(),
                             Ledger.getEntryLocation(checkpoint),
                             checkpoint.getTotalRowCount(),
                             checkpoint.getTotalDeadLetterCount(),

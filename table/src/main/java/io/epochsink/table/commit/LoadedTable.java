@@ -122,6 +122,12 @@ public final class LoadedTable implements TableView {
         return new TreeSet<>(Sets.union(watermarks.keySet(), watermarkErrors.keySet()));
     }
 
+    /** Loads overlap, so an earlier state of a table can arrive after a later one. */
+    public boolean isOlderThan(LoadedTable other) {
+        return metadata.uuid().equals(other.metadata.uuid())
+                && metadata.lastSequenceNumber() < other.metadata.lastSequenceNumber();
+    }
+
     /** Returns whether {@code main} descends from epochsink's snapshot with this sequence number. */
     public boolean isOnMain(long sequenceNumber) {
         return lineage.isAncestor(sequenceNumber, mainSequenceNumber);

@@ -1,5 +1,6 @@
 package io.epochsink.table.commit;
 
+import com.google.common.primitives.Longs;
 import io.epochsink.table.format.Manifests;
 import io.epochsink.table.v1.EpochManifest;
 import io.epochsink.table.v1.ManifestInfo;
@@ -88,7 +89,7 @@ public record SnapshotChange(
                 ? "0"
                 : Objects.requireNonNullElse(parent.summary(), Map.<String, String>of())
                         .getOrDefault(key, "");
-        Long total = com.google.common.primitives.Longs.tryParse(previous);
+        Long total = Longs.tryParse(previous);
         if (total != null) {
             summary.put(key, Long.toString(total + change));
         }

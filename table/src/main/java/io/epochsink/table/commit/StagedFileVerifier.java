@@ -40,13 +40,14 @@ public final class StagedFileVerifier {
         this.executor = executor;
     }
 
+    /** Returns whether an epoch needs no check. A clock that is behind the one that closed it causes a check too. */
+    public static boolean isRecent(long closedAtUnixMillis) {
+        return Math.abs(System.currentTimeMillis() - closedAtUnixMillis) < MAX_UNVERIFIED_AGE.toMillis();
+    }
+
     /** Returns the location of a file that {@code epoch} needs and that does not exist. */
     public Optional<String> findMissingFile(LoadedTable base, PreparedEpoch epoch) {
-        // The absolute value, so that a clock that is behind the one that closed the epoch causes a check too.
-        if (Duration.ofMillis(System.currentTimeMillis() - epoch.getClosedAtUnixMs())
-                        .abs()
-                        .compareTo(MAX_UNVERIFIED_AGE)
-                < 0) {
+        if (isRecent(epoch.getClosedAtUnixMs())) {
             return Optional.empty();
         }
         Checkpoint checkpoint = epoch.getCheckpoint();

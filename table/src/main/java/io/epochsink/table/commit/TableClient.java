@@ -42,6 +42,10 @@ public final class TableClient {
         mainLocator = new MainLocator(new ObjectStorageFileIO(storage), manifestLists);
     }
 
+    public String getName() {
+        return identifier.toString();
+    }
+
     /** Returns a {@link LoadedTable} or a {@link MissingTable}; the same instance while the table is unchanged. */
     public TableView loadTable() {
         Load previous = lastLoad;

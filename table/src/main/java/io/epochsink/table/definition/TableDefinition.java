@@ -56,6 +56,7 @@ public record TableDefinition(
         }
         TableChecks.checkFormatVersion(job.getTable(), properties.getOrDefault(TableProperties.FORMAT_VERSION, ""));
         TableChecks.checkProperties(job.getTable(), properties);
+        MaintenanceSettings.parseProperties(properties);
         if (schema.columns().isEmpty()) {
             return new TableDefinition(identifier, schema, PartitionSpec.unpartitioned(), properties);
         }
@@ -92,7 +93,7 @@ public record TableDefinition(
                 .withName(identifier.name())
                 .withSchema(schema)
                 .withPartitionSpec(spec)
-                .setProperties(properties)
+                .setProperties(new HashMap<>(properties))
                 .build();
     }
 

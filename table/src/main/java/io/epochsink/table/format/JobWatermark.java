@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param digest in hexadecimal; empty at epoch 0
  * @param snapshotId the snapshot that added the epoch, which may have expired
+ * @param firstSequenceNumber that of the snapshot which created the watermark
  * @param ledger the location of the epoch's ledger entry; empty at epoch 0
  * @param rowCount the rows that the job has added to this table in all its epochs
  * @param sourceTime the source-time watermark, in ISO 8601
@@ -23,6 +24,7 @@ public record JobWatermark(
         String digest,
         long snapshotId,
         long sequenceNumber,
+        long firstSequenceNumber,
         String ledger,
         long rowCount,
         long deadLetterCount,
@@ -37,7 +39,17 @@ public record JobWatermark(
 
     /** Returns the watermark of a job that starts at {@code snapshot}. */
     public static JobWatermark createInitial(String jobUuid, Snapshot snapshot) {
-        return new JobWatermark(jobUuid, 0, "", snapshot.snapshotId(), snapshot.sequenceNumber(), "", 0, 0, null);
+        return new JobWatermark(
+                jobUuid,
+                0,
+                "",
+                snapshot.snapshotId(),
+                snapshot.sequenceNumber(),
+                snapshot.sequenceNumber(),
+                "",
+                0,
+                0,
+                null);
     }
 
     /** Throws {@link InvalidJobException} if {@code json} is not a watermark. */

@@ -17,6 +17,7 @@ import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.io.DatumWriter;
 import org.apache.avro.io.Encoder;
 import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.GenericManifestFile;
 import org.apache.iceberg.GenericPartitionFieldSummary;
 import org.apache.iceberg.InternalData;
 import org.apache.iceberg.ManifestContent;
@@ -83,7 +84,7 @@ public final class ManifestLists {
     public static List<ManifestInfo> readList(ObjectStorage storage, String location) {
         try (CloseableIterable<ManifestFile> manifests = InternalData.read(
                         FileFormat.AVRO, new InMemoryInputFile(location, storage.getObject(location)))
-                .setRootType(org.apache.iceberg.GenericManifestFile.class)
+                .setRootType(GenericManifestFile.class)
                 .setCustomType(ManifestFile.PARTITION_SUMMARIES_ELEMENT_ID, GenericPartitionFieldSummary.class)
                 .project(ManifestFile.schema())
                 .build()) {

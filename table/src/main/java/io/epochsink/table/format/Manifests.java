@@ -44,7 +44,11 @@ public final class Manifests {
     public static void forEachDataFile(
             ManifestInfo manifest, FileIO io, Map<Integer, PartitionSpec> specs, Consumer<DataFile> action) {
         try (ManifestReader<DataFile> files = ManifestFiles.read(toManifestFile(manifest), io, specs)
-                .select(List.of(DataFile.FILE_PATH.name(), DataFile.RECORD_COUNT.name(), DataFile.FILE_SIZE.name()))) {
+                .select(List.of(
+                        DataFile.FILE_PATH.name(),
+                        DataFile.PARTITION_NAME,
+                        DataFile.RECORD_COUNT.name(),
+                        DataFile.FILE_SIZE.name()))) {
             files.forEach(action);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot read manifest " + manifest.getLocation(), e);

@@ -4,26 +4,23 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.ByteString;
 import io.epochsink.protocol.StagedFileNames;
-import io.epochsink.protocol.v1.ColumnStatistics;
 import io.epochsink.protocol.v1.PartitionValue;
 import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.format.Manifests;
+import io.epochsink.table.format.StagedFiles;
 import io.epochsink.table.format.StoredMessages;
 import io.epochsink.table.format.TableLocations;
 import io.epochsink.table.v1.EpochManifest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
-import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.ManifestWriter;
-import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
@@ -77,55 +74,17 @@ record EpochManifestEncoder(TableLocations locations, PartitionSpec spec) {
                 partition.set(
                         index,
                         value.hasValue()
-                                ? Conversions.fromByteBuffer(partition.getType(index), toBuffer(value.getValue()))
+                                ? Conversions.fromByteBuffer(
+                                        partition.getType(index),
+                                        ByteBuffer.wrap(value.getValue().toByteArray()))
                                 : null);
             }
             if (spec.isPartitioned()) {
                 builder.withPartition(partition);
             }
-            return builder.withPath(stagingLocation + file.getName())
-                    .withFormat(FileFormat.PARQUET)
-                    .withFileSizeInBytes(file.getSizeBytes())
-                    .withMetrics(toMetrics(file))
-                    .withSplitOffsets(file.getSplitOffsetsCount() == 0 ? null : file.getSplitOffsetsList())
-                    .build();
-        } catch (IllegalArgumentException | java.nio.BufferUnderflowException e) {
+            return StagedFiles.toDataFile(builder, stagingLocation + file.getName(), file);
+        } catch (IllegalArgumentException | BufferUnderflowException e) {
             throw new InvalidJobException("Cannot add staged file " + file.getName() + " to a manifest: " + e);
         }
-    }
-
-    private static Metrics toMetrics(StagedFile file) {
-        Map<Integer, Long> sizes = new HashMap<>();
-        Map<Integer, Long> valueCounts = new HashMap<>();
-        Map<Integer, Long> nullCounts = new HashMap<>();
-        Map<Integer, Long> nanCounts = new HashMap<>();
-        Map<Integer, ByteBuffer> lowerBounds = new HashMap<>();
-        Map<Integer, ByteBuffer> upperBounds = new HashMap<>();
-        for (ColumnStatistics column : file.getColumnsList()) {
-            Integer id = column.getFieldId();
-            if (column.hasSizeBytes()) {
-                sizes.put(id, column.getSizeBytes());
-            }
-            if (column.hasValueCount()) {
-                valueCounts.put(id, column.getValueCount());
-            }
-            if (column.hasNullCount()) {
-                nullCounts.put(id, column.getNullCount());
-            }
-            if (column.hasNanCount()) {
-                nanCounts.put(id, column.getNanCount());
-            }
-            if (column.hasLowerBound()) {
-                lowerBounds.put(id, toBuffer(column.getLowerBound()));
-            }
-            if (column.hasUpperBound()) {
-                upperBounds.put(id, toBuffer(column.getUpperBound()));
-            }
-        }
-        return new Metrics(file.getRowCount(), sizes, valueCounts, nullCounts, nanCounts, lowerBounds, upperBounds);
-    }
-
-    private static ByteBuffer toBuffer(ByteString bytes) {
-        return ByteBuffer.wrap(bytes.toByteArray());
     }
 }

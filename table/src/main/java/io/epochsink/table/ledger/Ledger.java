@@ -1,5 +1,6 @@
 package io.epochsink.table.ledger;
 
+import com.google.common.base.Strings;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.epochsink.protocol.v1.Checkpoint;
@@ -173,7 +174,7 @@ public final class Ledger {
 
     private static String getEntryLocation(String directory, EntryReference reference) {
         return directory
-                + com.google.common.base.Strings.padStart(Long.toString(reference.getEpoch()), 12, '0')
+                + Strings.padStart(Long.toString(reference.getEpoch()), 12, '0')
                 + "-"
                 + HexFormat.of().formatHex(reference.getDigest().toByteArray(), 0, NAME_DIGEST_BYTES)
                 + ".pb.gz";

@@ -1,0 +1,102 @@
+package io.epochsink.table.audit;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.table.commit.LoadedTable;
+import io.epochsink.table.format.JobWatermark;
+import io.epochsink.table.format.ManifestLists;
+import io.epochsink.table.format.Summaries;
+import io.epochsink.table.v1.EpochManifest;
+import io.epochsink.table.v1.ManifestInfo;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import org.apache.iceberg.Snapshot;
+
+/** Checks the retained snapshots of {@code main} against the ledger. */
+final class SnapshotAuditor {
+    private final LoadedTable table;
+    private final ObjectStorage storage;
+    private final List<Snapshot> oldestFirst;
+    private final Map<Long, List<ManifestInfo>> addedManifests = new HashMap<>();
+
+    SnapshotAuditor(LoadedTable table, ObjectStorage storage) {
+        this.table = table;
+        this.storage = storage;
+        oldestFirst = table.getMetadata().snapshots().stream()
+                .filter(snapshot -> Summaries.isOwnSnapshot(snapshot) && table.isOnMain(snapshot.sequenceNumber()))
+                .sorted(Comparator.comparingLong(Snapshot::sequenceNumber))
+                .toList();
+    }
+
+    /**
+     * Returns the snapshots that add the job's epochs, by epoch, after checking their order. Those of an earlier job with
+     * the same name are left out.
+     */
+    Map<Long, Snapshot> findEpochSnapshots(String job, JobWatermark watermark) {
+        Map<Long, Snapshot> result = new TreeMap<>();
+        long laterEpoch = watermark.epoch() + 1;
+        boolean isHistoryComplete = true;
+        Snapshot child = null;
+        for (Snapshot snapshot : Lists.reverse(oldestFirst)) {
+            if (snapshot.sequenceNumber() < watermark.firstSequenceNumber()) {
+                break;
+            }
+            isHistoryComplete &= child == null
+                    ? snapshot.snapshotId() == table.getLineage().snapshotId()
+                    : Objects.equals(child.parentId(), snapshot.snapshotId());
+            child = snapshot;
+            OptionalLong epoch = Summaries.findEpoch(snapshot, job);
+            if (epoch.isEmpty()) {
+                continue;
+            }
+            if (epoch.getAsLong() >= laterEpoch || (isHistoryComplete && epoch.getAsLong() != laterEpoch - 1)) {
+                throw new DiscrepancyException("job %s: snapshot %d adds epoch %d, expected epoch %d"
+                        .formatted(job, snapshot.snapshotId(), epoch.getAsLong(), laterEpoch - 1));
+            }
+            laterEpoch = epoch.getAsLong();
+            isHistoryComplete = true;
+            result.put(laterEpoch, snapshot);
+        }
+        return result;
+    }
+
+    /** Checks that each snapshot adds, of the job's files, exactly the manifest that the ledger has for its epoch. */
+    void checkManifests(
+            String job,
+            JobWatermark watermark,
+            Map<Long, Snapshot> snapshots,
+            Map<Long, EpochManifest> ledgerManifests) {
+        new TreeMap<>(ledgerManifests).forEach((epoch, manifest) -> {
+            Snapshot snapshot = requireNonNull(snapshots.get(epoch));
+            List<String> expected =
+                    manifest.hasManifest() ? List.of(describeManifest(manifest.getManifest())) : List.of();
+            List<String> actual = readAddedManifests(snapshot).stream()
+                    .filter(added -> added.getLocation().contains("/" + watermark.jobUuid() + "/"))
+                    .map(SnapshotAuditor::describeManifest)
+                    .toList();
+            if (!actual.equals(expected)) {
+                throw new DiscrepancyException("job %s, epoch %d: snapshot %d adds manifests %s, and the ledger has %s"
+                        .formatted(job, epoch, snapshot.snapshotId(), actual, expected));
+            }
+        });
+    }
+
+    private List<ManifestInfo> readAddedManifests(Snapshot snapshot) {
+        return addedManifests.computeIfAbsent(
+                snapshot.snapshotId(),
+                id -> ManifestLists.readList(storage, snapshot.manifestListLocation()).stream()
+                        .filter(manifest -> manifest.getSnapshotId() == id)
+                        .toList());
+    }
+
+    private static String describeManifest(ManifestInfo manifest) {
+        return manifest.getLocation() + " (" + manifest.getAddedRowCount() + " rows)";
+    }
+}

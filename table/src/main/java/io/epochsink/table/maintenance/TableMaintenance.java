@@ -1,0 +1,202 @@
+package io.epochsink.table.maintenance;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Comparators;
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.storage.ObjectStorageFileIO;
+import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.commit.LoadedTable;
+import io.epochsink.table.commit.RequestBuilder;
+import io.epochsink.table.commit.TableClient;
+import io.epochsink.table.definition.MaintenanceSettings;
+import io.epochsink.table.definition.MaintenanceSettings.Cleanup;
+import io.epochsink.table.format.JobWatermark;
+import io.epochsink.table.format.Lineage;
+import io.epochsink.table.ledger.Ledger;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongBiFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * All maintenance of one table for one committer term. It is driven by the views that the committer loads, and
+ * contributes to the requests that the committer builds; it sends none. No method blocks.
+ */
+public final class TableMaintenance implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(TableMaintenance.class);
+    private static final MaintenanceSettings DISABLED =
+            MaintenanceSettings.parseProperties(Map.of("epochsink.maintenance.enabled", "false"));
+    private static final Duration PLANNING_INTERVAL = Duration.ofMillis(200);
+    /** If no request with epochs was built for this long, rewrites get their own. */
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final Duration CHAIN_RETRY_DELAY = Duration.ofMinutes(1);
+    private static final int MAX_CHAIN_RETRY_DOUBLINGS = 10;
+    private static final int PASSES_PER_GRACE_PERIOD = 4;
+    private static final Duration MIN_CLEANUP_INTERVAL = Duration.ofMillis(250);
+    private static final Duration MAX_CLEANUP_INTERVAL = Duration.ofMinutes(10);
+
+    private final TableClient client;
+    private final ObjectStorage storage;
+    private final ToLongBiFunction<String, JobWatermark> firstNeededLedgerEpoch;
+    private final RewriteScheduler rewrites;
+    private final BackgroundTask planning;
+    private final BackgroundTask cleanup;
+    private volatile @Nullable LoadedTable latestView;
+    private volatile MaintenanceSettings settings = DISABLED;
+    private String settingsError = "";
+    private long planningNanos = System.nanoTime() - PLANNING_INTERVAL.toNanos();
+    private long cleanupNanos = System.nanoTime();
+    private long epochRequestNanos = System.nanoTime();
+    private long chainRetryNanos = System.nanoTime();
+    private int chainRefusalCount;
+
+    /** {@code firstNeededLedgerEpoch} gives, for a job name and its watermark, the first entry that must be kept. */
+    public TableMaintenance(
+            TableClient client,
+            MaintenanceResources resources,
+            ToLongBiFunction<String, JobWatermark> firstNeededLedgerEpoch) {
+        this.client = client;
+        this.firstNeededLedgerEpoch = firstNeededLedgerEpoch;
+        storage = resources.storage();
+        planning = new BackgroundTask(
+                "Rewrite planning for table " + client.getName(), resources.threads(), this::planRewrites);
+        cleanup = new BackgroundTask("Cleanup of table " + client.getName(), resources.threads(), this::runCleanup);
+        rewrites = new RewriteScheduler(
+                client, new ObjectStorageFileIO(storage), resources.rewriteExecutor(), planning::requestRun);
+    }
+
+    public synchronized void observeView(LoadedTable view) {
+        LoadedTable previous = latestView;
+        if (previous != null && view.isOlderThan(previous)) {
+            return;
+        }
+        if (!view.equals(previous)) {
+            settings = parseSettings(view);
+            latestView = view;
+        }
+        if (hasElapsed(planningNanos, PLANNING_INTERVAL)) {
+            planningNanos = System.nanoTime();
+            planning.requestRun();
+        }
+        if (hasElapsed(cleanupNanos, Comparators.min(getPassInterval(settings.cleanup()), MAX_CLEANUP_INTERVAL))) {
+            cleanupNanos = System.nanoTime();
+            cleanup.requestRun();
+        }
+    }
+
+    /** Returns whether rewrites wait that no request with epochs will carry. */
+    public synchronized boolean needsOwnRequest() {
+        return rewrites.isCommitDue(settings.rewrites())
+                && (!canChain() || hasElapsed(epochRequestNanos, IDLE_TIMEOUT));
+    }
+
+    /**
+     * Adds the pending rewrites to a request as a snapshot before those of its epochs, so they cost no catalog call and
+     * never race with an epoch.
+     */
+    public synchronized void chainRewrites(RequestBuilder request) {
+        epochRequestNanos = System.nanoTime();
+        if (canChain() && rewrites.isCommitDue(settings.rewrites()) && addRewrites(request)) {
+            request.setRefusalListener(this::suspendChaining);
+        }
+    }
+
+    /** Adds one snapshot with the rewrites that are valid on the request's base, and returns whether there are any. */
+    public boolean addRewrites(RequestBuilder request) {
+        List<PendingRewrite> valid = rewrites.findValidRewrites(request);
+        if (!valid.isEmpty()) {
+            request.addSnapshot(PendingRewrite.combineRewrites(valid));
+        }
+        return !valid.isEmpty();
+    }
+
+    public void addExpiry(RequestBuilder request) {
+        MaintenanceSettings.Expiry expiry = settings.expiry();
+        if (expiry.enabled()) {
+            request.expireSnapshots(
+                    SnapshotExpiry.selectExpiredSnapshots(request.getBase(), expiry, request.getTimestampMillis()));
+        }
+    }
+
+    @Override
+    public void close() {
+        planning.close();
+        cleanup.close();
+        rewrites.cancelTasks();
+    }
+
+    private boolean canChain() {
+        return settings.rewrites().chainsSnapshots() && hasElapsed(chainRetryNanos, Duration.ZERO);
+    }
+
+    private synchronized void suspendChaining() {
+        if (canChain()) {
+            Duration delay =
+                    CHAIN_RETRY_DELAY.multipliedBy(1L << Math.min(chainRefusalCount++, MAX_CHAIN_RETRY_DOUBLINGS));
+            chainRetryNanos = System.nanoTime() + delay.toNanos();
+            LOG.info(
+                    "Table {}: the catalog refused a request with several snapshots, so rewrites get their own requests for {} min",
+                    client.getName(),
+                    delay.toMinutes());
+        }
+    }
+
+    /** A mistyped setting may have been meant to retain or protect something, so it stops maintenance, not ingestion. */
+    private MaintenanceSettings parseSettings(LoadedTable view) {
+        try {
+            MaintenanceSettings parsed =
+                    MaintenanceSettings.parseProperties(view.getMetadata().properties());
+            settingsError = "";
+            return parsed;
+        } catch (InvalidJobException e) {
+            if (!settingsError.equals(e.getMessage())) {
+                settingsError = String.valueOf(e.getMessage());
+                LOG.error("Table {}: maintenance is suspended. {}", view.getName(), settingsError);
+            }
+            return DISABLED;
+        }
+    }
+
+    private void planRewrites() {
+        rewrites.advance(requireNonNull(latestView), settings.rewrites());
+    }
+
+    private void runCleanup() {
+        Cleanup current = settings.cleanup();
+        if (!(current.removesOrphans() || current.trimsLedger())
+                || !(client.loadTable() instanceof LoadedTable table)) {
+            return;
+        }
+        if (current.trimsLedger()) {
+            table.getWatermarks().forEach((job, watermark) -> {
+                cleanup.throwIfClosed();
+                long firstNeededEpoch = firstNeededLedgerEpoch.applyAsLong(job, watermark);
+                if (firstNeededEpoch > 1) {
+                    LedgerTrimmer.trimLedger(
+                            storage,
+                            Ledger.openAt(storage, watermark.ledger()),
+                            firstNeededEpoch,
+                            Instant.now().minus(current.ledgerRetention()));
+                }
+            });
+        }
+        if (current.removesOrphans() && !table.getLineage().equals(Lineage.EMPTY)) {
+            new OrphanRemover(storage, table, cleanup::throwIfClosed)
+                    .runPass(getPassInterval(current), current.gracePeriod());
+        }
+    }
+
+    private static Duration getPassInterval(Cleanup settings) {
+        return Comparators.max(settings.gracePeriod().dividedBy(PASSES_PER_GRACE_PERIOD), MIN_CLEANUP_INTERVAL);
+    }
+
+    private static boolean hasElapsed(long startNanos, Duration duration) {
+        return System.nanoTime() - startNanos >= duration.toNanos();
+    }
+}

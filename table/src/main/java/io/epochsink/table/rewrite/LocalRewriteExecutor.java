@@ -1,0 +1,74 @@
+package io.epochsink.table.rewrite;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.table.v1.RewriteResult;
+import io.epochsink.table.v1.RewriteTask;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** Runs rewrite tasks in this process. */
+public final class LocalRewriteExecutor implements RewriteExecutor, AutoCloseable {
+    private static final int MAX_QUEUED_TASKS = 4_096;
+
+    private final ManifestRewriter rewriter;
+    private final int threadCount;
+    /** Higher levels take minutes, so they have their own threads and never hold up new small files. */
+    private final ExecutorService firstLevelThreads;
+
+    private final ExecutorService higherLevelThreads;
+
+    /** Uses at most about half of the cores, so that commits keep the rest. */
+    public LocalRewriteExecutor(ObjectStorage storage) {
+        this(storage, Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() / 2)));
+    }
+
+    /** {@code threadCount} is for the first level. Higher levels get half as many threads in addition. */
+    public LocalRewriteExecutor(ObjectStorage storage, int threadCount) {
+        this.threadCount = threadCount;
+        rewriter = new ManifestRewriter(storage);
+        firstLevelThreads = createPool("rewrite-small-%d", threadCount);
+        higherLevelThreads = createPool("rewrite-large-%d", Math.max(1, threadCount / 2));
+    }
+
+    @Override
+    public CompletableFuture<RewriteResult> execute(RewriteTask task) {
+        try {
+            return CompletableFuture.supplyAsync(
+                    () -> rewriter.rewrite(task), task.getLevel() <= 1 ? firstLevelThreads : higherLevelThreads);
+        } catch (RejectedExecutionException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    @Override
+    public int getCapacity() {
+        return threadCount + Math.max(1, threadCount / 2);
+    }
+
+    @Override
+    public void close() {
+        firstLevelThreads.shutdownNow();
+        higherLevelThreads.shutdownNow();
+        rewriter.close();
+    }
+
+    private static ExecutorService createPool(String nameFormat, int threadCount) {
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                1,
+                TimeUnit.MINUTES,
+                new LinkedBlockingQueue<>(MAX_QUEUED_TASKS),
+                new ThreadFactoryBuilder()
+                        .setNameFormat(nameFormat)
+                        .setDaemon(true)
+                        .build());
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
+    }
+}

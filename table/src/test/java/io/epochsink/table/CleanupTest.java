@@ -1,0 +1,165 @@
+package io.epochsink.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.storage.DeadLetterTable;
+import io.epochsink.table.api.CallOutcome;
+import io.epochsink.table.api.CommitRequest;
+import io.epochsink.table.commit.LoadedTable;
+import io.epochsink.table.ledger.Ledger;
+import io.epochsink.table.maintenance.OrphanRemover;
+import io.epochsink.tablesim.api.Fault;
+import io.epochsink.tablesim.api.Target;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.data.IcebergGenerics;
+import org.junit.jupiter.api.Test;
+
+class CleanupTest extends SimulatedTableTest {
+    @Test
+    void deletesOrphansAndNothingThatIsNeededOrForeign() {
+        TestJob job = startJobWithCleanup("0");
+        committer.commitEpoch(job);
+        long tagged = committer.loadTable().getHeadSnapshotId();
+        fixture.loadTable().manageSnapshots().createTag("audit", tagged).commit();
+        String data = job.getState().getLayout().getDataLocation();
+        List<String> foreign = List.of(
+                fixture.writeExternalFile(fixture.loadTable(), 1).location(),
+                data + "/epochsink/notes.txt",
+                data + "/epochsink/" + UUID.randomUUID() + "/0a/1-1-1-0-0a.parquet",
+                data + "/epochsink/rewrites-" + UUID.randomUUID() + "/0a/1-0a.parquet");
+        foreign.forEach(location -> fixture.storage.putObject(location, new byte[1]));
+        Checkpoint committed = job.getCheckpoint();
+        committer.buildRequest(job.toBatch(job.prepareEpoch()));
+        List<String> abandoned = job.getLastStagedLocations();
+        job.rewindTo(committed);
+        committer.commitEpoch(job);
+        List<String> compacted = job.getLastStagedLocations();
+        List<String> oldMetadata = fixture.listObjects(fixture.loadTable().location() + "/metadata/epochsink/lists-");
+        TestJob stalled = fixture.startJob(committer, TestJob.createSpec("stalled"));
+        PreparedEpoch prepared = stalled.prepareEpoch();
+
+        TableFixture.repeatUntil(
+                "the orphans are deleted",
+                () -> committer.commitEpoch(job),
+                () -> Stream.concat(abandoned.stream(), compacted.stream()).noneMatch(fixture::hasObject)
+                        && oldMetadata.stream().filter(fixture::hasObject).count() == 1);
+
+        assertThat(foreign).allMatch(fixture::hasObject);
+        assertThat(fixture.readIds(tagged)).containsExactlyInAnyOrderElementsOf(job.ids.subList(0, 6));
+        committer.commitBatch(stalled.toBatch(prepared));
+        fixture.loadTable()
+                .snapshots()
+                .forEach(snapshot ->
+                        assertThat(fixture.readIds(snapshot.snapshotId())).isNotEmpty());
+        assertTableHolds(job, stalled.ids.toArray(Long[]::new));
+    }
+
+    @Test
+    void requestInFlightSurvivesOrphanRemoval() {
+        TestJob job = startJobWithCleanup("0");
+        CommitRequest inFlight = committer.buildRequest(job.toBatch(job.prepareEpoch()));
+
+        waitForPasses(3, committer::loadTable);
+
+        assertThat(committer.sendRequest(inFlight)).isEqualTo(new CallOutcome.Acknowledged());
+        assertTableHolds(job);
+    }
+
+    @Test
+    void filesOfExpiredSnapshotOutliveItByTheGracePeriodAcrossFailover() {
+        TestJob job = startJobWithCleanup("3600000");
+        committer.commitEpochs(job, 2);
+        Table slowReader = fixture.loadTable();
+        List<Long> expected = List.copyOf(job.ids);
+        String staged = job.getLastStagedLocations().get(0);
+        TableFixture.repeatUntil(
+                "the files are compacted",
+                () -> committer.commitEpoch(job),
+                () -> fixture.listLiveFiles().stream()
+                        .noneMatch(file -> file.location().equals(staged)));
+        committer.commitEpochs(job, 5);
+        assertThat(fixture.loadTable().snapshot(slowReader.currentSnapshot().snapshotId()))
+                .isNull();
+
+        runPass(Duration.ofHours(1));
+        runPass(Duration.ofHours(1));
+        assertThat(TableFixture.readColumn(IcebergGenerics.read(slowReader), "id"))
+                .containsExactlyInAnyOrderElementsOf(expected);
+
+        replaceCommitter();
+        fixture.loadTable()
+                .updateProperties()
+                .set("epochsink.orphan-removal.grace-period-ms", "2000")
+                .commit();
+        TableFixture.repeatUntil(
+                "the successor deletes the file", committer::loadTable, () -> !fixture.hasObject(staged));
+        assertTableHolds(job);
+    }
+
+    @Test
+    void trimsLedgerButKeepsTheWatermarkAndUnpublishedDeadLetters() {
+        var outage = fixture.simulator.addFault(
+                Fault.error(Target.COMMIT, 500).forTable(DeadLetterTable.getTableName(TableFixture.TABLE)));
+        TestJob job = startJobWithCleanup("0");
+        fixture.loadTable()
+                .updateProperties()
+                .set("epochsink.ledger-trimming.retention-ms", "0")
+                .commit();
+        Checkpoint start = job.prepareEpochWithDeadLetters().getCheckpoint();
+        job.rewindTo(Checkpoint.getDefaultInstance());
+        committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
+        Checkpoint first = job.getCheckpoint();
+        committer.commitEpochs(job, 5);
+        Ledger ledger = Ledger.openAt(fixture.storage, Ledger.getEntryLocation(start));
+
+        waitForPasses(3, committer::loadTable);
+        assertThat(ledger.readFloor()).isEqualTo(1);
+        outage.close();
+        TableFixture.repeatUntil(
+                "one entry and the floor remain",
+                committer::loadTable,
+                () -> fixture.listObjects(ledger.getDirectory()).size() == 2);
+
+        assertThat(fixture.loadDeadLetterTable().currentSnapshot().summary()).containsEntry("total-records", "2");
+        assertThat(committer
+                        .store()
+                        .readPosition(committer.loadWatermark(job), first)
+                        .join()
+                        .checkpoint())
+                .isEqualTo(job.getCheckpoint());
+        assertTableHolds(job);
+    }
+
+    private TestJob startJobWithCleanup(String gracePeriodMillis) {
+        return startJob(
+                "epochsink.maintenance.enabled", "true",
+                "epochsink.expiry.max-snapshots", "2",
+                "epochsink.expiry.history-retention-ms", "0",
+                "epochsink.rewrite.interval-ms", "0",
+                "epochsink.orphan-removal.grace-period-ms", gracePeriodMillis);
+    }
+
+    private void runPass(Duration gracePeriod) {
+        new OrphanRemover(fixture.storage, (LoadedTable) committer.loadTable(), () -> {})
+                .runPass(Duration.ZERO, gracePeriod);
+    }
+
+    /** Each pass stores a marker before it sweeps, so one more marker shows that the passes have ended. */
+    private void waitForPasses(int count, Runnable step) {
+        String directory = ((LoadedTable) committer.loadTable()).getLocations().ledger() + "/markers/";
+        Set<String> markers = new HashSet<>(fixture.listObjects(directory));
+        int expectedCount = markers.size() + count + 1;
+        TableFixture.repeatUntil(count + " passes have ended", step, () -> {
+            markers.addAll(fixture.listObjects(directory));
+            return markers.size() >= expectedCount;
+        });
+    }
+}

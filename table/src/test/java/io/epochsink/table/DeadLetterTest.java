@@ -1,0 +1,101 @@
+package io.epochsink.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.protocol.v1.BadRecordPolicy;
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.storage.DeadLetterTable;
+import io.epochsink.tablesim.api.Fault;
+import io.epochsink.tablesim.api.Target;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.data.IcebergGenerics;
+import org.junit.jupiter.api.Test;
+
+class DeadLetterTest extends SimulatedTableTest {
+    private static final String DEAD_LETTER_TABLE = DeadLetterTable.getTableName(TableFixture.TABLE);
+
+    @Test
+    void publishesOnlyDeadLettersOfCommittedEpochs() {
+        TestJob job = startJob();
+        committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters(), job.prepareEpoch()));
+        Checkpoint committed = job.getCheckpoint();
+        job.prepareEpochWithDeadLetters();
+        job.rewindTo(committed);
+        committer.commitBatch(job.toBatch(job.prepareEpoch(), job.prepareEpochWithDeadLetters()));
+        job.prepareEpochWithDeadLetters();
+
+        waitForDeadLetters(1, 4);
+    }
+
+    @Test
+    void successorPublishesBacklogFromTheLedgerAlone() {
+        TestJob job = startJob();
+        var outage = fixture.simulator.addFault(Fault.error(Target.COMMIT, 500).forTable(DEAD_LETTER_TABLE));
+        for (int epoch = 0; epoch < 3; epoch++) {
+            committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
+        }
+        replaceCommitter();
+        outage.close();
+
+        waitForDeadLetters(1, 2, 3);
+    }
+
+    @Test
+    void deposedCommitterDoesNotDuplicateDeadLetters() throws Exception {
+        TestJob job = startJob();
+        var hold = fixture.simulator.addFault(
+                Fault.hold(Target.COMMIT).forTable(DEAD_LETTER_TABLE).withMaxCount(1));
+        committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
+        TestCommitter deposed = committer;
+        deposed.loadTable();
+        hold.waitUntilTriggered(1, TableFixture.TIMEOUT);
+        committer = fixture.openCommitter();
+        waitForDeadLetters(1);
+
+        hold.close();
+        fixture.simulator.addFault(Fault.reset(Target.COMMIT)
+                .afterApplying()
+                .forTable(DEAD_LETTER_TABLE)
+                .withMaxCount(2));
+        for (int epoch = 0; epoch < 5; epoch++) {
+            committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
+            deposed.loadTable();
+        }
+
+        waitForDeadLetters(1, 2, 3, 4, 5, 6);
+    }
+
+    @Test
+    void createsNoDeadLetterTableForJobThatFailsOnBadRecords() {
+        TestJob job = fixture.startJob(
+                committer,
+                TestJob.createSpec("strict").toBuilder()
+                        .setBadRecordPolicy(BadRecordPolicy.BAD_RECORD_POLICY_FAIL)
+                        .build());
+
+        assertThat(job.getState().getLayout().getDeadLetterDataLocation()).isEmpty();
+        assertThat(fixture.externalCatalog.tableExists(TableIdentifier.parse(DEAD_LETTER_TABLE)))
+                .isFalse();
+    }
+
+    /** Each of {@code epochs} has one dead letter from each writer. */
+    private void waitForDeadLetters(long... epochs) {
+        List<Long> expected = LongStream.of(epochs)
+                .boxed()
+                .flatMap(epoch -> Collections.nCopies(TestJob.WRITER_COUNT, epoch).stream())
+                .toList();
+        TableFixture.repeatUntil(
+                "the last dead letters are published",
+                committer::loadTable,
+                () -> readEpochs().contains(epochs[epochs.length - 1]));
+        assertThat(readEpochs()).containsExactlyInAnyOrderElementsOf(expected);
+        assertThat(fixture.auditTable()).isEmpty();
+    }
+
+    private List<Long> readEpochs() {
+        return TableFixture.readColumn(IcebergGenerics.read(fixture.loadDeadLetterTable()), "epoch");
+    }
+}

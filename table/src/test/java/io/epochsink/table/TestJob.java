@@ -1,0 +1,224 @@
+package io.epochsink.table;
+
+import com.google.protobuf.ByteString;
+import io.epochsink.protocol.StagedFileNames;
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.Column;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.PartitionValue;
+import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.protocol.v1.Report;
+import io.epochsink.protocol.v1.RoundId;
+import io.epochsink.protocol.v1.SliceRange;
+import io.epochsink.protocol.v1.StagedFile;
+import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.storage.DeadLetterTable;
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.storage.parquet.EncodedFile;
+import io.epochsink.storage.parquet.ParquetFileWriter;
+import io.epochsink.storage.parquet.ParquetLayout;
+import io.epochsink.table.api.CommitBatch;
+import io.epochsink.table.api.CompletedEpoch;
+import io.epochsink.table.api.TableView;
+import io.epochsink.table.api.Warehouse;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Types;
+
+/** A job of two writers, each with one slice. Writer i stages the ids that are equal to i modulo 2. */
+final class TestJob {
+    static final int WRITER_COUNT = 2;
+    private static final int ROWS_PER_FILE = 3;
+    private static final RoundId ROUND = RoundId.newBuilder()
+            .setClusterUuid("cluster")
+            .setTerm(1)
+            .setNumber(1)
+            .build();
+    private static final AtomicLong NEXT_ID_PAIR = new AtomicLong(1_000);
+
+    /** Of all epochs that were prepared and not discarded. */
+    final List<Long> ids = new ArrayList<>();
+
+    private final Warehouse warehouse;
+    private final ObjectStorage storage;
+    private JobState state;
+    private Checkpoint checkpoint = Checkpoint.getDefaultInstance();
+    private List<String> lastStagedLocations = List.of();
+
+    private TestJob(Warehouse warehouse, ObjectStorage storage, JobState state) {
+        this.warehouse = warehouse;
+        this.storage = storage;
+        this.state = state;
+    }
+
+    /** {@code tableProperties} alternates keys and values. Maintenance is off unless they turn it on. */
+    static JobSpec createSpec(String name, String... tableProperties) {
+        JobSpec.Builder spec = JobSpec.newBuilder()
+                .setName(name)
+                .setTable(TableFixture.TABLE)
+                .addColumns(Column.newBuilder().setName("id").setType("long"))
+                .addColumns(Column.newBuilder().setName("parity").setType("int"))
+                .addPartitionBy("parity")
+                .setFixedSliceCount(WRITER_COUNT)
+                .putTableProperties("epochsink.maintenance.enabled", "false");
+        for (int index = 0; index < tableProperties.length; index += 2) {
+            spec.putTableProperties(tableProperties[index], tableProperties[index + 1]);
+        }
+        return spec.build();
+    }
+
+    static TestJob startJob(Warehouse warehouse, ObjectStorage storage, TestCommitter committer, JobSpec spec) {
+        warehouse.createOrValidateTable(spec).join();
+        String uuid = UUID.randomUUID().toString();
+        committer.commitBatch(new CommitBatch.Fence(Map.of(spec.getName(), uuid)));
+        return new TestJob(
+                warehouse,
+                storage,
+                JobState.newBuilder()
+                        .setSpec(spec)
+                        .setUuid(uuid)
+                        .setRound(ROUND)
+                        .setLayout(committer.loadTable().getLayout(spec))
+                        .build());
+    }
+
+    static EncodedFile encodeRows(Schema schema, List<Long> rowIds) {
+        ParquetFileWriter writer = new ParquetFileWriter(new ParquetLayout(schema, Map.of()));
+        for (long id : rowIds) {
+            Object[] row = new Object[schema.columns().size()];
+            row[0] = id;
+            row[1] = (int) (id % 2);
+            writer.writeRow(row);
+        }
+        return writer.finishFile();
+    }
+
+    String getName() {
+        return state.getSpec().getName();
+    }
+
+    JobState getState() {
+        return state;
+    }
+
+    Checkpoint getCheckpoint() {
+        return checkpoint;
+    }
+
+    /** The data files of the latest epoch, by writer. */
+    List<String> getLastStagedLocations() {
+        return lastStagedLocations;
+    }
+
+    void updateLayout(TableView view) {
+        state = state.toBuilder().setLayout(view.getLayout(state.getSpec())).build();
+    }
+
+    /** Discards the epochs after {@code position}. */
+    void rewindTo(Checkpoint position) {
+        checkpoint = position;
+        ids.subList((int) position.getTotalRowCount(), ids.size()).clear();
+    }
+
+    CommitBatch.JobEpochs toJobEpochs(PreparedEpoch... epochs) {
+        return new CommitBatch.JobEpochs(getName(), state.getUuid(), List.of(epochs));
+    }
+
+    CommitBatch toBatch(PreparedEpoch... epochs) {
+        return new CommitBatch.Epochs(List.of(toJobEpochs(epochs)));
+    }
+
+    PreparedEpoch prepareEpoch() {
+        return prepareEpoch(stageEpoch(ROWS_PER_FILE, false));
+    }
+
+    PreparedEpoch prepareEmptyEpoch() {
+        return prepareEpoch(stageEpoch(0, false));
+    }
+
+    /** Each writer has one dead letter. */
+    PreparedEpoch prepareEpochWithDeadLetters() {
+        return prepareEpoch(stageEpoch(ROWS_PER_FILE, true));
+    }
+
+    PreparedEpoch prepareEpoch(CompletedEpoch epoch) {
+        PreparedEpoch prepared = warehouse.writeEpoch(epoch).join();
+        checkpoint = prepared.getCheckpoint();
+        return prepared;
+    }
+
+    CompletedEpoch stageEpoch(int rowsPerFile, boolean hasDeadLetters) {
+        long epoch = checkpoint.getEpoch() + 1;
+        int deadLetterCount = hasDeadLetters ? 1 : 0;
+        Checkpoint.Builder next = Checkpoint.newBuilder()
+                .setEpoch(epoch)
+                .setTotalRowCount(checkpoint.getTotalRowCount() + (long) WRITER_COUNT * rowsPerFile)
+                .setTotalDeadLetterCount(checkpoint.getTotalDeadLetterCount() + (long) WRITER_COUNT * deadLetterCount)
+                .setSourceTimeMicros(epoch * 1_000_000);
+        List<Report> reports = new ArrayList<>();
+        lastStagedLocations = new ArrayList<>();
+        for (int writer = 0; writer < WRITER_COUNT; writer++) {
+            long start = epoch == 1 ? 0 : checkpoint.getEndOffsets(writer);
+            int recordCount = rowsPerFile + deadLetterCount;
+            Report.Builder report = Report.newBuilder()
+                    .setWriterId("writer-" + writer)
+                    .addRanges(SliceRange.newBuilder()
+                            .setSlice(writer)
+                            .setStartOffset(start)
+                            .setEndOffset(start + recordCount)
+                            .setRecordCount(recordCount));
+            if (rowsPerFile > 0) {
+                report.addFiles(stageRows(epoch, writer, rowsPerFile));
+            }
+            if (hasDeadLetters) {
+                report.addDeadLetterFiles(stageDeadLetter(epoch, writer, start));
+            }
+            next.addEndOffsets(start + recordCount);
+            reports.add(report.build());
+        }
+        return new CompletedEpoch(state, checkpoint, next.build(), System.currentTimeMillis(), reports);
+    }
+
+    private StagedFile stageRows(long epoch, int writer, int rowCount) {
+        TableLayout layout = state.getLayout();
+        Schema schema = SchemaParser.fromJson(layout.getSchemaJson());
+        List<Long> rowIds = Stream.generate(() -> 2 * NEXT_ID_PAIR.getAndIncrement() + writer)
+                .limit(rowCount)
+                .toList();
+        ids.addAll(rowIds);
+        StagedFile.Builder file = storeFile(layout.getDataLocation(), epoch, writer, encodeRows(schema, rowIds));
+        lastStagedLocations.add(
+                StagedFileNames.getStagingLocation(layout.getDataLocation(), state.getUuid()) + file.getName());
+        if (PartitionSpecParser.fromJson(schema, layout.getPartitionSpecJson()).isPartitioned()) {
+            file.addPartition(PartitionValue.newBuilder()
+                    .setValue(ByteString.copyFrom(Conversions.toByteBuffer(Types.IntegerType.get(), writer))));
+        }
+        return file.build();
+    }
+
+    private StagedFile stageDeadLetter(long epoch, int writer, long offset) {
+        ParquetFileWriter file = new ParquetFileWriter(new ParquetLayout(DeadLetterTable.SCHEMA, Map.of()));
+        byte[] text = getName().getBytes(StandardCharsets.UTF_8);
+        file.writeRow(new Object[] {text, writer, text, offset, epoch, text, text});
+        return storeFile(state.getLayout().getDeadLetterDataLocation(), epoch, writer, file.finishFile())
+                .build();
+    }
+
+    private StagedFile.Builder storeFile(String dataLocation, long epoch, int writer, EncodedFile file) {
+        String name = new StagedFileNames(ROUND, epoch, writer)
+                .createName(ThreadLocalRandom.current().nextLong());
+        storage.putObject(StagedFileNames.getStagingLocation(dataLocation, state.getUuid()) + name, file.content());
+        return file.description().toBuilder().setName(name);
+    }
+}

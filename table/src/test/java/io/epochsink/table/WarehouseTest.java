@@ -1,0 +1,145 @@
+package io.epochsink.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Throwables;
+import io.epochsink.protocol.v1.Column;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.table.api.CallOutcome;
+import io.epochsink.table.api.CommitRequest;
+import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.api.TableStore;
+import io.epochsink.table.audit.TableAuditor;
+import io.epochsink.table.catalog.CatalogClient;
+import io.epochsink.table.catalog.CatalogException;
+import io.epochsink.table.definition.TableDefinition;
+import io.epochsink.tablesim.api.Fault;
+import io.epochsink.tablesim.api.Target;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WarehouseTest extends SimulatedTableTest {
+    @Test
+    void commitsThroughJdbcCatalogOnLocalFiles(@TempDir Path directory) {
+        Map<String, String> properties = Map.of(
+                "uri",
+                "jdbc:sqlite:" + directory.resolve("catalog.db"),
+                "warehouse",
+                "file:" + directory.resolve("warehouse"));
+        try (IcebergWarehouse warehouse = IcebergWarehouse.open(properties);
+                ObjectStorage storage = ObjectStorage.create(properties);
+                CatalogClient catalog = new CatalogClient(properties);
+                TableStore store = warehouse.openTable(TableFixture.TABLE)) {
+            TestCommitter jdbc = new TestCommitter(store);
+            TestJob job = TestJob.startJob(warehouse, storage, jdbc, TestJob.createSpec("parcels"));
+            jdbc.commitEpoch(job);
+            CommitRequest request = jdbc.buildRequest(job.toBatch(job.prepareEpoch(), job.prepareEpoch()));
+
+            List<CompletableFuture<CallOutcome>> calls =
+                    Stream.generate(() -> store.sendRequest(request)).limit(4).toList();
+
+            assertThat(calls.stream().map(CompletableFuture::join)).containsOnlyOnce(new CallOutcome.Acknowledged());
+            assertThat(jdbc.sendRequest(request)).isEqualTo(new CallOutcome.Conflict());
+            List<String> report = new ArrayList<>();
+            assertThat(new TableAuditor(catalog, storage, report::add).auditTable(TableFixture.TABLE))
+                    .isEmpty();
+            assertThat(report).anyMatch(line -> line.contains("18 rows in 6 data files"));
+        }
+    }
+
+    @Test
+    void opensDuringOutageAndConnectsAfterIt() {
+        var outage = fixture.simulator.addFault(Fault.reset(Target.CATALOG));
+        Map<String, String> properties = new HashMap<>(fixture.properties);
+        try (IcebergWarehouse warehouse = IcebergWarehouse.open(properties)) {
+            assertThatThrownBy(() -> warehouse
+                            .createOrValidateTable(TestJob.createSpec("parcels"))
+                            .join())
+                    .hasCauseInstanceOf(CatalogException.class)
+                    .hasMessageContaining("Cannot connect to catalog " + properties.get("uri"));
+
+            outage.close();
+            warehouse.createOrValidateTable(TestJob.createSpec("parcels")).join();
+        }
+        assertThat(fixture.loadTable().spec().isPartitioned()).isTrue();
+    }
+
+    @Test
+    void errorHoldsNoPassword() {
+        try (IcebergWarehouse warehouse = IcebergWarehouse.open(
+                Map.of("uri", "jdbc:unknown:catalog?password=hunter22", "warehouse", "s3://warehouse"))) {
+            assertThatThrownBy(() -> warehouse
+                            .createOrValidateTable(TestJob.createSpec("parcels"))
+                            .join())
+                    .hasMessageContaining("No suitable driver")
+                    .satisfies(failure -> assertThat(Throwables.getStackTraceAsString(failure))
+                            .doesNotContain("hunter22"));
+        }
+    }
+
+    @Test
+    void jobsThatStartTogetherCreateOneTable() {
+        IntStream.range(0, 8)
+                .mapToObj(index -> fixture.warehouse.createOrValidateTable(TestJob.createSpec("job" + index)))
+                .toList()
+                .forEach(CompletableFuture::join);
+
+        assertThat(committer.loadTable().getLayout(TestJob.createSpec("job0")).getDeadLetterDataLocation())
+                .startsWith(fixture.loadDeadLetterTable().location());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "id, string, column 'id' is long in the table and string in the job",
+        "weight, int, it has no column 'weight'"
+    })
+    void refusesColumnsThatDoNotMatchExistingTable(String name, String type, String expected) {
+        startJob();
+        JobSpec spec = TestJob.createSpec("other").toBuilder()
+                .setColumns(0, Column.newBuilder().setName(name).setType(type))
+                .build();
+
+        assertThatThrownBy(() -> fixture.warehouse.createOrValidateTable(spec).join())
+                .hasCauseInstanceOf(InvalidJobException.class)
+                .hasMessageContaining(expected);
+    }
+
+    @Test
+    void acceptsJobAfterItsColumnIsRenamed() {
+        JobSpec spec = startJob().getState().getSpec();
+        fixture.loadTable().updateSchema().renameColumn("id", "event_id").commit();
+
+        fixture.warehouse.createOrValidateTable(spec).join();
+
+        assertThat(committer.loadTable().getLayout(spec).getSchemaJson()).contains("event_id");
+    }
+
+    @Test
+    void refusesExistingTableOfFormatVersion1() {
+        JobSpec spec = TestJob.createSpec("parcels");
+        fixture.externalCatalog.createNamespace(Namespace.of("analytics"));
+        fixture.externalCatalog
+                .buildTable(
+                        TableIdentifier.parse(TableFixture.TABLE),
+                        TableDefinition.parse(spec).schema())
+                .withProperty("format-version", "1")
+                .create();
+
+        assertThatThrownBy(() -> fixture.warehouse.createOrValidateTable(spec).join())
+                .hasMessageContaining("format-version is 1");
+    }
+}

@@ -11,6 +11,7 @@ import io.epochsink.table.format.JobWatermark;
 import io.epochsink.table.format.Lineage;
 import io.epochsink.table.format.Manifests;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

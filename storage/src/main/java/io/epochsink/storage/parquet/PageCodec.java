@@ -21,7 +21,9 @@ import org.apache.parquet.format.CompressionCodec;
 
 /** Compresses and decompresses pages. Creating a zstd context costs more than a small page, so threads keep theirs. */
 record PageCodec(CompressionCodec thriftCodec, int level) {
-    private static final int DEFAULT_ZSTD_LEVEL = 3;
+    /** On plain-encoded pages, level 3 is slower and no smaller; see journal/parquet-encoding.md. */
+    private static final int DEFAULT_ZSTD_LEVEL = 1;
+
     private static final ThreadLocal<ZstdCompressCtx> ZSTD_COMPRESSOR = ThreadLocal.withInitial(ZstdCompressCtx::new);
     private static final ThreadLocal<ZstdDecompressCtx> ZSTD_DECOMPRESSOR =
             ThreadLocal.withInitial(ZstdDecompressCtx::new);

@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
@@ -40,7 +41,23 @@ final class Partitioner {
         }
         FieldAccessor source = new FieldAccessor(root, field.sourceId());
         Type sourceType = source.getField().type;
-        return new BoundTransform(source, transform.bind(sourceType), transform.getResultType(sourceType));
+        return new BoundTransform(source, bindFunction(transform, sourceType), transform.getResultType(sourceType));
+    }
+
+    /** Iceberg computes hours and days through {@code java.time}, which costs as much as decoding a typed row. */
+    private static Function<Object, Object> bindFunction(Transform<Object, Object> transform, Type sourceType) {
+        Function<Object, Object> function = transform.bind(sourceType);
+        long microsPerUnit = switch (transform.toString()) {
+            case "hour" -> TimeUnit.HOURS.toMicros(1);
+            case "day" -> TimeUnit.DAYS.toMicros(1);
+            default -> 0;
+        };
+        if (microsPerUnit == 0) {
+            return function;
+        }
+        return value -> value instanceof Long micros && micros >= 0
+                ? (Object) (int) (micros / microsPerUnit)
+                : function.apply(value);
     }
 
     /** Returns the row's partition tuple, which can be used as a hash key. */

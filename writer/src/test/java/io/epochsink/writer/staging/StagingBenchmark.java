@@ -1,0 +1,150 @@
+package io.epochsink.writer.staging;
+
+import static org.apache.iceberg.types.Types.NestedField.optional;
+
+import com.google.common.collect.Maps;
+import com.sun.management.OperatingSystemMXBean;
+import io.epochsink.protocol.v1.Align;
+import io.epochsink.storage.PropertiesFiles;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Types;
+
+/**
+ * Measures staging alone; journal/parquet-encoding.md has the commands.
+ *
+ * <ul>
+ *   <li>{@code encode JSON|ROW ROWS_PER_FILE}: one thread, without storage, after a warm-up.
+ *   <li>{@code paced PROPERTIES_FILE WRITER_COUNT SECONDS}: one epoch a second from a cold start, with uploads.
+ * </ul>
+ *
+ * System properties serve as table properties.
+ */
+public final class StagingBenchmark {
+    private static final int PACED_ROWS_PER_FILE = 83;
+    private static final Schema SCHEMA = new Schema(
+            optional(1, "event_id", Types.StringType.get()),
+            optional(2, "event_time", Types.TimestampType.withZone()),
+            optional(3, "parcel_id", Types.StringType.get()),
+            optional(4, "vehicle_id", Types.IntegerType.get()),
+            optional(5, "event_type", Types.StringType.get()),
+            optional(6, "depot", Types.StringType.get()),
+            optional(7, "amount_cents", Types.LongType.get()),
+            optional(8, "latitude", Types.DoubleType.get()),
+            optional(9, "longitude", Types.DoubleType.get()),
+            optional(10, "sequence", Types.LongType.get()));
+    private static final Align ALIGN = StagingFixture.createAlign(
+            SCHEMA,
+            PartitionSpec.builderFor(SCHEMA).hour("event_time").build(),
+            Maps.fromProperties(System.getProperties()));
+    private static final OperatingSystemMXBean SYSTEM =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+
+    private StagingBenchmark() {}
+
+    public static void main(String[] arguments) throws IOException, InterruptedException {
+        if (arguments[0].equals("encode")) {
+            measureEncoding(RecordEncoding.valueOf(arguments[1]), Integer.parseInt(arguments[2]));
+        } else {
+            measurePacedStaging(Path.of(arguments[1]), Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]));
+        }
+    }
+
+    private static void measureEncoding(RecordEncoding encoding, int rowCount) {
+        StagingPlan plan = StagingPlan.compilePlan(ALIGN.getSpec(), ALIGN.getLayout());
+        StagingRequest request = createRequest(encoding, rowCount, 0);
+        int fileCount = Math.max(1, 1_000_000 / rowCount);
+        long bestNanos = Long.MAX_VALUE;
+        long sizeBytes = 0;
+        for (int round = 0; round < 5; round++) {
+            long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+            for (int index = 0; index < fileCount; index++) {
+                sizeBytes = EpochEncoder.encodeEpoch(plan, request).getSizeBytes();
+            }
+            bestNanos = Math.min(bestNanos, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos);
+        }
+        System.out.printf(
+                "%s, %d rows: %d bytes and %.0f us per file, %.0f rows/s%n",
+                encoding, rowCount, sizeBytes, bestNanos / 1e3 / fileCount, 1e9 * fileCount * rowCount / bestNanos);
+    }
+
+    private static void measurePacedStaging(Path propertiesFile, int writerCount, int seconds)
+            throws IOException, InterruptedException {
+        List<StagingRequest> requests = IntStream.range(0, writerCount)
+                .mapToObj(index -> createRequest(RecordEncoding.JSON, PACED_ROWS_PER_FILE, index))
+                .toList();
+        long[] latencyMicros = new long[seconds];
+        long startCpuNanos = 0;
+        int firstMeasuredEpoch = 5;
+        try (var stager = ParquetEpochStager.create(PropertiesFiles.readProperties("properties", propertiesFile))) {
+            stager.warmUp(ALIGN);
+            for (int epoch = 0; epoch < seconds; epoch++) {
+                Thread.sleep(1_000);
+                startCpuNanos = epoch == firstMeasuredEpoch ? SYSTEM.getProcessCpuTime() : startCpuNanos;
+                long startNanos = System.nanoTime();
+                CompletableFuture.allOf(
+                                requests.stream().map(stager::stageEpoch).toArray(CompletableFuture<?>[]::new))
+                        .join();
+                latencyMicros[epoch] = (System.nanoTime() - startNanos) / 1_000;
+            }
+            int measuredCount = seconds - firstMeasuredEpoch;
+            Arrays.sort(latencyMicros, firstMeasuredEpoch, seconds);
+            System.out.printf(
+                    "%d writers: %.2f ms CPU per file; stored after %.1f ms (first), %.1f (p50), %.1f (max); %s%n",
+                    writerCount,
+                    (SYSTEM.getProcessCpuTime() - startCpuNanos) / 1e6 / measuredCount / writerCount,
+                    latencyMicros[0] / 1e3,
+                    latencyMicros[firstMeasuredEpoch + measuredCount / 2] / 1e3,
+                    latencyMicros[seconds - 1] / 1e3,
+                    Files.readAllLines(Path.of("/proc/self/status")).stream()
+                            .filter(line -> line.startsWith("VmRSS"))
+                            .toList());
+        }
+    }
+
+    private static StagingRequest createRequest(RecordEncoding encoding, int rowCount, int memberIndex) {
+        Random random = new Random(memberIndex);
+        RowEncoder encoder = RowEncoder.create(ALIGN.getLayout());
+        List<ListCursor.Entry> records = new ArrayList<>();
+        for (int index = 0; index < rowCount; index++) {
+            Object[] values = {
+                new UUID(random.nextLong(), random.nextLong()).toString(),
+                Instant.ofEpochSecond(1_800_000_000L, random.nextInt(1_000_000) * 1_000L),
+                "parcel-" + random.nextInt(1_000_000),
+                random.nextInt(50_000),
+                List.of("picked_up", "scanned", "in_transit", "delivered").get(random.nextInt(4)),
+                "depot-" + random.nextInt(200),
+                random.nextLong(100_000),
+                random.nextInt(90_000_000) / 1e6,
+                random.nextInt(180_000_000) / 1e6,
+                (long) index
+            };
+            records.add(
+                    encoding == RecordEncoding.ROW
+                            ? ListCursor.Entry.create(index % 5, index, encoding, encoder.encodeValues(values))
+                            : ListCursor.Entry.createJson(index % 5, index, formatJson(values)));
+        }
+        return new StagingRequest(ALIGN, memberIndex, 1, () -> new ListCursor(records));
+    }
+
+    private static String formatJson(Object[] values) {
+        List<String> members = new ArrayList<>();
+        for (int index = 0; index < values.length; index++) {
+            String quote = values[index] instanceof Number ? "" : "\"";
+            members.add("\"" + SCHEMA.columns().get(index).name() + "\":" + quote + values[index] + quote);
+        }
+        return "{" + String.join(",", members) + "}";
+    }
+}

@@ -353,6 +353,7 @@
       <id>flink</id>
       <modules>
         <module>benchmarks/flink/job</module>
+        <module>benchmarks/flink/driver</module>
       </modules>
     </profile>
     <profile>

@@ -13,7 +13,7 @@
 
   <properties>
     <flink.version>2.1.1</flink.version>
-    <hadoop.version>3.4.2</hadoop.version>
+    <hadoop.version>3.4.1</hadoop.version>
   </properties>
 
   <dependencies>
@@ -118,7 +118,7 @@
     <dependency>
       <groupId>org.apache.hadoop.thirdparty</groupId>
       <artifactId>hadoop-shaded-guava</artifactId>
-      <version>1.4.0</version>
+      <version>1.3.0</version>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.woodstox</groupId>

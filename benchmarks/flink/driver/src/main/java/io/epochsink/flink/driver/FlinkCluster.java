@@ -1,0 +1,133 @@
+package io.epochsink.flink.driver;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochsink.harness.cluster.PortAllocator;
+import io.epochsink.harness.scenario.FaultSchedule;
+import io.epochsink.harness.scenario.FaultType;
+import io.epochsink.harness.scenario.Scenario;
+import io.epochsink.harness.util.Json;
+import io.epochsink.harness.util.WallClock;
+import io.epochsink.protocol.v1.JobSpec;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+
+/** A standalone Flink session cluster on loopback: one job manager, and a task manager per writer process. */
+final class FlinkCluster {
+    private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(3);
+    private static final List<String> JVM_OPTIONS = List.of(
+            "-Xmx3g",
+            "-XX:+UseParallelGC",
+            "-Dorg.slf4j.simpleLogger.defaultLogLevel=" + System.getProperty("epochsink.flink.logLevel", "warn"),
+            "-Dorg.slf4j.simpleLogger.showDateTime=true",
+            "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS",
+            "--add-opens=java.base/java.lang=ALL-UNNAMED",
+            "--add-opens=java.base/java.util=ALL-UNNAMED",
+            "--add-opens=java.base/java.nio=ALL-UNNAMED",
+            "--add-opens=java.base/java.time=ALL-UNNAMED",
+            "--add-opens=java.base/java.util.concurrent=ALL-UNNAMED");
+
+    private final Path directory;
+    private final ChildProcesses processes;
+    private final FlinkOptions options;
+    private final FlinkRestClient rest;
+    private final Map<String, Process> taskManagers = new ConcurrentHashMap<>();
+    private final AtomicInteger nextTaskManagerIndex = new AtomicInteger();
+
+    FlinkCluster(Scenario scenario, FlinkOptions options, Path directory, ChildProcesses processes, PortAllocator ports) {
+        this.directory = directory;
+        this.processes = processes;
+        this.options = options;
+        this.rest = new FlinkRestClient(ports.getAddress("rest"));
+        Json.writeFile(directory.resolve("config.yaml"), createConfiguration(scenario, ports));
+    }
+
+    FlinkRestClient getRestClient() {
+        return rest;
+    }
+
+    /** A scenario that kills writers gets a standby task manager, so that recovery does not wait for a new JVM. */
+    void startCluster(Scenario scenario) {
+        startJava("jobmanager", "jobmanager", "org.apache.flink.runtime.entrypoint.StandaloneSessionClusterEntrypoint", List.of("--configDir", directory.toString()));
+        int count = scenario.cluster().writerProcesses() + (hasFault(scenario, FaultType.KILL) ? 1 : 0);
+        for (int index = 0; index < count; index++) {
+            startTaskManager();
+        }
+        waitUntil(count + " task managers to register", () -> rest.countTaskManagers() == count);
+    }
+
+    /** Returns once every job has completed a checkpoint. */
+    void submitJobs(List<JobSpec> specs, Path catalogPropertiesFile) throws IOException {
+        List<String> arguments = new ArrayList<>(List.of(directory.toString(), catalogPropertiesFile.toString(), options.getSinkClass().name()));
+        for (JobSpec spec : specs) {
+            arguments.add(Files.write(directory.resolve(spec.getName() + ".spec"), spec.toByteArray()).toString());
+        }
+        Process submitter = startJava("submitter", "submitter", "io.epochsink.flink.job.JobSubmitter", arguments);
+        waitUntil("the submitter to exit", () -> !submitter.isAlive());
+        if (submitter.exitValue() != 0) {
+            throw new IllegalStateException("Cannot submit the jobs; see " + processes.getLogFile("submitter"));
+        }
+        waitUntil("the first checkpoint of each job", () -> rest.countCheckpointedJobs() == specs.size());
+    }
+
+    void startTaskManager() {
+        String id = "taskmanager-" + nextTaskManagerIndex.getAndIncrement();
+        taskManagers.put(id, startJava("taskmanager", id, "org.apache.flink.runtime.taskexecutor.TaskManagerRunner", List.of("--configDir", directory.toString(), "-D", "taskmanager.resource-id=" + id)));
+    }
+
+    void killTaskManager(String id) {
+        requireNonNull(taskManagers.remove(id)).destroyForcibly();
+    }
+
+    private Map<String, String> createConfiguration(Scenario scenario, PortAllocator ports) {
+        int processCount = scenario.cluster().writerProcesses();
+        int slotCount = (scenario.jobs().count() * scenario.jobs().writers() + processCount - 1) / processCount;
+        Map<String, String> configuration = new TreeMap<>();
+        for (String key : List.of("jobmanager.rpc.address", "jobmanager.bind-host", "rest.address", "rest.bind-address", "taskmanager.host", "taskmanager.bind-host")) {
+            configuration.put(key, "127.0.0.1");
+        }
+        configuration.put("jobmanager.rpc.port", Integer.toString(ports.getPort("rpc")));
+        configuration.put("rest.port", Integer.toString(ports.getPort("rest")));
+        configuration.put("execution.target", "remote");
+        configuration.put("execution.checkpointing.dir", directory.resolve("checkpoints").toUri().toString());
+        configuration.put("taskmanager.numberOfTaskSlots", Integer.toString(slotCount));
+        configuration.put("jobmanager.scheduler", hasFault(scenario, FaultType.RESCALE) ? "adaptive" : "default");
+        configuration.putAll(options.loadFlinkConfiguration());
+        return configuration;
+    }
+
+    private Process startJava(String role, String name, String mainClass, List<String> arguments) {
+        try {
+            Path jobBuild = Path.of(requireNonNull(System.getProperty("epochsink.flink.jobBuild"), "Run benchmarks/compare, which sets epochsink.flink.jobBuild"));
+            List<String> command = new ArrayList<>(List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+            command.addAll(JVM_OPTIONS);
+            command.add("-Djava.io.tmpdir=" + Files.createDirectories(directory.resolve("tmp")));
+            command.addAll(List.of("-cp", jobBuild.resolve("classes") + File.pathSeparator + Files.readString(jobBuild.resolve("classpath.txt")), mainClass));
+            command.addAll(arguments);
+            return processes.startProcess(role, name, command);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot start " + name, e);
+        }
+    }
+
+    private void waitUntil(String description, BooleanSupplier condition) {
+        if (!WallClock.waitUntil(STARTUP_TIMEOUT, Duration.ofMillis(250), condition)) {
+            throw new IllegalStateException("Waited " + STARTUP_TIMEOUT + " for " + description + "; see the logs in " + directory);
+        }
+    }
+
+    private static boolean hasFault(Scenario scenario, FaultType type) {
+        return FaultSchedule.expandFaults(scenario).stream().anyMatch(fault -> fault.type() == type);
+    }
+}

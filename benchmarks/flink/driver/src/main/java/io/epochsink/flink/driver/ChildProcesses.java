@@ -1,6 +1,5 @@
 package io.epochsink.flink.driver;
 
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -22,7 +21,10 @@ final class ChildProcesses implements AutoCloseable {
     }
 
     Process startProcess(String role, String name, List<String> command) {
-        ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile(name).toFile()));
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(
+                        ProcessBuilder.Redirect.appendTo(getLogFile(name).toFile()));
         builder.environment().put("AWS_EC2_METADATA_DISABLED", "true");
         try {
             Process process = builder.start();
@@ -38,11 +40,15 @@ final class ChildProcesses implements AutoCloseable {
     }
 
     Map<ProcessHandle, String> getRunningRoles() {
-        return roles.entrySet().stream().filter(entry -> entry.getKey().isAlive()).collect(Collectors.toMap(entry -> entry.getKey().toHandle(), Map.Entry::getValue));
+        return roles.entrySet().stream()
+                .filter(entry -> entry.getKey().isAlive())
+                .collect(Collectors.toMap(entry -> entry.getKey().toHandle(), Map.Entry::getValue));
     }
 
     void killProcesses(Predicate<String> roleFilter) {
-        List<Process> selected = roles.keySet().stream().filter(process -> roleFilter.test(roles.get(process))).toList();
+        List<Process> selected = roles.keySet().stream()
+                .filter(process -> roleFilter.test(roles.get(process)))
+                .toList();
         selected.forEach(Process::destroyForcibly);
         selected.forEach(process -> process.onExit().join());
     }

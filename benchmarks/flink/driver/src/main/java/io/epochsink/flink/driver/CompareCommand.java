@@ -1,6 +1,5 @@
 package io.epochsink.flink.driver;
 
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -24,7 +23,11 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Runs scenarios on both systems, one run at a time, and prints a table. */
-@Command(name = "compare", mixinStandardHelpOptions = true, description = "Runs scenarios on Flink and on epochsink and prints both results. Exits with 1 if a run fails or has a violation.")
+@Command(
+        name = "compare",
+        mixinStandardHelpOptions = true,
+        description =
+                "Runs scenarios on Flink and on epochsink and prints both results. Exits with 1 if a run fails or has a violation.")
 public final class CompareCommand implements Callable<Integer> {
     private enum SystemName {
         flink,
@@ -32,21 +35,38 @@ public final class CompareCommand implements Callable<Integer> {
     }
 
     @Parameters(paramLabel = "SCENARIO", description = "Names from scenarios/, or paths. Default: ${DEFAULT-VALUE}.")
-    private List<String> scenarioNames = List.of("steady", "steady-serialized", "shared-table", "shared-table-serialized", "slow-store", "writer-crash", "rescale");
+    private List<String> scenarioNames = List.of(
+            "steady",
+            "steady-serialized",
+            "shared-table",
+            "shared-table-serialized",
+            "slow-store",
+            "writer-crash",
+            "rescale");
 
     @Option(names = "--systems", split = ",", paramLabel = "SYSTEM", description = "Default: ${DEFAULT-VALUE}.")
     private List<SystemName> systems = List.of(SystemName.values());
 
-    @Option(names = "--seeds", split = ",", paramLabel = "N", description = "One run per seed. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--seeds",
+            split = ",",
+            paramLabel = "N",
+            description = "One run per seed. Default: ${DEFAULT-VALUE}.")
     private List<Long> seeds = List.of(1L);
 
-    @Option(names = "--duration", paramLabel = "DURATION", description = "How long each load runs, such as 60s. Default: as in the scenario.")
+    @Option(
+            names = "--duration",
+            paramLabel = "DURATION",
+            description = "How long each load runs, such as 60s. Default: as in the scenario.")
     private @Nullable String duration;
 
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Overrides a scenario key, as in bench.")
     private Map<String, String> overrides = new LinkedHashMap<>();
 
-    @Option(names = "--output-directory", paramLabel = "DIRECTORY", description = "Receives the JSON reports and Flink's logs. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--output-directory",
+            paramLabel = "DIRECTORY",
+            description = "Receives the JSON reports and Flink's logs. Default: ${DEFAULT-VALUE}.")
     private Path outputDirectory = Path.of("target", "comparison");
 
     @Mixin
@@ -55,10 +75,12 @@ public final class CompareCommand implements Callable<Integer> {
     private record Run(String nameOrPath, Map<String, String> overrides, Scenario scenario) {}
 
     public static void main(String[] arguments) {
-        System.exit(new CommandLine(new CompareCommand()).setExecutionExceptionHandler((error, command, result) -> {
-            command.getErr().println("compare: " + error.getMessage());
-            return CommandLine.ExitCode.SOFTWARE;
-        }).execute(arguments));
+        System.exit(new CommandLine(new CompareCommand())
+                .setExecutionExceptionHandler((error, command, result) -> {
+                    command.getErr().println("compare: " + error.getMessage());
+                    return CommandLine.ExitCode.SOFTWARE;
+                })
+                .execute(arguments));
     }
 
     @Override
@@ -116,7 +138,8 @@ public final class CompareCommand implements Callable<Integer> {
                 MoreFiles.deleteRecursively(directory.resolve(data), RecursiveDeleteOption.ALLOW_INSECURE);
             }
         } else {
-            List<String> command = Processes.createLauncherCommand("bench", run.nameOrPath(), "--report", reportFile.toString());
+            List<String> command =
+                    Processes.createLauncherCommand("bench", run.nameOrPath(), "--report", reportFile.toString());
             run.overrides().forEach((key, value) -> command.add("--set=" + key + "=" + value));
             new ProcessBuilder(command).inheritIO().start().waitFor();
         }

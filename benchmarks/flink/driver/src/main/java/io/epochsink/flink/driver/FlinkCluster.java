@@ -45,7 +45,8 @@ final class FlinkCluster {
     private final Map<String, Process> taskManagers = new ConcurrentHashMap<>();
     private final AtomicInteger nextTaskManagerIndex = new AtomicInteger();
 
-    FlinkCluster(Scenario scenario, FlinkOptions options, Path directory, ChildProcesses processes, PortAllocator ports) {
+    FlinkCluster(
+            Scenario scenario, FlinkOptions options, Path directory, ChildProcesses processes, PortAllocator ports) {
         this.directory = directory;
         this.processes = processes;
         this.options = options;
@@ -59,7 +60,11 @@ final class FlinkCluster {
 
     /** A scenario that kills writers gets a standby task manager, so that recovery does not wait for a new JVM. */
     void startCluster(Scenario scenario) {
-        startJava("jobmanager", "jobmanager", "org.apache.flink.runtime.entrypoint.StandaloneSessionClusterEntrypoint", List.of("--configDir", directory.toString()));
+        startJava(
+                "jobmanager",
+                "jobmanager",
+                "org.apache.flink.runtime.entrypoint.StandaloneSessionClusterEntrypoint",
+                List.of("--configDir", directory.toString()));
         int count = scenario.cluster().writerProcesses() + (hasFault(scenario, FaultType.KILL) ? 1 : 0);
         for (int index = 0; index < count; index++) {
             startTaskManager();
@@ -69,9 +74,13 @@ final class FlinkCluster {
 
     /** Returns once every job has completed a checkpoint. */
     void submitJobs(List<JobSpec> specs, Path catalogPropertiesFile) throws IOException {
-        List<String> arguments = new ArrayList<>(List.of(directory.toString(), catalogPropertiesFile.toString(), options.getSinkClass().name()));
+        List<String> arguments = new ArrayList<>(List.of(
+                directory.toString(),
+                catalogPropertiesFile.toString(),
+                options.getSinkClass().name()));
         for (JobSpec spec : specs) {
-            arguments.add(Files.write(directory.resolve(spec.getName() + ".spec"), spec.toByteArray()).toString());
+            arguments.add(Files.write(directory.resolve(spec.getName() + ".spec"), spec.toByteArray())
+                    .toString());
         }
         Process submitter = startJava("submitter", "submitter", "io.epochsink.flink.job.JobSubmitter", arguments);
         waitUntil("the submitter to exit", () -> !submitter.isAlive());
@@ -83,7 +92,13 @@ final class FlinkCluster {
 
     void startTaskManager() {
         String id = "taskmanager-" + nextTaskManagerIndex.getAndIncrement();
-        taskManagers.put(id, startJava("taskmanager", id, "org.apache.flink.runtime.taskexecutor.TaskManagerRunner", List.of("--configDir", directory.toString(), "-D", "taskmanager.resource-id=" + id)));
+        taskManagers.put(
+                id,
+                startJava(
+                        "taskmanager",
+                        id,
+                        "org.apache.flink.runtime.taskexecutor.TaskManagerRunner",
+                        List.of("--configDir", directory.toString(), "-D", "taskmanager.resource-id=" + id)));
     }
 
     void killTaskManager(String id) {
@@ -94,13 +109,21 @@ final class FlinkCluster {
         int processCount = scenario.cluster().writerProcesses();
         int slotCount = (scenario.jobs().count() * scenario.jobs().writers() + processCount - 1) / processCount;
         Map<String, String> configuration = new TreeMap<>();
-        for (String key : List.of("jobmanager.rpc.address", "jobmanager.bind-host", "rest.address", "rest.bind-address", "taskmanager.host", "taskmanager.bind-host")) {
+        for (String key : List.of(
+                "jobmanager.rpc.address",
+                "jobmanager.bind-host",
+                "rest.address",
+                "rest.bind-address",
+                "taskmanager.host",
+                "taskmanager.bind-host")) {
             configuration.put(key, "127.0.0.1");
         }
         configuration.put("jobmanager.rpc.port", Integer.toString(ports.getPort("rpc")));
         configuration.put("rest.port", Integer.toString(ports.getPort("rest")));
         configuration.put("execution.target", "remote");
-        configuration.put("execution.checkpointing.dir", directory.resolve("checkpoints").toUri().toString());
+        configuration.put(
+                "execution.checkpointing.dir",
+                directory.resolve("checkpoints").toUri().toString());
         configuration.put("taskmanager.numberOfTaskSlots", Integer.toString(slotCount));
         configuration.put("jobmanager.scheduler", hasFault(scenario, FaultType.RESCALE) ? "adaptive" : "default");
         configuration.putAll(options.loadFlinkConfiguration());
@@ -109,11 +132,19 @@ final class FlinkCluster {
 
     private Process startJava(String role, String name, String mainClass, List<String> arguments) {
         try {
-            Path jobBuild = Path.of(requireNonNull(System.getProperty("epochsink.flink.jobBuild"), "Run benchmarks/compare, which sets epochsink.flink.jobBuild"));
-            List<String> command = new ArrayList<>(List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+            Path jobBuild = Path.of(requireNonNull(
+                    System.getProperty("epochsink.flink.jobBuild"),
+                    "Run benchmarks/compare, which sets epochsink.flink.jobBuild"));
+            List<String> command = new ArrayList<>(List.of(
+                    Path.of(System.getProperty("java.home"), "bin", "java").toString()));
             command.addAll(JVM_OPTIONS);
             command.add("-Djava.io.tmpdir=" + Files.createDirectories(directory.resolve("tmp")));
-            command.addAll(List.of("-cp", jobBuild.resolve("classes") + File.pathSeparator + Files.readString(jobBuild.resolve("classpath.txt")), mainClass));
+            command.addAll(List.of(
+                    "-cp",
+                    jobBuild.resolve("classes")
+                            + File.pathSeparator
+                            + Files.readString(jobBuild.resolve("classpath.txt")),
+                    mainClass));
             command.addAll(arguments);
             return processes.startProcess(role, name, command);
         } catch (IOException e) {
@@ -123,7 +154,8 @@ final class FlinkCluster {
 
     private void waitUntil(String description, BooleanSupplier condition) {
         if (!WallClock.waitUntil(STARTUP_TIMEOUT, Duration.ofMillis(250), condition)) {
-            throw new IllegalStateException("Waited " + STARTUP_TIMEOUT + " for " + description + "; see the logs in " + directory);
+            throw new IllegalStateException(
+                    "Waited " + STARTUP_TIMEOUT + " for " + description + "; see the logs in " + directory);
         }
     }
 

@@ -40,10 +40,19 @@ final class FlinkFaults {
     /** Throws {@link IllegalArgumentException} if {@code scenario} needs something that has no equivalent here. */
     static void checkSupported(Scenario scenario) {
         for (FaultSpec fault : FaultSchedule.expandFaults(scenario)) {
-            boolean killsOneWriter = fault.type() == FaultType.KILL && fault.target() == FaultSpec.Target.WRITER && Objects.requireNonNullElse(fault.processes(), 1) == 1;
-            boolean hasSupportedCondition = fault.when() == null || fault.when() == FaultSpec.Condition.COMMIT_IN_FLIGHT || fault.when() == FaultSpec.Condition.COMMIT_APPLIED;
-            if (!hasSupportedCondition || !(killsOneWriter || fault.type() == FaultType.RESCALE || fault.type() == FaultType.CATALOG_OUTAGE)) {
-                throw new IllegalArgumentException("Cannot run scenario %s on Flink: it has %s; supported are kill of one writer, rescale and catalog_outage".formatted(scenario.name(), fault));
+            boolean killsOneWriter = fault.type() == FaultType.KILL
+                    && fault.target() == FaultSpec.Target.WRITER
+                    && Objects.requireNonNullElse(fault.processes(), 1) == 1;
+            boolean hasSupportedCondition = fault.when() == null
+                    || fault.when() == FaultSpec.Condition.COMMIT_IN_FLIGHT
+                    || fault.when() == FaultSpec.Condition.COMMIT_APPLIED;
+            if (!hasSupportedCondition
+                    || !(killsOneWriter
+                            || fault.type() == FaultType.RESCALE
+                            || fault.type() == FaultType.CATALOG_OUTAGE)) {
+                throw new IllegalArgumentException(
+                        "Cannot run scenario %s on Flink: it has %s; supported are kill of one writer, rescale and catalog_outage"
+                                .formatted(scenario.name(), fault));
             }
         }
     }
@@ -89,7 +98,12 @@ final class FlinkFaults {
             return "";
         }
         try {
-            simulator.waitForCommit(condition == FaultSpec.Condition.COMMIT_APPLIED ? CommitCondition.APPLIED_UNANSWERED : CommitCondition.IN_FLIGHT, null, CONDITION_TIMEOUT);
+            simulator.waitForCommit(
+                    condition == FaultSpec.Condition.COMMIT_APPLIED
+                            ? CommitCondition.APPLIED_UNANSWERED
+                            : CommitCondition.IN_FLIGHT,
+                    null,
+                    CONDITION_TIMEOUT);
             return "at " + condition + ": ";
         } catch (TimeoutException e) {
             return "without " + condition + ": ";

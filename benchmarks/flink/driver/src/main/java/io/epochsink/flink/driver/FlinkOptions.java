@@ -20,13 +20,18 @@ final class FlinkOptions {
         FlinkSink
     }
 
-    @Option(names = "--flink-sink", description = "Iceberg's sink class: ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+    @Option(
+            names = "--flink-sink",
+            description = "Iceberg's sink class: ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
     private SinkClass sinkClass = SinkClass.IcebergSink;
 
     @Option(names = "--flink-config", paramLabel = "KEY=VALUE", description = "Overrides a Flink option.")
     private Map<String, String> flinkOverrides = new LinkedHashMap<>();
 
-    @Option(names = "--table-property", paramLabel = "KEY=VALUE", description = "Overrides a property of Flink's table.")
+    @Option(
+            names = "--table-property",
+            paramLabel = "KEY=VALUE",
+            description = "Overrides a property of Flink's table.")
     private Map<String, String> tableOverrides = new LinkedHashMap<>();
 
     SinkClass getSinkClass() {
@@ -43,7 +48,9 @@ final class FlinkOptions {
 
     private static Map<String, String> loadSection(String name, Map<String, String> overrides) {
         try (InputStream input = FlinkOptions.class.getResourceAsStream("/flink-tuning.yaml")) {
-            Map<String, String> values = new TreeMap<>(requireNonNull(new YAMLMapper().readValue(input, new TypeReference<Map<String, Map<String, String>>>() {}).get(name)));
+            Map<String, String> values = new TreeMap<>(requireNonNull(new YAMLMapper()
+                    .readValue(input, new TypeReference<Map<String, Map<String, String>>>() {})
+                    .get(name)));
             values.putAll(overrides);
             return values;
         } catch (IOException e) {

@@ -1,6 +1,5 @@
 package io.epochsink.flink.driver;
 
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsink.harness.util.Json;
@@ -19,7 +18,8 @@ import java.util.stream.Collectors;
 final class FlinkRestClient {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-    private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final URI endpoint;
 
     FlinkRestClient(String address) {
@@ -37,22 +37,45 @@ final class FlinkRestClient {
 
     /** Returns the number of jobs that have completed a checkpoint. */
     long countCheckpointedJobs() {
-        return get("/jobs/overview").path("jobs").valueStream()
+        return get("/jobs/overview")
+                .path("jobs")
+                .valueStream()
                 .filter(job -> job.path("state").asText().equals("RUNNING"))
-                .filter(job -> get("/jobs/" + job.path("jid").asText() + "/checkpoints").path("counts").path("completed").asInt() > 0)
+                .filter(job -> get("/jobs/" + job.path("jid").asText() + "/checkpoints")
+                                .path("counts")
+                                .path("completed")
+                                .asInt()
+                        > 0)
                 .count();
     }
 
     /** Returns the ids of the task managers whose slots are all in use, or failing that, the busiest. */
     List<String> listBusiestTaskManagers() {
-        return get("/taskmanagers").path("taskmanagers").valueStream()
-                .collect(Collectors.groupingBy(manager -> manager.path("freeSlots").asInt(), TreeMap::new, Collectors.mapping(manager -> manager.path("id").asText(), Collectors.toList())))
-                .firstEntry().getValue().stream().sorted().toList();
+        return get("/taskmanagers")
+                .path("taskmanagers")
+                .valueStream()
+                .collect(Collectors.groupingBy(
+                        manager -> manager.path("freeSlots").asInt(),
+                        TreeMap::new,
+                        Collectors.mapping(manager -> manager.path("id").asText(), Collectors.toList())))
+                .firstEntry()
+                .getValue()
+                .stream()
+                .sorted()
+                .toList();
     }
 
     /** Sets the parallelism of every vertex that can have more than one subtask. */
     void rescaleJob(String jobName, int parallelism) {
-        String jobPath = "/jobs/" + get("/jobs/overview").path("jobs").valueStream().filter(job -> job.path("name").asText().equals(jobName)).findFirst().orElseThrow().path("jid").asText();
+        String jobPath = "/jobs/"
+                + get("/jobs/overview")
+                        .path("jobs")
+                        .valueStream()
+                        .filter(job -> job.path("name").asText().equals(jobName))
+                        .findFirst()
+                        .orElseThrow()
+                        .path("jid")
+                        .asText();
         JsonNode requirements = get(jobPath + "/resource-requirements");
         for (JsonNode vertex : requirements) {
             ObjectNode bounds = (ObjectNode) vertex.get("parallelism");
@@ -68,7 +91,10 @@ final class FlinkRestClient {
     }
 
     private JsonNode send(String method, String path, String body) {
-        HttpRequest request = HttpRequest.newBuilder(endpoint.resolve(path)).method(method, HttpRequest.BodyPublishers.ofString(body)).timeout(TIMEOUT).build();
+        HttpRequest request = HttpRequest.newBuilder(endpoint.resolve(path))
+                .method(method, HttpRequest.BodyPublishers.ofString(body))
+                .timeout(TIMEOUT)
+                .build();
         try {
             HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
             if (response.statusCode() >= 300) {

@@ -60,8 +60,11 @@ final class FlinkRun {
     }
 
     static void checkSupported(Scenario scenario) {
-        if (scenario.load().source() != Scenario.Source.GENERATOR || scenario.store().storage() != Scenario.Storage.SIMULATOR || scenario.load().badRecordFraction() > 0) {
-            throw new IllegalArgumentException("Cannot run scenario " + scenario.name() + " on Flink: expected the generator source, the simulator's storage and no bad records");
+        if (scenario.load().source() != Scenario.Source.GENERATOR
+                || scenario.store().storage() != Scenario.Storage.SIMULATOR
+                || scenario.load().badRecordFraction() > 0) {
+            throw new IllegalArgumentException("Cannot run scenario " + scenario.name()
+                    + " on Flink: expected the generator source, the simulator's storage and no bad records");
         }
         FlinkFaults.checkSupported(scenario);
     }
@@ -72,36 +75,64 @@ final class FlinkRun {
             Map<String, String> catalogProperties = startSimulator(processes);
             FlinkCluster cluster = new FlinkCluster(scenario, options, directory, processes, ports);
             cluster.startCluster(scenario);
-            try (TableAccess access = new TableAccess(catalogProperties, Runtime.getRuntime().availableProcessors())) {
-                return runLoad(processes, cluster, access, new TableSimClient(URI.create(requireNonNull(catalogProperties.get("uri")))));
+            try (TableAccess access =
+                    new TableAccess(catalogProperties, Runtime.getRuntime().availableProcessors())) {
+                return runLoad(
+                        processes,
+                        cluster,
+                        access,
+                        new TableSimClient(URI.create(requireNonNull(catalogProperties.get("uri")))));
             }
         } finally {
             ports.releasePorts();
         }
     }
 
-    private FlinkReport runLoad(ChildProcesses processes, FlinkCluster cluster, TableAccess access, TableSimClient simulator) throws IOException {
-        RunPlan plan = new RunPlan(scenario, Instant.now().plus(DEPLOYMENT_TIME).plus(DEPLOYMENT_TIME_PER_JOB.multipliedBy(scenario.jobs().count())).toEpochMilli());
+    private FlinkReport runLoad(
+            ChildProcesses processes, FlinkCluster cluster, TableAccess access, TableSimClient simulator)
+            throws IOException {
+        RunPlan plan = new RunPlan(
+                scenario,
+                Instant.now()
+                        .plus(DEPLOYMENT_TIME)
+                        .plus(DEPLOYMENT_TIME_PER_JOB.multipliedBy(
+                                scenario.jobs().count()))
+                        .toEpochMilli());
         createTables(access, plan.getTables());
-        List<JobSpec> specs = plan.createJobDefinitions().stream().map(definition -> RunPlan.parseJobDefinition(definition).buildSpec(Instant.EPOCH)).toList();
+        List<JobSpec> specs = plan.createJobDefinitions().stream()
+                .map(definition -> RunPlan.parseJobDefinition(definition).buildSpec(Instant.EPOCH))
+                .toList();
         cluster.submitJobs(specs, catalogPropertiesFile);
         long marginMillis = (plan.getLoadStartMicros() - WallClock.getMicros()) / 1_000;
         if (marginMillis < 0) {
-            throw new IllegalStateException("Flink was ready " + -marginMillis + " ms after the first event, so the run would be unfair to it");
+            throw new IllegalStateException(
+                    "Flink was ready " + -marginMillis + " ms after the first event, so the run would be unfair to it");
         }
         System.out.printf("Flink is ready; the load starts in %d ms%n", marginMillis);
 
         CompletableFuture<ResourceUsage> usage = CompletableFuture.supplyAsync(
-                () -> ResourceSampler.measureUsage(processes::getRunningRoles, plan.getMeasureStartMicros(), plan.getLoadEndMicros()), task -> Threads.startThread("resource-sampler", task));
+                () -> ResourceSampler.measureUsage(
+                        processes::getRunningRoles, plan.getMeasureStartMicros(), plan.getLoadEndMicros()),
+                task -> Threads.startThread("resource-sampler", task));
         List<InjectedFault> faults = new FlinkFaults(plan, cluster, simulator).injectFaults();
         WallClock.sleepUntil(plan.getLoadEndMicros());
         List<JobLoad> loads = plan.createJobLoads();
         long eventCount = loads.stream().mapToLong(JobLoad::countEvents).sum();
-        WallClock.waitUntil(scenario.drainTimeout(), Duration.ofMillis(500), () -> countRows(access, plan.getTables()) >= eventCount);
+        WallClock.waitUntil(
+                scenario.drainTimeout(),
+                Duration.ofMillis(500),
+                () -> countRows(access, plan.getTables()) >= eventCount);
         processes.killProcesses(role -> !role.equals(SIMULATOR_ROLE));
         // A call outlives its caller, so the table is final only when every call has been answered.
-        WallClock.waitUntil(scenario.drainTimeout(), Duration.ofMillis(500), () -> simulator.getHistory(0).stream().allMatch(call -> call.repliedAtMicros() > 0));
-        RunTimes times = new RunTimes(plan.getLoadStartMicros(), plan.getMeasureStartMicros(), plan.getLoadEndMicros(), WallClock.getMicros());
+        WallClock.waitUntil(
+                scenario.drainTimeout(),
+                Duration.ofMillis(500),
+                () -> simulator.getHistory(0).stream().allMatch(call -> call.repliedAtMicros() > 0));
+        RunTimes times = new RunTimes(
+                plan.getLoadStartMicros(),
+                plan.getMeasureStartMicros(),
+                plan.getLoadEndMicros(),
+                WallClock.getMicros());
 
         System.out.println("Reading every snapshot and every row");
         simulator.updateSettings(settings -> settings.withGetLatency(Latency.NONE));
@@ -111,22 +142,52 @@ final class FlinkRun {
         check.finishCheck(times.endMicros());
         Freshness freshness = new Freshness(times);
         loads.forEach(load -> freshness.addJob(load, check.getProgress(load)));
-        return new FlinkReport(FlinkReport.FORMAT_VERSION, scenario.seed(), check.getViolations(), eventCount, check.getRowCount(), freshness.getMeasured(), history.size(),
-                usage.join().cpuCores(), usage.join().rssBytes(), measureStalls(loads, check, faults, times), scenario, options.getSinkClass().name(), options.loadFlinkConfiguration(), options.loadTableProperties());
+        return new FlinkReport(
+                FlinkReport.FORMAT_VERSION,
+                scenario.seed(),
+                check.getViolations(),
+                eventCount,
+                check.getRowCount(),
+                freshness.getMeasured(),
+                history.size(),
+                usage.join().cpuCores(),
+                usage.join().rssBytes(),
+                measureStalls(loads, check, faults, times),
+                scenario,
+                options.getSinkClass().name(),
+                options.loadFlinkConfiguration(),
+                options.loadTableProperties());
     }
 
-    private static List<FlinkReport.FaultStall> measureStalls(List<JobLoad> loads, TableCheck check, List<InjectedFault> faults, RunTimes times) {
-        List<Stalls> stalls = loads.stream().map(load -> new Stalls(load, check.getProgress(load), faults, times)).toList();
-        return IntStream.range(0, faults.size()).mapToObj(index -> new FlinkReport.FaultStall(
-                faults.get(index).type(),
-                faults.get(index).detail(),
-                (faults.get(index).startMicros() - times.loadStartMicros()) / 1e6,
-                stalls.stream().mapToLong(job -> job.getStallMicros(index)).max().orElseThrow() / 1e3,
-                stalls.stream().mapToLong(job -> job.getCatchUpMicros(index)).max().orElseThrow() / 1e3)).toList();
+    private static List<FlinkReport.FaultStall> measureStalls(
+            List<JobLoad> loads, TableCheck check, List<InjectedFault> faults, RunTimes times) {
+        List<Stalls> stalls = loads.stream()
+                .map(load -> new Stalls(load, check.getProgress(load), faults, times))
+                .toList();
+        return IntStream.range(0, faults.size())
+                .mapToObj(index -> new FlinkReport.FaultStall(
+                        faults.get(index).type(),
+                        faults.get(index).detail(),
+                        (faults.get(index).startMicros() - times.loadStartMicros()) / 1e6,
+                        stalls.stream()
+                                        .mapToLong(job -> job.getStallMicros(index))
+                                        .max()
+                                        .orElseThrow()
+                                / 1e3,
+                        stalls.stream()
+                                        .mapToLong(job -> job.getCatchUpMicros(index))
+                                        .max()
+                                        .orElseThrow()
+                                / 1e3))
+                .toList();
     }
 
     private Map<String, String> startSimulator(ChildProcesses processes) throws IOException {
-        List<String> command = Processes.createLauncherCommand("table-sim", "--listen=127.0.0.1:0", "--data-directory=" + directory.resolve("store"), "--properties-file=" + catalogPropertiesFile);
+        List<String> command = Processes.createLauncherCommand(
+                "table-sim",
+                "--listen=127.0.0.1:0",
+                "--data-directory=" + directory.resolve("store"),
+                "--properties-file=" + catalogPropertiesFile);
         command.addAll(scenario.getSimulatorArguments());
         processes.startProcess(SIMULATOR_ROLE, SIMULATOR_ROLE, command);
         if (!WallClock.waitUntil(Duration.ofMinutes(1), () -> Files.exists(catalogPropertiesFile))) {
@@ -141,10 +202,18 @@ final class FlinkRun {
 
     private void createTables(TableAccess access, List<String> names) {
         Schema schema = new Schema(IntStream.range(0, EventModel.COLUMNS.size())
-                .mapToObj(index -> Types.NestedField.optional(index + 1, EventModel.COLUMNS.get(index).getName(), Types.fromPrimitiveString(EventModel.COLUMNS.get(index).getType()))).toList());
-        List<TableIdentifier> tables = names.stream().map(TableIdentifier::parse).toList();
+                .mapToObj(index -> Types.NestedField.optional(
+                        index + 1,
+                        EventModel.COLUMNS.get(index).getName(),
+                        Types.fromPrimitiveString(EventModel.COLUMNS.get(index).getType())))
+                .toList());
+        List<TableIdentifier> tables =
+                names.stream().map(TableIdentifier::parse).toList();
         tables.stream().map(TableIdentifier::namespace).distinct().forEach(access.getCatalog()::createNamespace);
-        tables.forEach(table -> access.getCatalog().buildTable(table, schema).withProperties(options.loadTableProperties()).create());
+        tables.forEach(table -> access.getCatalog()
+                .buildTable(table, schema)
+                .withProperties(options.loadTableProperties())
+                .create());
     }
 
     private static long countRows(TableAccess access, List<String> tables) {

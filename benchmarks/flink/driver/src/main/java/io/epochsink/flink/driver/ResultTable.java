@@ -1,9 +1,6 @@
 package io.epochsink.flink.driver;
 
-
 import com.fasterxml.jackson.databind.JsonNode;
-import io.epochsink.harness.check.Violations;
-import io.epochsink.harness.measure.Freshness;
 import io.epochsink.harness.scenario.Scenario;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,10 +17,24 @@ final class ResultTable {
             "|---|---|---|---|---|---|---|---|"));
 
     void addReport(Scenario scenario, String system, JsonNode report) {
-        double cores = report.path("cpu_cores").propertyStream().filter(role -> !EXCLUDED_ROLES.contains(role.getKey())).mapToDouble(role -> role.getValue().asDouble()).sum();
+        double cores = report.path("cpu_cores")
+                .propertyStream()
+                .filter(role -> !EXCLUDED_ROLES.contains(role.getKey()))
+                .mapToDouble(role -> role.getValue().asDouble())
+                .sum();
         JsonNode freshness = report.path("freshness_ms");
-        lines.add(String.format(Locale.ROOT, "| %s | %d | %s | %.2f / %.2f | %s | %.2f | %d | %d |", scenario.name(), scenario.seed(), system,
-                freshness.path("p50").asDouble() / 1e3, freshness.path("p99").asDouble() / 1e3, formatStalls(report.path("faults")), cores, report.path("commit_requests").asLong(), report.path("violations").size()));
+        lines.add(String.format(
+                Locale.ROOT,
+                "| %s | %d | %s | %.2f / %.2f | %s | %.2f | %d | %d |",
+                scenario.name(),
+                scenario.seed(),
+                system,
+                freshness.path("p50").asDouble() / 1e3,
+                freshness.path("p99").asDouble() / 1e3,
+                formatStalls(report.path("faults")),
+                cores,
+                report.path("commit_requests").asLong(),
+                report.path("violations").size()));
     }
 
     void addFailure(Scenario scenario, String system) {
@@ -36,8 +47,18 @@ final class ResultTable {
     }
 
     private static String formatStalls(JsonNode faults) {
-        double[] seconds = faults.valueStream().mapToDouble(fault -> fault.path("stall_ms").asDouble() / 1e3).sorted().toArray();
+        double[] seconds = faults.valueStream()
+                .mapToDouble(fault -> fault.path("stall_ms").asDouble() / 1e3)
+                .sorted()
+                .toArray();
         int count = seconds.length;
-        return count == 0 ? "" : String.format(Locale.ROOT, "%.2f / %.2f of %d", (seconds[(count - 1) / 2] + seconds[count / 2]) / 2, seconds[count - 1], count);
+        return count == 0
+                ? ""
+                : String.format(
+                        Locale.ROOT,
+                        "%.2f / %.2f of %d",
+                        (seconds[(count - 1) / 2] + seconds[count / 2]) / 2,
+                        seconds[count - 1],
+                        count);
     }
 }

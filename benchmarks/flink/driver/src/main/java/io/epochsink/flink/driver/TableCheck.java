@@ -49,11 +49,15 @@ final class TableCheck {
         Map<Long, Long> savedMicrosBySnapshot = new HashMap<>();
         for (CommitCall call : history) {
             if (call.table().equals(tableName) && call.outcome() == CommitCall.Outcome.APPLIED) {
-                call.changes().snapshots().forEach(snapshot -> savedMicrosBySnapshot.put(snapshot.snapshotId(), Math.max(call.appliedAtMicros(), call.repliedAtMicros())));
+                call.changes()
+                        .snapshots()
+                        .forEach(snapshot -> savedMicrosBySnapshot.put(
+                                snapshot.snapshotId(), Math.max(call.appliedAtMicros(), call.repliedAtMicros())));
             }
         }
         Table table = access.loadTable(tableName);
-        var scanner = new SnapshotScanner(access, tableName, table, loads, Observation.Kind.INCREMENTAL, SnapshotScanner.Shard.ALL);
+        var scanner = new SnapshotScanner(
+                access, tableName, table, loads, Observation.Kind.INCREMENTAL, SnapshotScanner.Shard.ALL);
         for (Snapshot snapshot : Lists.reverse(Lists.newArrayList(SnapshotUtil.currentAncestors(table)))) {
             Observation observation = scanner.scanSnapshot(snapshot);
             observation.errors().forEach(this::addViolation);

@@ -35,7 +35,7 @@ public final class Stalls {
     }
 
     /** Returns the time from the end of the fault until every event that had arrived by then was saved. */
-    long getCatchUpMicros(int faultIndex) {
+    public long getCatchUpMicros(int faultIndex) {
         return catchUpMicros[faultIndex];
     }
 

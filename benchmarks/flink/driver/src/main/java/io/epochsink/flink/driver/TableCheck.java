@@ -70,7 +70,7 @@ final class TableCheck {
     void finishCheck(long endMicros) {
         for (JobLoad load : loads) {
             JobState job = requireNonNull(jobs.get(load.name()));
-            rowCount += job.rows.getTotalCount();
+            rowCount += OffsetCounts.countRows(job.rows.encodeRuns());
             long[] endOffsets = new long[load.getSliceCount()];
             for (OffsetCounts.Run run : job.rows.getRuns()) {
                 if (run.count() != 1) {

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +30,10 @@ final class FlinkCluster {
     private static final List<String> JVM_OPTIONS = List.of(
             "-Xmx3g",
             "-XX:+UseParallelGC",
-            "-Dorg.slf4j.simpleLogger.defaultLogLevel=" + System.getProperty("epochsink.flink.logLevel", "warn"),
+            "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
+"-Dorg.slf4j.simpleLogger.log.org.apache.flink.runtime.checkpoint.CheckpointCoordinator=info",
+// Every committer subtask warns of a metric name collision at every checkpoint.
+"-Dorg.slf4j.simpleLogger.log.org.apache.flink.metrics=error",
             "-Dorg.slf4j.simpleLogger.showDateTime=true",
             "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS",
             "--add-opens=java.base/java.lang=ALL-UNNAMED",
@@ -90,6 +94,14 @@ final class FlinkCluster {
         waitUntil("the first checkpoint of each job", () -> rest.countCheckpointedJobs() == specs.size());
     }
 
+    /** Gives the running jobs their final specs, which hold the start time of the load. */
+    void startLoad(List<JobSpec> specs) throws IOException {
+        for (JobSpec spec : specs) {
+            Path temporaryFile = Files.write(directory.resolve("load.tmp"), spec.toByteArray());
+            Files.move(temporaryFile, directory.resolve(spec.getName() + ".spec.load"), StandardCopyOption.ATOMIC_MOVE);
+        }
+    }
+
     void startTaskManager() {
         String id = "taskmanager-" + nextTaskManagerIndex.getAndIncrement();
         taskManagers.put(
@@ -120,6 +132,9 @@ final class FlinkCluster {
         }
         configuration.put("jobmanager.rpc.port", Integer.toString(ports.getPort("rpc")));
         configuration.put("rest.port", Integer.toString(ports.getPort("rest")));
+        configuration.put("security.module.factory.classes", "org.apache.flink.runtime.security.modules.JaasModuleFactory");
+configuration.put("security.context.factory.classes", "org.apache.flink.runtime.security.contexts.NoOpSecurityContextFactory");
+configuration.put("security.delegation.tokens.enabled", "false");
         configuration.put("execution.target", "remote");
         configuration.put(
                 "execution.checkpointing.dir",

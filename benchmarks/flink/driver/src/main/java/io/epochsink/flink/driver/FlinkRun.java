@@ -42,10 +42,6 @@ import org.apache.iceberg.types.Types;
 /** Runs one scenario on Flink against a fresh simulator: start, load with faults, drain, and check. */
 final class FlinkRun {
     private static final String SIMULATOR_ROLE = "table-sim";
-    /** Flink must deploy its jobs and complete a checkpoint before the first event; this time is not measured. */
-    private static final Duration DEPLOYMENT_TIME = Duration.ofSeconds(25);
-
-    private static final Duration DEPLOYMENT_TIME_PER_JOB = Duration.ofMillis(700);
 
     private final Scenario scenario;
     private final FlinkOptions options;
@@ -91,24 +87,12 @@ final class FlinkRun {
     private FlinkReport runLoad(
             ChildProcesses processes, FlinkCluster cluster, TableAccess access, TableSimClient simulator)
             throws IOException {
-        RunPlan plan = new RunPlan(
-                scenario,
-                Instant.now()
-                        .plus(DEPLOYMENT_TIME)
-                        .plus(DEPLOYMENT_TIME_PER_JOB.multipliedBy(
-                                scenario.jobs().count()))
-                        .toEpochMilli());
-        createTables(access, plan.getTables());
-        List<JobSpec> specs = plan.createJobDefinitions().stream()
-                .map(definition -> RunPlan.parseJobDefinition(definition).buildSpec(Instant.EPOCH))
-                .toList();
-        cluster.submitJobs(specs, catalogPropertiesFile);
-        long marginMillis = (plan.getLoadStartMicros() - WallClock.getMicros()) / 1_000;
-        if (marginMillis < 0) {
-            throw new IllegalStateException(
-                    "Flink was ready " + -marginMillis + " ms after the first event, so the run would be unfair to it");
-        }
-        System.out.printf("Flink is ready; the load starts in %d ms%n", marginMillis);
+RunPlan preliminaryPlan = new RunPlan(scenario, 0);
+createTables(access, preliminaryPlan.getTables());
+cluster.submitJobs(createSpecs(preliminaryPlan), catalogPropertiesFile);
+RunPlan plan = new RunPlan(scenario, Instant.now().plus(scenario.startDelay()).toEpochMilli());
+cluster.startLoad(createSpecs(plan));
+System.out.println("Every Flink job has completed a checkpoint; starting the load");
 
         CompletableFuture<ResourceUsage> usage = CompletableFuture.supplyAsync(
                 () -> ResourceSampler.measureUsage(
@@ -158,6 +142,8 @@ final class FlinkRun {
                 options.loadFlinkConfiguration(),
                 options.loadTableProperties());
     }
+
+private static List<JobSpec> createSpecs(RunPlan plan) { return plan.createJobDefinitions().stream().map(definition -> RunPlan.parseJobDefinition(definition).buildSpec(Instant.EPOCH)).toList(); }
 
     private static List<FlinkReport.FaultStall> measureStalls(
             List<JobLoad> loads, TableCheck check, List<InjectedFault> faults, RunTimes times) {

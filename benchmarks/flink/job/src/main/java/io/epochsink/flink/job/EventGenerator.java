@@ -3,6 +3,10 @@ package io.epochsink.flink.job;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.sources.events.Event;
 import io.epochsink.sources.events.EventModel;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -31,21 +35,20 @@ final class EventGenerator extends AbstractStreamOperator<RowData> implements On
     private static final int SLICE = 0;
     private static final int NEXT_OFFSET = 1;
 
-    private final JobSpec spec;
-    private transient EventModel model;
+    private final int sliceCount;
+    private final String loadFile;
+    private transient @Nullable EventModel model;
     /** One element per slice, so that Flink spreads the slices evenly when the job is rescaled. */
     private transient ListState<long[]> positionState;
 
     private transient List<long[]> positions;
 
-    EventGenerator(JobSpec spec) {
-        this.spec = spec;
-    }
+    /** The load begins when {@code loadFile} appears with the final job spec, so that deployment is not measured. */
+    EventGenerator(int sliceCount, Path loadFile) { this.sliceCount = sliceCount; this.loadFile = loadFile.toString(); }
 
     @Override
     public void initializeState(StateInitializationContext context) throws Exception {
         super.initializeState(context);
-        model = EventModel.fromSpec(spec);
         positionState = context.getOperatorStateStore()
                 .getListState(
                         new ListStateDescriptor<>("positions", PrimitiveArrayTypeInfo.LONG_PRIMITIVE_ARRAY_TYPE_INFO));
@@ -56,7 +59,7 @@ final class EventGenerator extends AbstractStreamOperator<RowData> implements On
         }
         var task = getRuntimeContext().getTaskInfo();
         for (int slice = task.getIndexOfThisSubtask();
-                slice < model.getOptions().sliceCount();
+                slice < sliceCount;
                 slice += task.getNumberOfParallelSubtasks()) {
             positions.add(new long[] {slice, 0});
         }
@@ -70,7 +73,7 @@ final class EventGenerator extends AbstractStreamOperator<RowData> implements On
     }
 
     @Override
-    public void prepareSnapshotPreBarrier(long checkpointId) {
+    public void prepareSnapshotPreBarrier(long checkpointId) throws IOException {
         emitDueEvents();
     }
 
@@ -85,7 +88,7 @@ final class EventGenerator extends AbstractStreamOperator<RowData> implements On
         throw new IllegalStateException("The input of the generator must be idle, but produced " + element);
     }
 
-    private void emitDueEvents() {
+    private void emitDueEvents() throws IOException { if (model == null) { if (!Files.exists(Path.of(loadFile))) { return; } model = EventModel.fromSpec(JobSpec.parseFrom(Files.readAllBytes(Path.of(loadFile)))); }
         long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
         for (long[] position : positions) {
             int slice = (int) position[SLICE];

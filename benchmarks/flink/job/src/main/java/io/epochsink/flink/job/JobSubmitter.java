@@ -1,6 +1,7 @@
 package io.epochsink.flink.job;
 
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.sources.events.EventModel;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
@@ -28,6 +29,7 @@ import org.apache.iceberg.flink.sink.IcebergSink;
 /**
  * Submits one Flink job per job spec to a running cluster. Arguments: CONFIGURATION_DIRECTORY CATALOG_PROPERTIES_FILE
  * SINK_CLASS SPEC_FILE..., where SINK_CLASS is {@code IcebergSink} or {@code FlinkSink} and a spec is binary protobuf.
+ * A job emits nothing until the file SPEC_FILE.load appears.
  */
 public final class JobSubmitter {
     private JobSubmitter() {}
@@ -37,14 +39,13 @@ public final class JobSubmitter {
         CatalogLoader catalog = CatalogLoader.rest(
                 "table-sim", new org.apache.hadoop.conf.Configuration(false), readProperties(Path.of(arguments[1])));
         for (String specFile : List.of(arguments).subList(3, arguments.length)) {
-            submitJob(JobSpec.parseFrom(Files.readAllBytes(Path.of(specFile))), configuration, catalog, arguments[2]);
+            submitJob(Path.of(specFile), configuration, catalog, arguments[2]);
         }
         // The REST client of Flink leaves non-daemon threads.
         System.exit(0);
     }
 
-    private static void submitJob(JobSpec spec, Configuration configuration, CatalogLoader catalog, String sinkClass)
-            throws Exception {
+    private static void submitJob(Path specFile, Configuration configuration, CatalogLoader catalog, String sinkClass) throws Exception { JobSpec spec = JobSpec.parseFrom(Files.readAllBytes(specFile));
         StreamExecutionEnvironment environment = new StreamExecutionEnvironment(configuration);
         environment.setParallelism(spec.getWriterCount());
         environment.enableCheckpointing(spec.getEpochIntervalMs());
@@ -56,7 +57,7 @@ public final class JobSubmitter {
                 .transform(
                         "generator",
                         InternalTypeInfo.of(FlinkSchemaUtil.convert(table.schema())),
-                        new EventGenerator(spec));
+                        new EventGenerator(EventModel.fromSpec(spec).getOptions().sliceCount(), Path.of(specFile + ".load")));
         // Without a shuffle, each writer is chained to its generator, as it would be to a Kafka source.
         switch (sinkClass) {
             case "IcebergSink" ->

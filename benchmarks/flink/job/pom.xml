@@ -13,7 +13,7 @@
 
   <properties>
     <flink.version>2.1.1</flink.version>
-    <hadoop.version>3.4.1</hadoop.version>
+    <hadoop.version>3.4.2</hadoop.version>
   </properties>
 
   <dependencies>

@@ -31,9 +31,9 @@ final class FlinkCluster {
             "-Xmx3g",
             "-XX:+UseParallelGC",
             "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
-"-Dorg.slf4j.simpleLogger.log.org.apache.flink.runtime.checkpoint.CheckpointCoordinator=info",
-// Every committer subtask warns of a metric name collision at every checkpoint.
-"-Dorg.slf4j.simpleLogger.log.org.apache.flink.metrics=error",
+            "-Dorg.slf4j.simpleLogger.log.org.apache.flink.runtime.checkpoint.CheckpointCoordinator=info",
+            // Every committer subtask warns of a metric name collision at every checkpoint.
+            "-Dorg.slf4j.simpleLogger.log.org.apache.flink.metrics=error",
             "-Dorg.slf4j.simpleLogger.showDateTime=true",
             "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS",
             "--add-opens=java.base/java.lang=ALL-UNNAMED",
@@ -132,9 +132,12 @@ final class FlinkCluster {
         }
         configuration.put("jobmanager.rpc.port", Integer.toString(ports.getPort("rpc")));
         configuration.put("rest.port", Integer.toString(ports.getPort("rest")));
-        configuration.put("security.module.factory.classes", "org.apache.flink.runtime.security.modules.JaasModuleFactory");
-configuration.put("security.context.factory.classes", "org.apache.flink.runtime.security.contexts.NoOpSecurityContextFactory");
-configuration.put("security.delegation.tokens.enabled", "false");
+        configuration.put(
+                "security.module.factory.classes", "org.apache.flink.runtime.security.modules.JaasModuleFactory");
+        configuration.put(
+                "security.context.factory.classes",
+                "org.apache.flink.runtime.security.contexts.NoOpSecurityContextFactory");
+        configuration.put("security.delegation.tokens.enabled", "false");
         configuration.put("execution.target", "remote");
         configuration.put(
                 "execution.checkpointing.dir",

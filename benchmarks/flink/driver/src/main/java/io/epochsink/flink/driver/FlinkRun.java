@@ -87,12 +87,13 @@ final class FlinkRun {
     private FlinkReport runLoad(
             ChildProcesses processes, FlinkCluster cluster, TableAccess access, TableSimClient simulator)
             throws IOException {
-RunPlan preliminaryPlan = new RunPlan(scenario, 0);
-createTables(access, preliminaryPlan.getTables());
-cluster.submitJobs(createSpecs(preliminaryPlan), catalogPropertiesFile);
-RunPlan plan = new RunPlan(scenario, Instant.now().plus(scenario.startDelay()).toEpochMilli());
-cluster.startLoad(createSpecs(plan));
-System.out.println("Every Flink job has completed a checkpoint; starting the load");
+        RunPlan preliminaryPlan = new RunPlan(scenario, 0);
+        createTables(access, preliminaryPlan.getTables());
+        cluster.submitJobs(createSpecs(preliminaryPlan), catalogPropertiesFile);
+        RunPlan plan =
+                new RunPlan(scenario, Instant.now().plus(scenario.startDelay()).toEpochMilli());
+        cluster.startLoad(createSpecs(plan));
+        System.out.println("Every Flink job has completed a checkpoint; starting the load");
 
         CompletableFuture<ResourceUsage> usage = CompletableFuture.supplyAsync(
                 () -> ResourceSampler.measureUsage(
@@ -143,7 +144,11 @@ System.out.println("Every Flink job has completed a checkpoint; starting the loa
                 options.loadTableProperties());
     }
 
-private static List<JobSpec> createSpecs(RunPlan plan) { return plan.createJobDefinitions().stream().map(definition -> RunPlan.parseJobDefinition(definition).buildSpec(Instant.EPOCH)).toList(); }
+    private static List<JobSpec> createSpecs(RunPlan plan) {
+        return plan.createJobDefinitions().stream()
+                .map(definition -> RunPlan.parseJobDefinition(definition).buildSpec(Instant.EPOCH))
+                .toList();
+    }
 
     private static List<FlinkReport.FaultStall> measureStalls(
             List<JobLoad> loads, TableCheck check, List<InjectedFault> faults, RunTimes times) {

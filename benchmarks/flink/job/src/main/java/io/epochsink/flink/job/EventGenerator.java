@@ -6,7 +6,6 @@ import io.epochsink.sources.events.EventModel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -23,6 +22,7 @@ import org.apache.flink.table.data.GenericRowData;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.data.StringData;
 import org.apache.flink.table.data.TimestampData;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Emits the events of this subtask's slices as they become due. It is an operator, not a source, so that it can emit
@@ -44,7 +44,10 @@ final class EventGenerator extends AbstractStreamOperator<RowData> implements On
     private transient List<long[]> positions;
 
     /** The load begins when {@code loadFile} appears with the final job spec, so that deployment is not measured. */
-    EventGenerator(int sliceCount, Path loadFile) { this.sliceCount = sliceCount; this.loadFile = loadFile.toString(); }
+    EventGenerator(int sliceCount, Path loadFile) {
+        this.sliceCount = sliceCount;
+        this.loadFile = loadFile.toString();
+    }
 
     @Override
     public void initializeState(StateInitializationContext context) throws Exception {
@@ -88,7 +91,13 @@ final class EventGenerator extends AbstractStreamOperator<RowData> implements On
         throw new IllegalStateException("The input of the generator must be idle, but produced " + element);
     }
 
-    private void emitDueEvents() throws IOException { if (model == null) { if (!Files.exists(Path.of(loadFile))) { return; } model = EventModel.fromSpec(JobSpec.parseFrom(Files.readAllBytes(Path.of(loadFile)))); }
+    private void emitDueEvents() throws IOException {
+        if (model == null) {
+            if (!Files.exists(Path.of(loadFile))) {
+                return;
+            }
+            model = EventModel.fromSpec(JobSpec.parseFrom(Files.readAllBytes(Path.of(loadFile))));
+        }
         long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
         for (long[] position : positions) {
             int slice = (int) position[SLICE];

@@ -45,7 +45,9 @@ public final class JobSubmitter {
         System.exit(0);
     }
 
-    private static void submitJob(Path specFile, Configuration configuration, CatalogLoader catalog, String sinkClass) throws Exception { JobSpec spec = JobSpec.parseFrom(Files.readAllBytes(specFile));
+    private static void submitJob(Path specFile, Configuration configuration, CatalogLoader catalog, String sinkClass)
+            throws Exception {
+        JobSpec spec = JobSpec.parseFrom(Files.readAllBytes(specFile));
         StreamExecutionEnvironment environment = new StreamExecutionEnvironment(configuration);
         environment.setParallelism(spec.getWriterCount());
         environment.enableCheckpointing(spec.getEpochIntervalMs());
@@ -57,7 +59,8 @@ public final class JobSubmitter {
                 .transform(
                         "generator",
                         InternalTypeInfo.of(FlinkSchemaUtil.convert(table.schema())),
-                        new EventGenerator(EventModel.fromSpec(spec).getOptions().sliceCount(), Path.of(specFile + ".load")));
+                        new EventGenerator(
+                                EventModel.fromSpec(spec).getOptions().sliceCount(), Path.of(specFile + ".load")));
         // Without a shuffle, each writer is chained to its generator, as it would be to a Kafka source.
         switch (sinkClass) {
             case "IcebergSink" ->

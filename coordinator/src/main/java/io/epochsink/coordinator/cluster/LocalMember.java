@@ -6,8 +6,10 @@ import io.epochsink.protocol.v1.cluster.PeerStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
@@ -29,6 +31,9 @@ final class LocalMember implements AutoCloseable {
     private final AppliedState appliedState;
     private final RaftProperties properties;
     private final CompletableFuture<IOException> failure = new CompletableFuture<>();
+    /** The nodes whose latest probe came from this cluster. */
+    private final Set<String> verifiedIds = ConcurrentHashMap.newKeySet();
+
     private volatile @Nullable RatisMember ratis;
     private Parameters parameters = new Parameters();
     private boolean closed;
@@ -47,7 +52,8 @@ final class LocalMember implements AutoCloseable {
 
     synchronized void start(ServerServiceDefinition peerService) throws IOException {
         Files.createDirectories(config.getRaftDirectory());
-        parameters = RatisSettings.createParameters(config.security(), gate, peerService);
+        parameters = RatisSettings.createParameters(
+                config.security(), new VoteGateInterceptor(gate, verifiedIds::contains), peerService);
         startRatis();
     }
 
@@ -84,6 +90,16 @@ final class LocalMember implements AutoCloseable {
                 .setClusterUuid(appliedState.getState().getClusterUuid())
                 .setGateOpen(gateOpen)
                 .build();
+    }
+
+    /** Returns whether {@code sender} is of this cluster. Only then are its Raft messages accepted. */
+    boolean verifySender(PeerStatus sender) {
+        if (findMismatch(sender.getId(), sender).isPresent()) {
+            verifiedIds.remove(sender.getId());
+            return false;
+        }
+        verifiedIds.add(sender.getId());
+        return true;
     }
 
     /** Returns why {@code status} is not that of the node {@code expectedId} of this cluster, if it is not. */

@@ -58,7 +58,9 @@ final class MemberController {
     /** Answers a peer's probe, on a thread of the Raft port. */
     PeerStatus handleProbe(PeerStatus sender) {
         PeerStatus status = local.readStatus();
-        loop.execute(() -> prober.recordRequest(sender));
+        if (local.verifySender(sender)) {
+            loop.execute(() -> prober.recordRequest(sender));
+        }
         return status;
     }
 

@@ -64,7 +64,7 @@ final class PeerProber {
 
     void recordRequest(PeerStatus sender) {
         Membership membership = sender.getMembership();
-        if (local.findMismatch(sender.getId(), sender).isEmpty() && membership.containsAddresses(config.nodeId())) {
+        if (membership.containsAddresses(config.nodeId())) {
             detector.recordRequest(sender.getId());
             if (!local.getGate().isOpen() && sender.getGateOpen()) {
                 discoverNodes(membership);

@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.security.Role;
 import io.epochsink.protocol.security.TransportSecurity;
 import io.epochsink.protocol.v1.cluster.LeaderReply;
@@ -68,6 +69,7 @@ final class PeerProtocol {
                 .disableRetry()
                 .disableServiceConfigLookUp()
                 .proxyDetector(target -> null)
+                .maxInboundMessageSize(Limits.MAX_MESSAGE_BYTES)
                 .build();
     }
 

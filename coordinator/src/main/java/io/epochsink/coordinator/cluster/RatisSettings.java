@@ -42,11 +42,11 @@ final class RatisSettings {
         return properties;
     }
 
-    static Parameters createParameters(TransportSecurity security, VoteGate gate, ServerServiceDefinition peerService) {
+    static Parameters createParameters(
+            TransportSecurity security, VoteGateInterceptor interceptor, ServerServiceDefinition peerService) {
         Parameters parameters = new Parameters();
         GrpcConfigKeys.Server.setServicesCustomizer(
-                parameters,
-                (builder, types) -> builder.addService(peerService).intercept(new VoteGateInterceptor(gate)));
+                parameters, (builder, types) -> builder.addService(peerService).intercept(interceptor));
         security.getCredentials()
                 .ifPresent(credentials -> GrpcConfigKeys.TLS.setConf(
                         parameters,

@@ -1,10 +1,13 @@
 package io.epochsink.coordinator.cluster;
 
 import io.epochsink.protocol.v1.cluster.LogPosition;
+import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCall;
@@ -18,9 +21,12 @@ import org.apache.ratis.thirdparty.io.grpc.Status;
 /** Applies a {@link VoteGate} to incoming Raft messages, and closes Ratis's client and administration services. */
 final class VoteGateInterceptor implements ServerInterceptor {
     private final VoteGate gate;
+    private final Predicate<String> isSameCluster;
 
-    VoteGateInterceptor(VoteGate gate) {
+    /** Raft messages do not name their cluster, so {@code isSameCluster} has to say that of the sender's id. */
+    VoteGateInterceptor(VoteGate gate, Predicate<String> isSameCluster) {
         this.gate = gate;
+        this.isSameCluster = isSameCluster;
     }
 
     @Override
@@ -62,16 +68,23 @@ final class VoteGateInterceptor implements ServerInterceptor {
 
     private boolean isAllowed(Object message) {
         if (message instanceof AppendEntriesRequestProto append) {
-            return gate.allowsAppend(append.getLeaderTerm());
+            return isFromSameCluster(append.getServerRequest()) && gate.allowsAppend(append.getLeaderTerm());
         }
         if (message instanceof InstallSnapshotRequestProto install) {
-            return gate.allowsAppend(install.getLeaderTerm());
+            return isFromSameCluster(install.getServerRequest()) && gate.allowsAppend(install.getLeaderTerm());
         }
         if (message instanceof RequestVoteRequestProto vote) {
             LogPosition lastEntry = RatisMember.toPosition(TermIndex.valueOf(vote.getCandidateLastEntry()));
-            return gate.allowsVote(vote.getPreVote(), vote.getCandidateTerm(), lastEntry);
+            return isFromSameCluster(vote.getServerRequest())
+                    && gate.allowsVote(vote.getPreVote(), vote.getCandidateTerm(), lastEntry);
         }
-        return gate.isOpen();
+        return message instanceof StartLeaderElectionRequestProto start
+                && isFromSameCluster(start.getServerRequest())
+                && gate.isOpen();
+    }
+
+    private boolean isFromSameCluster(RaftRpcRequestProto request) {
+        return isSameCluster.test(request.getRequestorId().toStringUtf8());
     }
 
     /**

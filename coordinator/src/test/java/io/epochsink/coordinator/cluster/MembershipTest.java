@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -45,6 +46,23 @@ class MembershipTest {
             cluster.startAll();
 
             assertThat(cluster.getDeliveredStates("c0")).allMatch(state -> state.containsJobs("parcels"));
+        }
+    }
+
+    @Test
+    void founderOfAnotherClusterIsKeptApart() throws Exception {
+        try (TestCluster cluster = growToThreeVoters()) {
+            cluster.stopAll();
+            cluster.wipeDisk("c0");
+            cluster.startAll();
+            cluster.submitJob("c0", "foreign");
+
+            ClusterMember former = cluster.start("c1");
+            cluster.start("c2");
+
+            assertThatThrownBy(() -> former.readState().get()).hasCauseInstanceOf(TimeoutException.class);
+            assertThat(former.getStatus().blockedBy()).contains("[c0]");
+            assertThat(cluster.readState("c0").getJobsMap()).containsOnlyKeys("foreign");
         }
     }
 

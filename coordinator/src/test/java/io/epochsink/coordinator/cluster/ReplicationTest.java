@@ -3,18 +3,28 @@ package io.epochsink.coordinator.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochsink.admin.credentials.CertificateAuthority;
 import io.epochsink.protocol.security.Addresses;
+import io.epochsink.protocol.security.Permissions;
+import io.epochsink.protocol.security.Role;
+import io.epochsink.protocol.security.TransportSecurity;
 import io.epochsink.protocol.v1.ApplyResult;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.LogRecord;
+import io.epochsink.protocol.v1.cluster.PeerStatus;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -68,23 +78,22 @@ class ReplicationTest {
             cluster.submitJob("c0", "early");
             cluster.stop("c2");
             cluster.wipeDisk("c2");
-            // The records are rejected, but fill about 15 segments of 4 MB.
+            // The records are rejected, but fill at least 8 segments of 4 MB.
             LogRecord largeRecord = TestCluster.createSubmission("x".repeat(250_000));
             for (int index = 0; index < 120; index++) {
                 cluster.retry(
                         "the record is applied",
                         () -> cluster.getMember("c0").append(largeRecord).get());
             }
-            for (String id : List.of("c0", "c1")) {
-                cluster.readState(id);
-                assertThat(cluster.listFiles(id, "log_.*")).hasSizeLessThanOrEqualTo(6);
-                assertThat(cluster.listFiles(id, "log_0-.*")).isEmpty();
-            }
 
             cluster.startAll();
             assertThat(cluster.getDeliveredStates("c2").get(0).getJobsMap()).containsKey("early");
 
             cluster.stopAll();
+            for (String id : List.of("c0", "c1", "c2")) {
+                assertThat(cluster.listFiles(id, "log_.*")).hasSizeLessThanOrEqualTo(6);
+                assertThat(cluster.listFiles(id, "log_0-.*")).isEmpty();
+            }
             cluster.startAll();
             assertThat(cluster.readState("c2").getJobsMap()).containsOnlyKeys("early");
         }
@@ -163,6 +172,27 @@ class ReplicationTest {
     }
 
     @Test
+    void onlyCoordinatorCertificatesReachTheRaftPort() throws Exception {
+        CertificateAuthority authority = CertificateAuthority.create(directory.resolve("ca"));
+        TransportSecurity coordinator = issueCredentials(authority, Role.COORDINATOR);
+        try (TestCluster cluster = new TestCluster(directory, 3)) {
+            cluster.setSecurity(coordinator);
+            cluster.startAll();
+            cluster.submitJob("c1", "parcels");
+            assertThat(cluster.readState("c2").getJobsMap()).containsKey("parcels");
+
+            String address = cluster.getAddress("c0");
+            assertThat(sendProbe(address, coordinator).getId()).isEqualTo("c0");
+            for (TransportSecurity other :
+                    List.of(issueCredentials(authority, Role.ADMIN), TransportSecurity.LOOPBACK_PLAINTEXT)) {
+                assertThatThrownBy(() -> sendProbe(address, other))
+                        .isInstanceOf(ExecutionException.class)
+                        .hasMessageNotContaining("DEADLINE_EXCEEDED");
+            }
+        }
+    }
+
+    @Test
     void closeFailsPendingAndLaterAppends() throws Exception {
         try (TestCluster cluster = new TestCluster(directory, 3)) {
             ClusterMember member = cluster.start("c0");
@@ -172,6 +202,27 @@ class ReplicationTest {
 
             assertThat(pending).isCompletedExceptionally();
             assertThatThrownBy(() -> member.readState().get()).hasMessageContaining("closed");
+        }
+    }
+
+    private TransportSecurity issueCredentials(CertificateAuthority authority, Role role) throws Exception {
+        Path credentials = directory.resolve(role.toString());
+        authority.issueCredentials(
+                credentials,
+                new Permissions(Set.of(role), Set.of()),
+                List.of(),
+                Instant.now().plus(Duration.ofDays(1)));
+        return TransportSecurity.loadMutualTls(credentials);
+    }
+
+    private static PeerStatus sendProbe(String address, TransportSecurity security) throws Exception {
+        ManagedChannel channel = PeerProtocol.openChannel(address, security);
+        try {
+            return PeerProtocol.callMethod(
+                            channel, PeerProtocol.PROBE, PeerStatus.getDefaultInstance(), Duration.ofSeconds(60))
+                    .get();
+        } finally {
+            channel.shutdownNow();
         }
     }
 }

@@ -1,4 +1,5 @@
 package io.epochsink.table;
+import org.apache.iceberg.MetricsConfig;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -217,7 +218,23 @@ class CompactionTest extends SimulatedTableTest {
     }
 
     @Test
-    void externalPositionDeleteOfCompactedFileFailsItsValidation() throws IOException {
+void positionDeleteWithTruncatedBoundsKeepsOlderFilesOfItsPartitionUncompacted() throws IOException {
+ TestJob job = startJob();
+ committer.commitEpochs(job, 3);
+ Table table = fixture.loadTable();
+ DataFile file = findFile(job.getLastStagedLocations().get(0));
+ table.newRowDelta().addDeletes(writePositionDelete(table, file, MetricsConfig.getDefault())).commit();
+ job.ids.remove(job.ids.size() - 6);
+ committer.commitEpochs(job, 2);
+ enableMaintenance();
+
+ commitOneRewrite();
+
+ assertThat(fixture.listLiveFiles()).hasSize(3 + 2);
+ assertTableHolds(job);
+}
+
+@Test void externalPositionDeleteOfCompactedFileFailsItsValidation() throws IOException {
         TestJob job = startJob();
         committer.commitEpochs(job, 3);
         Table table = fixture.loadTable();
@@ -327,8 +344,10 @@ class CompactionTest extends SimulatedTableTest {
                 .orElseThrow();
     }
 
-    private static DeleteFile writePositionDelete(Table table, DataFile file) throws IOException {
-        PositionDeleteWriter<Object> writer = startDeleteFile(table, file).buildPositionWriter();
+    private static DeleteFile writePositionDelete(Table table, DataFile file) throws IOException { return writePositionDelete(table, file, MetricsConfig.forPositionDelete()); }
+
+private static DeleteFile writePositionDelete(Table table, DataFile file, MetricsConfig metrics) throws IOException {
+        PositionDeleteWriter<Object> writer = startDeleteFile(table, file).metricsConfig(metrics).buildPositionWriter();
         try (writer) {
             writer.write(PositionDelete.create().set(file.location(), 0));
         }

@@ -14,6 +14,10 @@
   <dependencies>
     <dependency>
       <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-kafka-broker</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.epochsink</groupId>
       <artifactId>epochsink-admin</artifactId>
     </dependency>
     <dependency>

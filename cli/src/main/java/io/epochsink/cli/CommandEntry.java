@@ -39,6 +39,10 @@ record CommandEntry(String name, String className, String summary) {
                     "bench",
                     "io.epochsink.harness.BenchCommand",
                     "Run a scenario with load and faults, and check the result"),
+            new CommandEntry(
+                    "bench-sources",
+                    "io.epochsink.harness.throughput.BenchSourcesCommand",
+                    "Measure the events per core of each source type"),
             new CommandEntry("simulate", "io.epochsink.simulation.SimulateCommand", "Run the deterministic simulation"),
             new CommandEntry("bench-part", "io.epochsink.harness.BenchPartCommand", ""));
 

@@ -1,0 +1,85 @@
+package io.epochsink.harness.throughput;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Preconditions;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.epochsink.kafkabroker.KafkaBroker;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Prints the throughput per core of each source type and record size. */
+@Command(
+        showDefaultValues = true,
+        description = {
+            "Saves a backlog through one writer process, and prints the events saved per CPU second of that process:"
+                    + " reading, logging, parsing, Parquet encoding and uploading.",
+            "The generator appends typed rows through the writer library; jsonl and kafka carry the same events as JSON."
+        })
+public final class BenchSourcesCommand implements Callable<Integer> {
+    enum SourceType {
+        GENERATOR,
+        JSONL,
+        KAFKA
+    }
+
+    @Option(names = "--sources", split = ",", paramLabel = "TYPE", description = "The source types to measure.")
+    private List<SourceType> sourceTypes = List.of(SourceType.values());
+
+    @Option(names = "--record-bytes", split = ",", paramLabel = "N", description = "Record sizes, as JSON.")
+    private List<Integer> recordSizes = List.of(264, 16_384);
+
+    @Option(names = "--backlog-mib", paramLabel = "N", description = "The size of each backlog.")
+    private int backlogMib = 2_048;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Preconditions.checkArgument(
+                backlogMib > 0 && recordSizes.stream().allMatch(size -> size >= 240 && size <= 1 << 20),
+                "--backlog-mib must be positive and --record-bytes from 240 to 1048576; found %s and %s",
+                backlogMib,
+                recordSizes);
+        System.out.println("source     record_bytes     events  events_per_cpu_s  mb_per_cpu_s  events_per_s");
+        for (SourceType type : sourceTypes) {
+            for (int recordBytes : recordSizes) {
+                measureSource(type, recordBytes);
+            }
+        }
+        return 0;
+    }
+
+    /** A run that fails keeps its directory, which holds the logs. */
+    private void measureSource(SourceType type, int recordBytes) throws IOException, InterruptedException {
+        Path directory = Files.createTempDirectory("epochsink-sources").toRealPath();
+        Backlog backlog = new Backlog(recordBytes, (long) backlogMib << 20);
+        long eventCount = backlog.countEvents();
+        try (KafkaBroker broker =
+                type == SourceType.KAFKA ? KafkaBroker.start(directory.resolve("kafka"), Map.of()) : null) {
+            ObjectNode section = broker != null
+                    ? backlog.writeTopic(broker)
+                    : type == SourceType.JSONL
+                            ? backlog.writeFiles(directory.resolve("events"))
+                            : backlog.getGeneratorSection();
+            BacklogRun.Result result = BacklogRun.saveBacklog(directory, section, eventCount);
+            double eventsPerCpuSecond =
+                    1e9 * eventCount / result.writerCpuTime().toNanos();
+            System.out.printf(
+                    Locale.ROOT,
+                    "%-10s %12d %10d %17.0f %13.1f %13.0f%n",
+                    type.name().toLowerCase(Locale.ROOT),
+                    recordBytes,
+                    eventCount,
+                    eventsPerCpuSecond,
+                    eventsPerCpuSecond * recordBytes / 1e6,
+                    1e9 * eventCount / result.elapsedTime().toNanos());
+        }
+        MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+}

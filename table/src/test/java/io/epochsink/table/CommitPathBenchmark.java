@@ -1,4 +1,37 @@
+package io.epochsink.table;
+
 import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
+import io.epochsink.protocol.StagedFileNames;
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.ColumnStatistics;
+import io.epochsink.protocol.v1.PartitionValue;
+import io.epochsink.protocol.v1.Report;
+import io.epochsink.protocol.v1.RoundId;
+import io.epochsink.protocol.v1.SliceRange;
+import io.epochsink.protocol.v1.StagedFile;
+import io.epochsink.table.api.BuildResult;
+import io.epochsink.table.api.CommitBatch;
+import io.epochsink.table.api.CompletedEpoch;
+import io.epochsink.table.api.TableView;
+import io.epochsink.table.commit.LoadedTable;
+import io.epochsink.table.format.ManifestLists;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Types;
+
 /**
  * Measures the table layer's share of the commit overhead against an embedded simulator without latency. Files are
  * described and not stored, so rewrites only merge manifests. Arguments: JOB_COUNT EPOCH_COUNT EPOCH_INTERVAL_MS.
@@ -22,7 +55,11 @@ public final class CommitPathBenchmark {
     public static void main(String[] arguments) throws IOException, InterruptedException {
         Path directory = Files.createTempDirectory("commit-path");
         try (TableFixture fixture = new TableFixture(directory)) {
-            new CommitPathBenchmark(fixture).runEpochs(Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1]), Long.parseLong(arguments[2]));
+            new CommitPathBenchmark(fixture)
+                    .runEpochs(
+                            Integer.parseInt(arguments[0]),
+                            Integer.parseInt(arguments[1]),
+                            Long.parseLong(arguments[2]));
         } finally {
             MoreFiles.deleteRecursively(directory);
         }
@@ -30,8 +67,14 @@ public final class CommitPathBenchmark {
 
     private void runEpochs(int jobCount, int epochCount, long intervalMillis) throws InterruptedException {
         List<TestJob> jobs = IntStream.range(0, jobCount)
-                .mapToObj(index -> fixture.startJob(committer, TestJob.createSpec(
-                        "job-" + index, "epochsink.maintenance.enabled", "true", "epochsink.compaction.enabled", "false")))
+                .mapToObj(index -> fixture.startJob(
+                        committer,
+                        TestJob.createSpec(
+                                "job-" + index,
+                                "epochsink.maintenance.enabled",
+                                "true",
+                                "epochsink.compaction.enabled",
+                                "false")))
                 .toList();
         TableView view = committer.loadTable();
         for (int epoch = 1; epoch <= epochCount; epoch++) {
@@ -39,12 +82,21 @@ public final class CommitPathBenchmark {
             List<Report> reports = createReports(epoch);
             List<CommitBatch.JobEpochs> batch = new ArrayList<>();
             for (TestJob job : jobs) {
-                Checkpoint next = Checkpoint.newBuilder().setEpoch(epoch).setSourceTimeMicros(dueMillis * 1_000).build();
-                CompletedEpoch completed = new CompletedEpoch(job.getState(), job.getCheckpoint(), next, dueMillis, reports);
+                Checkpoint next = Checkpoint.newBuilder()
+                        .setEpoch(epoch)
+                        .setSourceTimeMicros(dueMillis * 1_000)
+                        .build();
+                CompletedEpoch completed =
+                        new CompletedEpoch(job.getState(), job.getCheckpoint(), next, dueMillis, reports);
                 batch.add(job.toJobEpochs(measureStep("writeEpoch", () -> job.prepareEpoch(completed))));
             }
             TableView base = view;
-            BuildResult built = measureStep("buildRequest", () -> committer.store().buildRequest(base, new CommitBatch.Epochs(batch)).join());
+            BuildResult built = measureStep(
+                    "buildRequest",
+                    () -> committer
+                            .store()
+                            .buildRequest(base, new CommitBatch.Epochs(batch))
+                            .join());
             measureStep("sendRequest", () -> committer.sendRequest(((BuildResult.Built) built).request()));
             view = measureStep("loadTable", committer::loadTable);
             measureStep("unchanged loadTable", committer::loadTable);
@@ -63,9 +115,14 @@ public final class CommitPathBenchmark {
     }
 
     private void printReport(int epoch, TableMetadata metadata) {
-        System.out.printf("epoch %d: %d snapshots, %d bytes of metadata, %d manifests; median ms:",
-                epoch, metadata.snapshots().size(), TableMetadataParser.toJson(metadata).length(),
-                ManifestLists.readList(fixture.storage, metadata.currentSnapshot().manifestListLocation()).size());
+        System.out.printf(
+                "epoch %d: %d snapshots, %d bytes of metadata, %d manifests; median ms:",
+                epoch,
+                metadata.snapshots().size(),
+                TableMetadataParser.toJson(metadata).length(),
+                ManifestLists.readList(
+                                fixture.storage, metadata.currentSnapshot().manifestListLocation())
+                        .size());
         nanosByStep.forEach((name, nanos) -> {
             Collections.sort(nanos);
             System.out.printf(" %s %.1f", name, nanos.get(nanos.size() / 2) / 1e6);
@@ -87,7 +144,8 @@ public final class CommitPathBenchmark {
                         .setRecordCount(ROWS_PER_SLICE));
             }
             StagedFile.Builder file = StagedFile.newBuilder()
-                    .setName(new StagedFileNames(RoundId.getDefaultInstance(), epoch, writer).createName(random.nextLong()))
+                    .setName(new StagedFileNames(RoundId.getDefaultInstance(), epoch, writer)
+                            .createName(random.nextLong()))
                     .setSizeBytes(7_000)
                     .setRowCount(SLICES_PER_WRITER * ROWS_PER_SLICE)
                     .addSplitOffsets(4)

@@ -1,5 +1,4 @@
 package io.epochsink.table;
-import org.apache.iceberg.MetricsConfig;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,6 +23,7 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.MetricsConfig;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.data.GenericRecord;
@@ -218,23 +218,26 @@ class CompactionTest extends SimulatedTableTest {
     }
 
     @Test
-void positionDeleteWithTruncatedBoundsKeepsOlderFilesOfItsPartitionUncompacted() throws IOException {
- TestJob job = startJob();
- committer.commitEpochs(job, 3);
- Table table = fixture.loadTable();
- DataFile file = findFile(job.getLastStagedLocations().get(0));
- table.newRowDelta().addDeletes(writePositionDelete(table, file, MetricsConfig.getDefault())).commit();
- job.ids.remove(job.ids.size() - 6);
- committer.commitEpochs(job, 2);
- enableMaintenance();
+    void positionDeleteWithTruncatedBoundsKeepsOlderFilesOfItsPartitionUncompacted() throws IOException {
+        TestJob job = startJob();
+        committer.commitEpochs(job, 3);
+        Table table = fixture.loadTable();
+        DataFile file = findFile(job.getLastStagedLocations().get(0));
+        table.newRowDelta()
+                .addDeletes(writePositionDelete(table, file, MetricsConfig.getDefault()))
+                .commit();
+        job.ids.remove(job.ids.size() - 6);
+        committer.commitEpochs(job, 2);
+        enableMaintenance();
 
- commitOneRewrite();
+        commitOneRewrite();
 
- assertThat(fixture.listLiveFiles()).hasSize(3 + 2);
- assertTableHolds(job);
-}
+        assertThat(fixture.listLiveFiles()).hasSize(3 + 2);
+        assertTableHolds(job);
+    }
 
-@Test void externalPositionDeleteOfCompactedFileFailsItsValidation() throws IOException {
+    @Test
+    void externalPositionDeleteOfCompactedFileFailsItsValidation() throws IOException {
         TestJob job = startJob();
         committer.commitEpochs(job, 3);
         Table table = fixture.loadTable();
@@ -344,10 +347,14 @@ void positionDeleteWithTruncatedBoundsKeepsOlderFilesOfItsPartitionUncompacted()
                 .orElseThrow();
     }
 
-    private static DeleteFile writePositionDelete(Table table, DataFile file) throws IOException { return writePositionDelete(table, file, MetricsConfig.forPositionDelete()); }
+    private static DeleteFile writePositionDelete(Table table, DataFile file) throws IOException {
+        return writePositionDelete(table, file, MetricsConfig.forPositionDelete());
+    }
 
-private static DeleteFile writePositionDelete(Table table, DataFile file, MetricsConfig metrics) throws IOException {
-        PositionDeleteWriter<Object> writer = startDeleteFile(table, file).metricsConfig(metrics).buildPositionWriter();
+    private static DeleteFile writePositionDelete(Table table, DataFile file, MetricsConfig metrics)
+            throws IOException {
+        PositionDeleteWriter<Object> writer =
+                startDeleteFile(table, file).metricsConfig(metrics).buildPositionWriter();
         try (writer) {
             writer.write(PositionDelete.create().set(file.location(), 0));
         }

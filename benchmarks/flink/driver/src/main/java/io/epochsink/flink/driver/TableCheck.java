@@ -19,8 +19,8 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.util.SnapshotUtil;
 
 /**
- * Reads every snapshot and row of Flink's tables with the harness's reader. Each snapshot must extend each slice by
- * exactly the next offsets. A row counts as saved when the commit call that added it was answered.
+ * Reads every snapshot and row of Flink's tables with the harness's reader. Each event must be in the table
+ * exactly once. A row counts as saved when the commit call that added it was answered.
  */
 final class TableCheck {
     private static final int MAX_VIOLATION_COUNT = 20;
@@ -62,7 +62,7 @@ final class TableCheck {
             Observation observation = scanner.scanSnapshot(snapshot);
             observation.errors().forEach(this::addViolation);
             long savedMicros = requireNonNull(savedMicrosBySnapshot.get(snapshot.snapshotId()));
-            observation.rows().forEach((job, runs) -> addRows(requireNonNull(jobs.get(job)), runs, savedMicros));
+            observation.rows().forEach((job, runs) -> addRows(job, runs, savedMicros));
         }
     }
 
@@ -103,7 +103,8 @@ final class TableCheck {
         return rowCount;
     }
 
-    private static void addRows(JobState job, long[] runs, long savedMicros) {
+    void addRows(String jobName, long[] runs, long savedMicros) {
+ JobState job = requireNonNull(jobs.get(jobName));
         job.rows.addRuns(runs, 1);
         OffsetCounts added = new OffsetCounts();
         added.addRuns(runs, 1);

@@ -104,7 +104,7 @@ final class TableCheck {
     }
 
     void addRows(String jobName, long[] runs, long savedMicros) {
- JobState job = requireNonNull(jobs.get(jobName));
+        JobState job = requireNonNull(jobs.get(jobName));
         job.rows.addRuns(runs, 1);
         OffsetCounts added = new OffsetCounts();
         added.addRuns(runs, 1);

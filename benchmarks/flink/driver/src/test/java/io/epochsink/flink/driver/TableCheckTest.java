@@ -11,7 +11,13 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class TableCheckTest {
-    private final JobLoad load = new RunPlan(ScenarioLoader.loadScenario("steady", Map.of("duration", "10s", "writers", "1", "slices", "1", "events_per_second", "10")), 0).createJobLoads().get(0);
+    private final JobLoad load = new RunPlan(
+                    ScenarioLoader.loadScenario(
+                            "steady",
+                            Map.of("duration", "10s", "writers", "1", "slices", "1", "events_per_second", "10")),
+                    0)
+            .createJobLoads()
+            .get(0);
     private final long eventCount = load.countEvents();
     private final TableCheck check = new TableCheck(List.of(load));
 
@@ -23,12 +29,18 @@ class TableCheckTest {
 
     @Test
     void reportsRepeatedCommit() {
-        assertThat(checkCommits(0, 40, 0, 40, 40, eventCount)).singleElement().asString().contains("[0, 40)", "2 times");
+        assertThat(checkCommits(0, 40, 0, 40, 40, eventCount))
+                .singleElement()
+                .asString()
+                .contains("[0, 40)", "2 times");
     }
 
     @Test
     void reportsGap() {
-        assertThat(checkCommits(0, 40, 41, eventCount)).singleElement().asString().contains("missing");
+        assertThat(checkCommits(0, 40, 41, eventCount))
+                .singleElement()
+                .asString()
+                .contains("missing");
     }
 
     @Test

@@ -24,7 +24,8 @@ a shared 32-core virtual machine with other work running; ranges are over the bu
 | `--fsync`, waiters share a monitor | 5,300-5,600 | 360-390 us |
 | `--fsync`, waiters share the future of the running sync | 14,800-15,600 | 340-350 us |
 
-GET of the same objects ran at 56,000-68,000 a second over 32 connections.
+A later run of 20 bursts with eight segments, on a quieter machine, held 48,000-58,000 PUT/s throughout, and its
+480,000 objects took 244 bytes of heap each. GET ran at 56,000-68,000 a second over 32 connections.
 
 One segment was limited by its append lock, which is held during the write call. The slow last bursts began after
 1.5 GB had been written; write-back is the likely cause, but was not confirmed. With a monitor, a thread that started

@@ -64,7 +64,7 @@ public final class CatalogHandler implements Handler {
         this.history = new CommitHistory(store, state);
         this.commitService = new CommitService(state, history, simulation);
         this.simulation = simulation;
-        this.workers = simulation.getThreads().getWorkers();
+        this.workers = simulation.getThreads().getCatalogWorkers();
         this.isSharded = shards.isSharded();
         this.notModifiedLoads = simulation.getCounters().getCounter("not_modified_table_loads");
     }

@@ -52,7 +52,7 @@ final class CommitService {
                                             history.addCall(table.toString(), receivedAtMicros, update))
                                     .run();
                         },
-                        threads.getWorkers());
+                        threads.getCatalogWorkers());
     }
 
     /** Orders the calls to one table in serialized mode. */
@@ -100,7 +100,7 @@ final class CommitService {
                                 history.updateCall(call.withReply(Simulation.getTimeMicros(), response.status()));
                                 return response;
                             },
-                            threads.getWorkers());
+                            threads.getCatalogWorkers());
         }
 
         private CompletableFuture<Response> enqueueCall(boolean skipApply) {
@@ -109,7 +109,7 @@ final class CommitService {
                     ? queue.enqueueCall(end)
                     : completedFuture(true);
             // The asynchronous step keeps a long queue of calls from completing recursively.
-            return turn.thenComposeAsync(ignored -> startCall(skipApply, end), threads.getWorkers())
+            return turn.thenComposeAsync(ignored -> startCall(skipApply, end), threads.getCatalogWorkers())
                     .whenComplete((response, failure) -> end.complete(true));
         }
 
@@ -122,7 +122,7 @@ final class CommitService {
             CompletableFuture<Boolean> applyTimer = threads.startTimer(draw.applyOffsetMicros());
             history.updateCall(call);
             CompletableFuture<Response> result =
-                    applyTimer.thenApplyAsync(ignored -> applyUpdate(settings, skipApply), threads.getWorkers());
+                    applyTimer.thenApplyAsync(ignored -> applyUpdate(settings, skipApply), threads.getCatalogWorkers());
             return result.thenCompose(response ->
                             simulation.getFaults().interceptResponse(subject, response, RestJson::createInjectedError))
                     .thenCombine(

@@ -36,7 +36,7 @@ public final class ControlHandler implements Handler {
         }
         // Removing a fault resumes the requests that it held on the calling thread.
         return CompletableFuture.supplyAsync(
-                        () -> executeLocally(request), simulation.getThreads().getWorkers())
+                        () -> executeLocally(request), simulation.getThreads().getCatalogWorkers())
                 .thenCompose(counts ->
                         shards.broadcastRequest(request).thenApply(responses -> sumCounts(counts, responses)));
     }

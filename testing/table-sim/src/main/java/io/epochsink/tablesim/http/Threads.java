@@ -15,25 +15,26 @@ import java.util.concurrent.TimeUnit;
 /** The I/O threads, timers and worker threads of one simulator process. */
 public final class Threads implements AutoCloseable {
     private static final int MAX_QUEUED_TASKS = 100_000;
+    private static final int CATALOG_THREAD_COUNT = 16;
     private static final int SHUTDOWN_TIMEOUT_SECONDS = 30;
 
     private final EventLoopGroup eventLoops;
-    private final ThreadPoolExecutor workers;
+    private final ThreadPoolExecutor storageWorkers;
+    private final ThreadPoolExecutor catalogWorkers = createPool("table-sim-catalog", CATALOG_THREAD_COUNT);
 
-    public Threads(int ioThreadCount, int workerThreadCount) {
+    public Threads(int ioThreadCount, int storageThreadCount) {
         eventLoops = new MultiThreadIoEventLoopGroup(
                 ioThreadCount, new DefaultThreadFactory("table-sim-io", true), NioIoHandler.newFactory());
-        workers = new ThreadPoolExecutor(
-                workerThreadCount,
-                workerThreadCount,
-                0,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(MAX_QUEUED_TASKS),
-                new DefaultThreadFactory("table-sim-worker", true));
+        storageWorkers = createPool("table-sim-storage", storageThreadCount);
     }
 
-    public Executor getWorkers() {
-        return workers;
+    public Executor getStorageWorkers() {
+        return storageWorkers;
+    }
+
+    /** Returns the pool for catalog and control requests, which must not queue behind a burst of storage requests. */
+    public Executor getCatalogWorkers() {
+        return catalogWorkers;
     }
 
     /** Returns a future that completes after {@code delayMicros}, on an I/O thread. */
@@ -56,11 +57,23 @@ public final class Threads implements AutoCloseable {
         eventLoops
                 .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .syncUninterruptibly();
-        workers.shutdown();
+        storageWorkers.shutdown();
+        catalogWorkers.shutdown();
         try {
-            workers.awaitTermination(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            storageWorkers.awaitTermination(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            catalogWorkers.awaitTermination(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    private static ThreadPoolExecutor createPool(String name, int threadCount) {
+        return new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(MAX_QUEUED_TASKS),
+                new DefaultThreadFactory(name, true));
     }
 }

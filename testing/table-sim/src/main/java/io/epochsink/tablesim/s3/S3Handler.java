@@ -37,7 +37,7 @@ public final class S3Handler implements Handler {
         this.store = store;
         this.shards = shards;
         this.simulation = simulation;
-        this.workers = simulation.getThreads().getWorkers();
+        this.workers = simulation.getThreads().getStorageWorkers();
         this.objectOperations = new ObjectOperations(store, simulation.getCounters());
         this.proxiedRequests = simulation.getCounters().getCounter("proxied_requests");
         this.deletedKeys = simulation.getCounters().getCounter("bulk_deleted_keys");

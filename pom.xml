@@ -32,6 +32,7 @@
     <module>testing/simulation</module>
     <module>cli</module>
     <module>dist</module>
+    <module>examples/parcel-scans</module>
     <module>testing/interop-tests</module>
   </modules>
 

@@ -41,6 +41,11 @@ public final class Payload {
         return createWithinLimit(RecordEncoding.JSON, bytes, start, length);
     }
 
+    /** Returns a payload of one row from a {@link io.epochsink.writer.staging.RowEncoder}. */
+    public static Payload ofRow(byte[] bytes) {
+        return ofRow(bytes, 0, bytes.length);
+    }
+
     /** Returns a payload of one encoded typed row, in {@code length} bytes from index {@code start}. */
     public static Payload ofRow(byte[] bytes, int start, int length) {
         return createWithinLimit(RecordEncoding.ROW, bytes, start, length);

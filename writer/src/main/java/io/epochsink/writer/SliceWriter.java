@@ -1,6 +1,7 @@
 package io.epochsink.writer;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 
 /**
  * Appends the records of one slice, in increasing offset order, starting at {@link #getNextOffset}.
@@ -62,6 +63,21 @@ public interface SliceWriter {
      * passes a trailing hole. It does not wait for log space, and has no effect if {@code nextOffset} is not higher.
      */
     AppendResult tryAdvance(long nextOffset);
+
+    /**
+     * Like {@link #tryAdvance}, but blocks while the log is full. It must not be called from a listener.
+     *
+     * @return false if this slice writer is revoked
+     */
+    default boolean advance(long nextOffset) throws InterruptedException {
+        AppendResult result;
+        while ((result = tryAdvance(nextOffset)) == AppendResult.LOG_FULL) {
+            CountDownLatch writable = new CountDownLatch(1);
+            var unused = whenWritable().whenComplete((ignored, error) -> writable.countDown());
+            writable.await();
+        }
+        return result == AppendResult.APPENDED;
+    }
 
     /**
      * States that everything that the source now has for this slice was appended. Call it after each read that reaches

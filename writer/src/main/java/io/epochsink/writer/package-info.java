@@ -9,6 +9,6 @@
  * <p>The application has one obligation: a record must be readable again at the same slice and offset until it is
  * reported saved.
  *
- * <p>The subpackages are internal.
+ * <p>The subpackages are internal, except for {@link io.epochsink.writer.staging.RowEncoder}.
  */
 package io.epochsink.writer;

@@ -1,0 +1,2 @@
+/** An application that embeds the writer library. docs/writer-library.md shows how to run it. */
+package io.epochsink.examples;

@@ -9,6 +9,9 @@ dependencies:
   - pyspark=4.1
   - minio-server
   - sqlalchemy
+  - grpcio
+  - protobuf
+  - libprotobuf
   - pytest
   - pytest-xdist
   - mypy

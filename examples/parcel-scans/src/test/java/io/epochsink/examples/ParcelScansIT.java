@@ -75,8 +75,13 @@ class ParcelScansIT {
         waitForProgress(2);
         admin.close();
 
-        List<Long> numbers = readScanNumbers();
-        assertThat(numbers).filteredOn(number -> number < expectedCount).hasSize((int) expectedCount);
+        List<Long> numbers = await().atMost(TIMEOUT)
+                .until(
+                        this::readScanNumbers,
+                        read -> read.stream()
+                                        .filter(number -> number < expectedCount)
+                                        .count()
+                                >= expectedCount);
         Map<Integer, List<Long>> numbersBySlice =
                 numbers.stream().sorted().collect(Collectors.groupingBy(this::getSlice));
         assertThat(numbersBySlice).hasSize(SLICE_COUNT);

@@ -27,7 +27,7 @@ public final class BenchCommand implements Callable<Integer> {
     private @Nullable Path reportFile;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         Report report = directory.runScenario(scenarioOptions.loadScenario(), Duration.ofSeconds(10));
         return report.publishReport(reportFile);
     }

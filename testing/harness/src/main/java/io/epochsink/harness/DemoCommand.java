@@ -20,7 +20,7 @@ public final class DemoCommand implements Callable<Integer> {
     private final RunDirectory directory = new RunDirectory();
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         Scenario scenario = ScenarioLoader.loadScenario("demo", Map.of());
         System.out.println(scenario.description());
         Report report = directory.runScenario(scenario, Duration.ofSeconds(1));

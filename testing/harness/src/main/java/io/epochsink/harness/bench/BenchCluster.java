@@ -6,10 +6,12 @@ import io.epochsink.harness.cluster.ClusterPlanner;
 import io.epochsink.harness.cluster.ClusterProcess;
 import io.epochsink.harness.cluster.ClusterStartup;
 import io.epochsink.harness.cluster.LocalCluster;
+import io.epochsink.harness.cluster.Minio;
 import io.epochsink.harness.cluster.PortAllocator;
 import io.epochsink.harness.cluster.Processes;
 import io.epochsink.harness.cluster.Role;
 import io.epochsink.harness.fault.Network;
+import io.epochsink.harness.load.KafkaLoad;
 import io.epochsink.harness.load.RunPlan;
 import io.epochsink.harness.scenario.FaultSchedule;
 import io.epochsink.harness.scenario.FaultType;
@@ -23,40 +25,55 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The processes of one run, and clients of them. No process outlives this object or its JVM. */
 final class BenchCluster implements AutoCloseable {
-    private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(2);
 
     private final PortAllocator ports;
     private final ClusterOptions options;
     private final LocalCluster cluster;
     private final Network network;
-    private final TransportSecurity security = TransportSecurity.LOOPBACK_PLAINTEXT;
+    private final TransportSecurity security;
     private final AdminClient admin;
     private final TableSimClient simulator;
     private final Process watchdog;
+    private @Nullable KafkaLoad kafka;
 
     BenchCluster(Scenario scenario, Path directory) throws IOException {
         ports = new PortAllocator(directory, Map.of());
-        List<String> writerArguments = new ArrayList<>(scenario.cluster().writerArguments());
-        writerArguments.add("--max-log-bytes=" + scenario.cluster().maxLogBytes());
+        List<String> writerArguments = new ArrayList<>(scenario.getWriterArguments());
+        List<String> coordinatorArguments = new ArrayList<>(scenario.cluster().coordinatorArguments());
+        if (scenario.cluster().security()) {
+            Path credentials = createCredentials(directory.resolve("credentials"), scenario);
+            writerArguments.add("--tls-directory=" + credentials.resolve("writer"));
+            coordinatorArguments.add("--tls-directory=" + credentials.resolve("coordinator"));
+            security = TransportSecurity.loadMutualTls(credentials.resolve("admin"));
+        } else {
+            security = TransportSecurity.LOOPBACK_PLAINTEXT;
+        }
+        boolean usesMinio = scenario.store().storage() == Scenario.Storage.MINIO;
         options = new ClusterOptions(
                 directory,
                 scenario.cluster().coordinators(),
                 scenario.cluster().writerProcesses(),
                 RunPlan.getHostedWriters(scenario),
                 scenario.cluster().placement(),
-                Map.of(),
+                usesMinio ? Minio.getStorageProperties(ports) : Map.of(),
                 Map.of(
                         Role.TABLE_SIM, scenario.getSimulatorArguments(),
-                        Role.COORDINATOR, scenario.cluster().coordinatorArguments(),
+                        Role.COORDINATOR, coordinatorArguments,
                         Role.WRITER, writerArguments),
                 /* recordsHistory= */ true,
                 FaultSchedule.expandFaults(scenario).stream()
                         .anyMatch(fault -> fault.type().getCategory() == FaultType.Category.NETWORK));
         cluster = LocalCluster.createCluster(options, ports);
+        if (usesMinio) {
+            cluster.addProcess(Minio.planProcess(directory, ports));
+        }
         watchdog =
                 Processes.runOnExit(Processes.createLauncherCommand("cluster", "down", "--dir", directory.toString()));
         network = new Network(cluster);
@@ -65,8 +82,12 @@ final class BenchCluster implements AutoCloseable {
     }
 
     /** Returns once every writer process runs and the coordinators answer. */
-    void startProcesses() {
+    void startProcesses(Scenario scenario) throws IOException, InterruptedException {
         getStartup().startProcesses();
+        if (scenario.load().source() == Scenario.Source.KAFKA) {
+            kafka = new KafkaLoad(cluster.getDirectory().resolve("kafka"));
+            kafka.createTopics(scenario);
+        }
         for (ClusterProcess writer : cluster.getProcesses(Role.WRITER)) {
             Path historyFile = ClusterPlanner.getHistoryFile(cluster.getDirectory(), writer.getId());
             cluster.waitUntil(
@@ -88,6 +109,10 @@ final class BenchCluster implements AutoCloseable {
 
     ClusterPlanner getPlanner() {
         return new ClusterPlanner(options, ports);
+    }
+
+    Optional<KafkaLoad> findKafka() {
+        return Optional.ofNullable(kafka);
     }
 
     Network getNetwork() {
@@ -112,8 +137,21 @@ final class BenchCluster implements AutoCloseable {
             cluster.killProcesses(role);
         }
         watchdog.destroy();
+        findKafka().ifPresent(KafkaLoad::close);
         admin.close();
         network.close();
         ports.releasePorts();
+    }
+
+    private static Path createCredentials(Path directory, Scenario scenario) throws IOException {
+        Processes.runLauncher("credentials", "init", directory.toString());
+        Processes.runLauncher(
+                "credentials",
+                "issue",
+                directory.resolve("writer").toString(),
+                "--ca=" + directory.resolve("ca"),
+                "--role=writer",
+                "--job=" + String.join(",", RunPlan.getHostedWriters(scenario).keySet()));
+        return directory;
     }
 }

@@ -26,7 +26,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -47,19 +46,22 @@ public final class BenchRun {
         this.plan = plan;
         this.access = access;
         this.jobFiles = plan.createJobDefinitions().stream()
+                .map(job ->
+                        bench.findKafka().map(kafka -> kafka.replaceSource(job)).orElse(job))
                 .map(RunPlan::parseJobDefinition)
                 .toList();
     }
 
     /** Runs {@code scenario} with its files in the empty {@code directory}, and prints its progress. */
-    public static Report runScenario(Scenario scenario, Path directory, Duration progressInterval) throws IOException {
+    public static Report runScenario(Scenario scenario, Path directory, Duration progressInterval)
+            throws IOException, InterruptedException {
         // Rejects an invalid job before any process starts.
         new RunPlan(scenario, 0).createJobLoads();
         try (var bench = new BenchCluster(scenario, directory)) {
             System.out.printf(
                     "Starting %d processes in %s%n",
                     bench.getCluster().getProcesses().size(), directory);
-            bench.startProcesses();
+            bench.startProcesses(scenario);
             int threadCount = Math.max(4, Runtime.getRuntime().availableProcessors());
             try (var access = new TableAccess(bench.getCluster().getFile().catalog(), threadCount)) {
                 var plan = new RunPlan(
@@ -71,6 +73,9 @@ public final class BenchRun {
     }
 
     private Recording recordRun(Duration progressInterval) {
+        CompletableFuture<Void> producers = bench.findKafka()
+                .map(kafka -> kafka.startProducers(plan.createJobLoads()))
+                .orElse(CompletableFuture.completedFuture(null));
         startJobs();
         List<TableWatcher> watchers = plan.getTables().stream()
                 .map(table -> new TableWatcher(access, plan, table))
@@ -88,12 +93,13 @@ public final class BenchRun {
                 access,
                 this::printEvent));
         CompletableFuture<Void> faults = Threads.startTask("faults", injector::injectFaults);
-        CompletableFuture<ResourceUsage> usage = CompletableFuture.supplyAsync(
+        CompletableFuture<ResourceUsage> usage = Threads.startCall(
+                "resource-sampler",
                 () -> ResourceSampler.measureUsage(
-                        this::listProcesses, plan.getMeasureStartMicros(), plan.getLoadEndMicros()),
-                task -> Threads.startThread("resource-sampler", task));
+                        this::listProcesses, plan.getMeasureStartMicros(), plan.getLoadEndMicros()));
         var progress = new JobProgress(bench.getAdmin(), access, plan.createJobLoads());
-        printProgress(progress, progressInterval);
+        progress.printUntilLoadEnd(plan, progressInterval);
+        producers.join();
         faults.join();
 
         List<Violation> violations =
@@ -119,19 +125,6 @@ public final class BenchRun {
                 WallClock.getMicros() <= plan.getLoadStartMicros()
                         ? "aligned"
                         : "aligned after the start of the load, which counts against freshness; raise start_delay");
-    }
-
-    private void printProgress(JobProgress progress, Duration interval) {
-        long intervalMicros = WallClock.toMicros(interval);
-        for (long micros = plan.getLoadStartMicros() + intervalMicros;
-                micros < plan.getLoadEndMicros();
-                micros += intervalMicros) {
-            if (micros >= WallClock.getMicros()) {
-                WallClock.sleepUntil(micros);
-                printEvent(progress.formatProgress());
-            }
-        }
-        WallClock.sleepUntil(plan.getLoadEndMicros());
     }
 
     private void readTables(List<TableWatcher> watchers) {
@@ -174,11 +167,11 @@ public final class BenchRun {
             process.findHandle()
                     .ifPresent(handle -> roles.put(handle, process.getRole().getLabel()));
         }
+        bench.findKafka().ifPresent(kafka -> roles.put(kafka.getBrokerProcess(), "kafka"));
         return roles;
     }
 
     private void printEvent(String text) {
-        System.out.printf(
-                Locale.ROOT, "%7.1f s  %s%n", (WallClock.getMicros() - plan.getLoadStartMicros()) / 1e6, text);
+        JobProgress.printEvent(plan, text);
     }
 }

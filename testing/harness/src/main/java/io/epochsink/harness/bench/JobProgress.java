@@ -5,6 +5,7 @@ import io.epochsink.admin.AdminException;
 import io.epochsink.harness.check.Violation;
 import io.epochsink.harness.check.Violation.Promise;
 import io.epochsink.harness.load.JobLoad;
+import io.epochsink.harness.load.RunPlan;
 import io.epochsink.harness.reader.TableAccess;
 import io.epochsink.harness.util.WallClock;
 import io.epochsink.protocol.v1.JobDetails;
@@ -13,6 +14,7 @@ import io.epochsink.storage.DeadLetterTable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -35,6 +37,26 @@ public final class JobProgress {
             eventCountsByJob.put(load.name(), load.countEvents());
             badRecordCountsByTable.merge(load.table(), load.countBadRecords(), Long::sum);
         }
+    }
+
+    /** Prints the state of the jobs at each interval, and returns at the end of the load. */
+    public void printUntilLoadEnd(RunPlan plan, Duration interval) {
+        long intervalMicros = WallClock.toMicros(interval);
+        for (long micros = plan.getLoadStartMicros() + intervalMicros;
+                micros < plan.getLoadEndMicros();
+                micros += intervalMicros) {
+            if (micros >= WallClock.getMicros()) {
+                WallClock.sleepUntil(micros);
+                printEvent(plan, formatProgress());
+            }
+        }
+        WallClock.sleepUntil(plan.getLoadEndMicros());
+    }
+
+    /** Prints {@code text} with the time since the start of the load. */
+    static void printEvent(RunPlan plan, String text) {
+        System.out.println(String.format(
+                Locale.ROOT, "%7.1f s  %s", (WallClock.getMicros() - plan.getLoadStartMicros()) / 1e6, text));
     }
 
     /** Returns one line on the state of the jobs. */

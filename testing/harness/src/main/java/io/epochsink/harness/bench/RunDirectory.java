@@ -21,7 +21,7 @@ public final class RunDirectory {
                     + " one, which is kept only if the run fails.")
     private @Nullable Path requestedDirectory;
 
-    public Report runScenario(Scenario scenario, Duration progressInterval) throws IOException {
+    public Report runScenario(Scenario scenario, Duration progressInterval) throws IOException, InterruptedException {
         Path directory = createDirectory().toRealPath();
         Report report = BenchRun.runScenario(scenario, directory, progressInterval);
         if (requestedDirectory == null && report.violations().isEmpty()) {

@@ -119,17 +119,16 @@ public final class ClusterProcess {
      * process, and the operating system may have reused its pid.
      */
     boolean matchesArguments(List<String> arguments) {
-        List<String> expected = entry.command().subList(1, entry.command().size());
+        List<String> expected = entry.command()
+                .subList(
+                        entry.command().indexOf(entry.dataDirectory()),
+                        entry.command().size());
         return Collections.indexOfSubList(arguments, expected) >= 0;
     }
 
     synchronized void attachHandle(ProcessHandle runningProcess) {
         handle = runningProcess;
         expectedToRun = true;
-    }
-
-    public List<String> getCommand() {
-        return entry.command();
     }
 
     ProcessEntry getEntry() {

@@ -11,6 +11,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -43,11 +44,7 @@ public final class ClusterStartup {
     }
 
     public void submitJobs(List<JobFile> jobFiles) {
-        // Each submission waits for a commit, so jobs are submitted concurrently.
-        CompletableFuture<Void> submissions = CompletableFuture.allOf(jobFiles.stream()
-                .map(file -> Threads.startTask(
-                        "submit", () -> admin.withTimeout(timeout).submitJob(file)))
-                .toArray(CompletableFuture[]::new));
+        CompletableFuture<Void> submissions = startSubmissions(admin.withTimeout(timeout), jobFiles);
         cluster.waitUntil(timeout.multipliedBy(2), submissions::isDone, () -> "The jobs are not submitted");
         submissions.join();
     }
@@ -58,13 +55,22 @@ public final class ClusterStartup {
         cluster.waitUntil(
                 timeout,
                 () -> {
-                    problem.set(findUnalignedJob().orElse(""));
+                    problem.set(findUnalignedJob(admin, cluster.getFile().hostedWriters())
+                            .orElse(""));
                     return "".equals(problem.get());
                 },
                 () -> String.valueOf(problem.get()));
     }
 
-    private Optional<String> findUnalignedJob() {
+    /** Submits jobs concurrently, because each submission waits for a commit. */
+    public static CompletableFuture<Void> startSubmissions(AdminClient admin, List<JobFile> jobFiles) {
+        return CompletableFuture.allOf(jobFiles.stream()
+                .map(file -> Threads.startTask("submit", () -> admin.submitJob(file)))
+                .toArray(CompletableFuture[]::new));
+    }
+
+    /** Describes a job that does not yet run with as many of {@code hostedWriters} as it can have. */
+    public static Optional<String> findUnalignedJob(AdminClient admin, Map<String, Integer> hostedWriters) {
         try {
             for (JobDetails job : admin.listJobs()) {
                 JobStatus status = job.getStatus();
@@ -72,7 +78,7 @@ public final class ClusterStartup {
                 if (!job.getFailure().isEmpty()) {
                     throw new IllegalStateException("Job " + name + " has failed: " + job.getFailure());
                 }
-                int hostedCount = cluster.getFile().hostedWriters().getOrDefault(name, 0);
+                int hostedCount = hostedWriters.getOrDefault(name, 0);
                 int expectedCount =
                         Math.min(Math.min(status.getTargetWriterCount(), status.getSliceCount()), hostedCount);
                 boolean aligned = status.getPhase().equals("running") && status.getWriterCount() >= expectedCount;
@@ -92,7 +98,7 @@ public final class ClusterStartup {
         }
     }
 
-    public static boolean isListening(int port) {
+    private static boolean isListening(int port) {
         try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
             return socket.isConnected();
         } catch (IOException e) {

@@ -29,6 +29,17 @@ public final class Processes {
         return command;
     }
 
+    /** Runs the launcher to its end, and throws {@link IOException} with its output if it fails. */
+    public static void runLauncher(String... arguments) throws IOException {
+        Process process = new ProcessBuilder(createLauncherCommand(arguments))
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        if (process.onExit().join().exitValue() != 0) {
+            throw new IOException(List.of(arguments) + " failed: " + output);
+        }
+    }
+
     /** Runs {@code command} when this JVM exits, by SIGKILL too. Destroying the returned process cancels that. */
     public static Process runOnExit(List<String> command) throws IOException {
         // The shell reads from a pipe that only this JVM holds open.
@@ -47,7 +58,7 @@ public final class Processes {
         return detached;
     }
 
-    public static Optional<Path> findProgram(String name) {
+    static Optional<Path> findProgram(String name) {
         return Splitter.on(File.pathSeparatorChar)
                 .splitToStream(System.getenv().getOrDefault("PATH", ""))
                 .map(directory -> Path.of(directory, name))
@@ -56,7 +67,7 @@ public final class Processes {
     }
 
     /** Returns the arguments of a process; none if it has exited. */
-    static List<String> readArguments(ProcessHandle process) {
+    public static List<String> readArguments(ProcessHandle process) {
         if (!HAS_PROC) {
             return List.of(process.info().arguments().orElse(new String[0]));
         }

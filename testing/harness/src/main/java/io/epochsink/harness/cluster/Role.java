@@ -8,7 +8,6 @@ public enum Role {
     WRITER,
     COORDINATOR,
     TABLE_SIM,
-    KAFKA,
     MINIO;
 
     /** Returns the name in cluster.json and in reports. */

@@ -18,6 +18,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.exceptions.RESTException;
 import org.apache.iceberg.io.FileIO;
@@ -82,7 +83,8 @@ public final class TableAccess implements AutoCloseable {
         while (true) {
             try {
                 return call.get();
-            } catch (RESTException | UncheckedIOException e) {
+            } catch (RESTException | AlreadyExistsException | UncheckedIOException e) {
+                // Iceberg reports status 409 as AlreadyExistsException, even for a read.
                 if (System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
                     throw e;
                 }

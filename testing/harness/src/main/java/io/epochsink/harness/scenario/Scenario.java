@@ -8,6 +8,7 @@ import io.epochsink.tablesim.api.Latency;
 import io.epochsink.tablesim.api.StoreMode;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A scenario with every default resolved. docs/benchmarks.md describes the keys. */
 public record Scenario(
@@ -107,6 +108,12 @@ public record Scenario(
 
     /** A {@code meanInterval} of zero means no random faults. */
     public record RandomFaults(Duration meanInterval, Duration maxDuration, List<FaultType> excludedTypes) {}
+
+    /** Returns the arguments that this scenario adds to the writer command, besides its jobs. */
+    public List<String> getWriterArguments() {
+        return Stream.concat(Stream.of("--max-log-bytes=" + cluster.maxLogBytes()), cluster.writerArguments().stream())
+                .toList();
+    }
 
     /** Returns the arguments of the table-sim command that select this scenario's store. */
     public List<String> getSimulatorArguments() {

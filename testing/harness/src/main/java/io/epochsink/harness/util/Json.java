@@ -1,7 +1,6 @@
 package io.epochsink.harness.util;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -12,13 +11,17 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 
 /** JSON with snake-case keys, lower-case enums and durations such as "300ms". */
 public final class Json {
@@ -61,8 +64,7 @@ public final class Json {
         var lineReader = MAPPER.readerFor(type).without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
         try (InputStream bytes = Files.newInputStream(file);
                 var reader = new BufferedReader(new InputStreamReader(
-                        file.toString().endsWith(".gz") ? new GZIPInputStream(bytes) : bytes,
-                        StandardCharsets.UTF_8))) {
+                        isGzipped(file) ? new GZIPInputStream(bytes) : bytes, StandardCharsets.UTF_8))) {
             for (String line = reader.readLine(); line != null; line = reader.readLine()) {
                 if (line.endsWith("}")) {
                     consumer.accept(lineReader.readValue(line));
@@ -73,11 +75,18 @@ public final class Json {
         }
     }
 
-    public static String formatLine(Object value) {
-        try {
-            return MAPPER.writeValueAsString(value) + "\n";
-        } catch (JsonProcessingException e) {
-            throw new UncheckedIOException(e);
+    /** Writes a JSON Lines file, gzipped if its name ends in ".gz". */
+    public static void writeLines(Path file, List<?> values) throws IOException {
+        try (OutputStream bytes = Files.newOutputStream(file);
+                var writer = new OutputStreamWriter(
+                        isGzipped(file) ? new GZIPOutputStream(bytes) : bytes, StandardCharsets.UTF_8)) {
+            for (Object value : values) {
+                writer.write(MAPPER.writeValueAsString(value) + "\n");
+            }
         }
+    }
+
+    private static boolean isGzipped(Path file) {
+        return file.toString().endsWith(".gz");
     }
 }

@@ -3,6 +3,7 @@ package io.epochsink.harness.util;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.Supplier;
 
 /** Daemon threads, so that a failed run cannot keep the JVM alive. */
 public final class Threads {
@@ -15,11 +16,15 @@ public final class Threads {
                 .build();
     }
 
-    public static Thread startThread(String name, Runnable task) {
+    private static void startThread(String name, Runnable task) {
         Thread thread = new Thread(task, name);
         thread.setDaemon(true);
         thread.start();
-        return thread;
+    }
+
+    /** Runs {@code call} on a thread of its own. */
+    public static <T> CompletableFuture<T> startCall(String name, Supplier<T> call) {
+        return CompletableFuture.supplyAsync(call, command -> startThread(name, command));
     }
 
     /** Runs {@code task} on a thread of its own. The future carries its failure. */

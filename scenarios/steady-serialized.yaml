@@ -1,0 +1,2 @@
+description: The steady load against a catalog that serves one commit call at a time.
+store: {mode: serialized}

@@ -1,0 +1,4 @@
+description: One of 8 writer processes is killed, and restarted 3 s later, 20 times.
+duration: 5m
+faults:
+  - {type: kill, target: writer, at: 15s, every: 14130ms, count: 20, duration: 3s}

@@ -1,0 +1,87 @@
+package io.epochsink.harness.part;
+
+import io.epochsink.admin.AdminClient;
+import io.epochsink.harness.bench.JobProgress;
+import io.epochsink.harness.check.Violation;
+import io.epochsink.harness.history.CommitCall;
+import io.epochsink.harness.load.RunPlan;
+import io.epochsink.harness.reader.SnapshotRecorder;
+import io.epochsink.harness.reader.SnapshotRecorder.RecordedSnapshot;
+import io.epochsink.harness.reader.TableAccess;
+import io.epochsink.harness.util.Json;
+import io.epochsink.harness.util.Threads;
+import io.epochsink.harness.util.WallClock;
+import io.epochsink.storage.CatalogOptions;
+import io.epochsink.tablesim.api.TableSimClient;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Records the catalog's side of a run. */
+@Command(
+        name = "record",
+        description = "Follows the tables' snapshots from now until every event is saved, or until drain_timeout after"
+                + " the load. Then writes them and the simulator's commit history.")
+@SuppressWarnings("NullAway.Init") // picocli sets required options.
+public final class RecordCommand implements Callable<Integer> {
+    @Mixin
+    private final PlanOption planOption = new PlanOption();
+
+    @Mixin
+    private final AdminOptions adminOptions = new AdminOptions();
+
+    @Mixin
+    private final CatalogOptions catalogOptions = new CatalogOptions();
+
+    @Option(names = "--output", required = true, paramLabel = "FILE", description = "Receives the record.")
+    private Path outputFile;
+
+    /** The output. {@code stuckJobs} had not saved all their events at {@code endMicros}. */
+    record CatalogRecord(
+            List<RecordedSnapshot> snapshots, List<CommitCall> calls, List<Violation> stuckJobs, long endMicros) {}
+
+    @Override
+    public Integer call() throws IOException {
+        RunPlan plan = planOption.readPlan();
+        Map<String, String> catalog = catalogOptions.loadProperties();
+        var simulator = new TableSimClient(
+                URI.create(Objects.requireNonNull(catalog.get("uri"), "The catalog properties lack 'uri'")));
+        try (var access = new TableAccess(catalog, 1);
+                AdminClient admin = adminOptions.openClient(Duration.ofSeconds(5))) {
+            var progress = new JobProgress(admin, access, plan.createJobLoads());
+            CompletableFuture<List<Violation>> stuckJobs = Threads.startCall("progress", () -> {
+                progress.printUntilLoadEnd(plan, Duration.ofSeconds(10));
+                return progress.waitUntilDrained(plan.scenario().drainTimeout());
+            });
+            List<SnapshotRecorder> recorders = plan.getTables().stream()
+                    .map(table -> new SnapshotRecorder(access, table))
+                    .toList();
+            List<RecordedSnapshot> snapshots = new ArrayList<>();
+            boolean isLastPoll;
+            do {
+                isLastPoll = stuckJobs.isDone();
+                WallClock.sleepFor(SnapshotRecorder.POLL_INTERVAL);
+                recorders.forEach(recorder -> snapshots.addAll(recorder.pollSnapshots()));
+            } while (!isLastPoll);
+            long endMicros = WallClock.getMicros();
+            List<CommitCall> calls = simulator.getHistory(0).stream()
+                    .map(CommitCall::fromSimulator)
+                    .toList();
+            Json.writeFile(outputFile, new CatalogRecord(snapshots, calls, stuckJobs.join(), endMicros));
+            System.out.printf(
+                    "%d snapshots, %d stuck jobs%n",
+                    snapshots.size(), stuckJobs.join().size());
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,96 @@
+package io.epochsink.harness.part;
+
+import io.epochsink.harness.bench.Recording;
+import io.epochsink.harness.bench.ReportBuilder;
+import io.epochsink.harness.history.InjectedFault;
+import io.epochsink.harness.history.Observation;
+import io.epochsink.harness.measure.ResourceUsage;
+import io.epochsink.harness.part.RecordCommand.CatalogRecord;
+import io.epochsink.harness.util.DurationFormat;
+import io.epochsink.harness.util.Json;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Merges the outputs of the other parts. */
+@Command(
+        name = "report",
+        description = "Checks the promises P1 to P8 on the collected files, and prints the headline figures. Exits with"
+                + " 1 on a violation. JSON Lines files may be gzipped.")
+@SuppressWarnings("NullAway.Init") // picocli sets required options and defaults.
+public final class ReportCommand implements Callable<Integer> {
+    @Mixin
+    private final PlanOption planOption = new PlanOption();
+
+    @Option(names = "--record", required = true, paramLabel = "FILE", description = "The output of 'record'.")
+    private Path recordFile;
+
+    @Option(
+            names = "--histories",
+            required = true,
+            arity = "1..*",
+            paramLabel = "FILE",
+            description = "The --history-file of every writer process.")
+    private List<Path> historyFiles = new ArrayList<>();
+
+    @Option(
+            names = "--scans",
+            required = true,
+            arity = "1..*",
+            paramLabel = "FILE",
+            description = "The output of 'scan' for every shard.")
+    private List<Path> scanFiles = new ArrayList<>();
+
+    @Option(names = "--samples", arity = "1..*", paramLabel = "FILE", description = "Outputs of 'sample'.")
+    private List<Path> sampleFiles = new ArrayList<>();
+
+    @Option(
+            names = "--faults",
+            paramLabel = "FILE",
+            description = "JSON Lines with type, detail, start_micros and end_micros (Unix time) of each fault.")
+    private @Nullable Path faultFile;
+
+    @Option(
+            names = "--max-clock-skew",
+            defaultValue = "0s",
+            converter = DurationFormat.class,
+            paramLabel = "DURATION",
+            description = "Between the machines; the checks of order allow for it (default: ${DEFAULT-VALUE}).")
+    private Duration maxClockSkew;
+
+    @Option(names = "--report", paramLabel = "FILE", description = "Receives the JSON report.")
+    private @Nullable Path reportFile;
+
+    @Override
+    public Integer call() {
+        CatalogRecord record = Json.readFile(recordFile, CatalogRecord.class);
+        var recording = new Recording(
+                historyFiles,
+                record.calls(),
+                record.snapshots(),
+                scanFiles.parallelStream()
+                        .flatMap(file -> readAll(file, Observation.class).stream())
+                        .toList(),
+                faultFile == null ? List.of() : readAll(faultFile, InjectedFault.class),
+                sampleFiles.stream()
+                        .map(file -> Json.readFile(file, ResourceUsage.class))
+                        .reduce(ResourceUsage.NONE, ResourceUsage::addMachine),
+                record.stuckJobs(),
+                record.endMicros());
+        return new ReportBuilder(planOption.readPlan(), recording)
+                .buildReport(maxClockSkew)
+                .publishReport(reportFile);
+    }
+
+    private static <T> List<T> readAll(Path file, Class<T> type) {
+        List<T> values = new ArrayList<>();
+        Json.readLines(file, type, values::add);
+        return values;
+    }
+}

@@ -41,8 +41,9 @@ FIRST_FILE = (
     "\r\n"
     '{"id": 2}\r\n'
 )
+# PyIceberg 0.11 returns a null list of structs as an empty list, so no row has one inside a non-null struct.
 SECOND_FILE = (
-    '{"route": {}, "counts": {}, "tags": [], "text": "", "flag": null, "id": 3, "price": -0.5,'
+    '{"route": {"stops": []}, "counts": {}, "tags": [], "text": "", "flag": null, "id": 3, "price": -0.5,'
     ' "count": -9223372036854775808, "day": "1969-12-31", "event_time": "1969-12-31T23:59:59.5Z"}'
 )
 EXPECTED_VALUES: list[Row] = [
@@ -79,7 +80,7 @@ EXPECTED_VALUES: list[Row] = [
         "text": "",
         "tags": [],
         "counts": [],
-        "route": {"name": None, "stops": None},
+        "route": {"name": None, "stops": []},
     },
 ]
 

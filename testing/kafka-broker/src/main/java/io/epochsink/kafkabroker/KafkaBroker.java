@@ -1,9 +1,11 @@
 package io.epochsink.kafkabroker;
 
+import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.io.Writer;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +20,8 @@ import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
@@ -31,14 +35,13 @@ public final class KafkaBroker implements AutoCloseable {
     private final Path directory;
     private final String bootstrapServers;
     private final String secureBootstrapServers;
-    private final Admin admin;
+    private @Nullable Admin admin;
     private @Nullable Process process;
 
     private KafkaBroker(Path directory, String bootstrapServers, String secureBootstrapServers) {
         this.directory = directory;
         this.bootstrapServers = bootstrapServers;
         this.secureBootstrapServers = secureBootstrapServers;
-        this.admin = Admin.create(Map.of(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers));
     }
 
     /** Formats {@code directory}, which must not hold an earlier broker's data, and waits until the broker serves. */
@@ -67,7 +70,10 @@ public final class KafkaBroker implements AutoCloseable {
     }
 
     /** Returns a client that this broker closes. */
-    public Admin getAdmin() {
+    public synchronized Admin getAdmin() {
+        if (admin == null) {
+            admin = Admin.create(Map.of(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, bootstrapServers));
+        }
         return admin;
     }
 
@@ -78,12 +84,19 @@ public final class KafkaBroker implements AutoCloseable {
         return process.toHandle();
     }
 
+    /** Returns once the broker leads every partition. */
     public void createTopic(String topic, int partitionCount, Map<String, String> settings)
             throws IOException, InterruptedException {
         try {
-            admin.createTopics(List.of(new NewTopic(topic, partitionCount, (short) 1).configs(settings)))
+            getAdmin()
+                    .createTopics(List.of(new NewTopic(topic, partitionCount, (short) 1).configs(settings)))
                     .all()
                     .get();
+            Map<TopicPartition, OffsetSpec> partitions = new HashMap<>();
+            for (int index = 0; index < partitionCount; index++) {
+                partitions.put(new TopicPartition(topic, index), OffsetSpec.latest());
+            }
+            getAdmin().listOffsets(partitions).all().get();
         } catch (ExecutionException e) {
             throw new IOException("Cannot create the Kafka topic " + topic, e);
         }
@@ -111,18 +124,25 @@ public final class KafkaBroker implements AutoCloseable {
     }
 
     @Override
-    public void close() {
-        admin.close(Duration.ZERO);
+    public synchronized void close() {
+        if (admin != null) {
+            admin.close(Duration.ZERO);
+        }
         kill();
     }
 
+    /** Probes the port first, because the admin client logs a warning for each refused connection. */
     private boolean isServing() throws InterruptedException {
+        HostAndPort address = HostAndPort.fromString(bootstrapServers);
         try {
-            admin.describeCluster(new DescribeClusterOptions().timeoutMs(1_000))
+            new Socket(address.getHost(), address.getPort()).close();
+            getAdmin()
+                    .describeCluster(new DescribeClusterOptions().timeoutMs(5_000))
                     .clusterId()
                     .get();
             return true;
-        } catch (ExecutionException e) {
+        } catch (IOException | ExecutionException e) {
+            Thread.sleep(100);
             return false;
         }
     }

@@ -20,6 +20,7 @@
     <module>monitoring</module>
     <module>storage</module>
     <module>table</module>
+    <module>compaction</module>
     <module>writer</module>
     <module>sources/model</module>
     <module>sources/runtime</module>
@@ -127,6 +128,11 @@
       <dependency>
         <groupId>io.epochsink</groupId>
         <artifactId>epochsink-table</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochsink</groupId>
+        <artifactId>epochsink-compaction</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -20,6 +20,10 @@
       <artifactId>epochsink-table</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-compaction</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.apache.ratis</groupId>
       <artifactId>ratis-server</artifactId>
       <version>${ratis.version}</version>

@@ -38,6 +38,7 @@ public final class JobFile {
             "epoch_interval",
             "source",
             "on_bad_record",
+            "truncate_timestamps",
             "max_snapshots_per_request",
             "event_time_column",
             "idle_slice_timeout");
@@ -98,6 +99,8 @@ public final class JobFile {
                         "idle_slice_timeout", Duration.ofMillis(1), Duration.ofDays(7), DEFAULT_IDLE_SLICE_TIMEOUT))
                 .setMaxSnapshotsPerRequest(getInt("max_snapshots_per_request", Limits.MAX_SNAPSHOTS_PER_REQUEST, 1));
         find("on_bad_record").ifPresent(value -> spec.setBadRecordPolicy(value.parseText(JobFile::parsePolicy)));
+        find("truncate_timestamps")
+                .ifPresent(value -> spec.setTruncateTimestamps(value.parseText(JobFile::parseBoolean)));
         readSource(spec, defaultStartTime);
         readTableDefinition(spec);
         return spec.build();
@@ -128,6 +131,13 @@ public final class JobFile {
                 .map(YamlValue::asMapping)
                 .orElse(Map.of())
                 .forEach((key, value) -> checkTable(value, spec.putTableProperties(key, value.asText())));
+    }
+
+    private static boolean parseBoolean(String text) {
+        if (!text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
+            throw new IllegalArgumentException("expected true or false, but found '" + text + "'");
+        }
+        return Boolean.parseBoolean(text);
     }
 
     private static void checkTable(YamlValue value, JobSpec.Builder spec) {

@@ -16,6 +16,10 @@ record CommandEntry(String name, String className, String summary) {
             new CommandEntry(
                     "coordinator", "io.epochsink.coordinator.server.CoordinatorCommand", "Run a coordinator node"),
             new CommandEntry("writer", "io.epochsink.sources.WriterCommand", "Run writers of one or more jobs"),
+            new CommandEntry(
+                    "compactor",
+                    "io.epochsink.compaction.CompactorCommand",
+                    "Compact small files on behalf of the coordinators"),
             new CommandEntry("table-sim", "io.epochsink.tablesim.TableSimCommand", "Run the simulated table service"),
             new CommandEntry(
                     "job",

@@ -1,5 +1,6 @@
 package io.epochsink.coordinator.server;
 
+import io.epochsink.compaction.v1.CompactionGrpc;
 import io.epochsink.protocol.security.Peer;
 import io.epochsink.protocol.security.Role;
 import io.epochsink.protocol.v1.AdminGrpc;
@@ -25,6 +26,7 @@ final class Authorizer implements ServerInterceptor {
     /** A method that is not listed needs the role admin. */
     private static final Map<String, Set<Role>> ROLES_BY_METHOD = Map.of(
             SessionGrpc.getConnectMethod().getFullMethodName(), Set.of(Role.WRITER),
+            CompactionGrpc.getPollMethod().getFullMethodName(), Set.of(Role.COMPACTOR),
             AdminGrpc.getGetJobMethod().getFullMethodName(), READER_ROLES,
             AdminGrpc.getListJobsMethod().getFullMethodName(), READER_ROLES,
             AdminGrpc.getGetClusterMethod().getFullMethodName(), READER_ROLES,

@@ -1,5 +1,6 @@
 package io.epochsink.coordinator.server;
 
+import io.epochsink.compaction.CompactionService;
 import io.epochsink.storage.CatalogOptions;
 import io.epochsink.table.IcebergWarehouse;
 import java.io.IOException;
@@ -32,8 +33,9 @@ public final class CoordinatorCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         ServerConfig config = options.buildConfig();
-        IcebergWarehouse warehouse = IcebergWarehouse.open(catalog.loadProperties());
-        CoordinatorServer server = CoordinatorServer.start(config, warehouse);
+        CompactionService compaction = new CompactionService();
+        IcebergWarehouse warehouse = IcebergWarehouse.open(catalog.loadProperties(), compaction::startDispatcher);
+        CoordinatorServer server = CoordinatorServer.start(config, warehouse, compaction);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server), "shutdown"));
         command.commandLine()
                 .getOut()

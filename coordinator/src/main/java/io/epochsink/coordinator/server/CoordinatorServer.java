@@ -1,11 +1,13 @@
 package io.epochsink.coordinator.server;
 
 import com.google.common.io.Closer;
+import io.epochsink.compaction.CompactionService;
 import io.epochsink.coordinator.cluster.ClusterMember;
 import io.epochsink.coordinator.node.CoordinatorNode;
 import io.epochsink.coordinator.node.NodeEnvironment;
 import io.epochsink.monitoring.MonitoringServer;
 import io.epochsink.protocol.security.TransportSecurity;
+import io.epochsink.protocol.v1.NodeState;
 import io.epochsink.table.api.Warehouse;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -31,14 +33,15 @@ final class CoordinatorServer implements AutoCloseable {
     }
 
     /** Opens every port, and returns without waiting for a quorum. */
-    static CoordinatorServer start(ServerConfig config, Warehouse warehouse) throws IOException {
+    static CoordinatorServer start(ServerConfig config, Warehouse warehouse, CompactionService compaction)
+            throws IOException {
         Closer resources = Closer.create();
         NodeHost host = new NodeHost();
         try {
             ClusterMember member = ClusterMember.start(config.cluster(), host::offerClusterState);
             resources.register(member::close);
             CoordinatorServer server = new CoordinatorServer(member, host, resources);
-            server.startServices(config, warehouse);
+            server.startServices(config, warehouse, compaction);
             return server;
         } catch (IOException | RuntimeException error) {
             host.close();
@@ -71,7 +74,14 @@ final class CoordinatorServer implements AutoCloseable {
         resources.close();
     }
 
-    private void startServices(ServerConfig config, Warehouse warehouse) throws IOException {
+    private List<String> getLiveAddresses() {
+        return member.getState().getNodesMap().values().stream()
+                .map(NodeState::getAddress)
+                .toList();
+    }
+
+    private void startServices(ServerConfig config, Warehouse warehouse, CompactionService compaction)
+            throws IOException {
         String nodeId = config.cluster().nodeId();
         TransportSecurity security = config.cluster().security();
         PrometheusRegistry metrics = new PrometheusRegistry();
@@ -95,7 +105,7 @@ final class CoordinatorServer implements AutoCloseable {
                 security,
                 config.limits(),
                 rejections,
-                List.of(sessions.bindService(), admin.bindService()));
+                List.of(sessions.bindService(), admin.bindService(), compaction.bindService(this::getLiveAddresses)));
         resources.register(port::close);
 
         if (config.httpListenAddress().isPresent()) {

@@ -10,6 +10,8 @@ public enum Role {
     ADMIN,
     /** Reads status and metrics. */
     MONITOR,
+    /** Rewrites the files of any table; coordinators commit its results. */
+    COMPACTOR,
     /** Joins the jobs that the certificate names. */
     WRITER;
 

@@ -31,7 +31,7 @@ record StagingPlan(
         Map<String, String> properties = layout.getWritePropertiesMap();
         Field root = Field.createRoot(schema);
         return new StagingPlan(
-                new JsonDecoder(root, false),
+                new JsonDecoder(root, spec.getTruncateTimestamps()),
                 new RowDecoder(root),
                 new Partitioner(root, PartitionSpecParser.fromJson(schema, layout.getPartitionSpecJson())),
                 findEventTime(schema, root, spec.getEventTimeColumn()),

@@ -166,6 +166,16 @@ class JsonRecordsTest {
                         "Record(3, null, null, {5=null}, null)");
     }
 
+    @Test
+    void truncatesTimestampsIfTheJobAllowsIt() {
+        Schema schema = createSchema("timestamptz");
+        Align.Builder align = StagingFixture.createAlign(schema).toBuilder();
+        align.getSpecBuilder().setTruncateTimestamps(true);
+        StagedEpoch epoch =
+                fixture.stageJson(align.build(), List.of("{\"value\":\"1969-12-31T23:59:59.9999999999Z\"}"));
+        assertThat(fixture.readRows(epoch, schema).get(0).get(0)).hasToString("1969-12-31T23:59:59.999999Z");
+    }
+
     private static Schema createSchema(String type) {
         return new Schema(optional(1, "value", Types.fromPrimitiveString(type)));
     }

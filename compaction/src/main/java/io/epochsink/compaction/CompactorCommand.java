@@ -1,0 +1,59 @@
+package io.epochsink.compaction;
+
+import io.epochsink.protocol.security.SecurityOptions;
+import io.epochsink.storage.CatalogOptions;
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.table.rewrite.LocalRewriteExecutor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code compactor} command. */
+@Command(
+        name = "compactor",
+        sortOptions = false,
+        description =
+                "Compact small files on behalf of the coordinators. It has no state, and can be killed at any time.")
+public final class CompactorCommand implements Callable<Integer> {
+    private static final int MAX_THREADS = 128;
+
+    @Option(
+            names = "--coordinators",
+            required = true,
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "Coordinator nodes; the others are discovered.")
+    private List<String> coordinators = new ArrayList<>();
+
+    @Option(
+            names = "--threads",
+            paramLabel = "COUNT",
+            description = "Concurrent merges of new small files; half as many merges of larger files run beside them"
+                    + " (default: the number of cores, at most 8).")
+    private int threadCount = Math.min(8, Runtime.getRuntime().availableProcessors());
+
+    @Mixin
+    private CatalogOptions catalog = new CatalogOptions();
+
+    @Mixin
+    private SecurityOptions security = new SecurityOptions();
+
+    @Override
+    @SuppressWarnings("try") // The worker runs on its own threads.
+    public Integer call() throws InterruptedException {
+        if (threadCount < 1 || threadCount > MAX_THREADS) {
+            throw new IllegalArgumentException(
+                    "--threads must be from 1 to " + MAX_THREADS + ", but is " + threadCount);
+        }
+        try (ObjectStorage storage = ObjectStorage.create(catalog.loadProperties());
+                LocalRewriteExecutor executor = new LocalRewriteExecutor(storage, threadCount);
+                CompactionWorker worker = CompactionWorker.start(coordinators, security.load(), executor)) {
+            Thread.currentThread().join();
+        }
+        return ExitCode.OK;
+    }
+}

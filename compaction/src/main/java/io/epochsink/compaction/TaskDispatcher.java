@@ -1,0 +1,186 @@
+package io.epochsink.compaction;
+
+import io.epochsink.compaction.v1.PollRequest;
+import io.epochsink.compaction.v1.PollResponse;
+import io.epochsink.compaction.v1.TaskOutcome;
+import io.epochsink.protocol.Limits;
+import io.epochsink.table.rewrite.RewriteExecutor;
+import io.epochsink.table.v1.RewriteResult;
+import io.epochsink.table.v1.RewriteTask;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Assigns each task to the least loaded worker, or runs it in this process if no worker is usable. It is thread-safe,
+ * performs no I/O, and completes futures outside its lock.
+ */
+final class TaskDispatcher implements RewriteExecutor {
+    static final Duration WORKER_TIMEOUT = Duration.ofSeconds(10);
+    /** A worker that cannot reach storage would otherwise look idle, and attract and fail every task. */
+    static final Duration SUSPENSION_AFTER_FAILURE = Duration.ofSeconds(30);
+
+    static final Duration TASK_TIMEOUT = Duration.ofMinutes(30);
+    static final int MAX_WORKERS = 2_000;
+
+    private static final Logger LOG = LoggerFactory.getLogger(TaskDispatcher.class);
+    private static final int MAX_TASKS_PER_WORKER = 256;
+    private static final int MAX_TASK_BYTES_PER_RESPONSE = Limits.MAX_MESSAGE_BYTES / 2;
+
+    private final RewriteExecutor localExecutor;
+    private final LongSupplier nanoClock;
+    private final Map<String, Worker> workers = new HashMap<>();
+
+    private record Assignment(RewriteTask task, long startNanos, CompletableFuture<RewriteResult> result) {}
+
+    private static final class Worker {
+        final Map<String, Assignment> assignments = new LinkedHashMap<>();
+        int capacity = 1;
+        long otherNodesTaskCount;
+        long lastPollNanos;
+        long usableFromNanos;
+
+        Worker(long nowNanos) {
+            usableFromNanos = nowNanos;
+        }
+
+        double getLoad() {
+            return (assignments.size() + otherNodesTaskCount + 1.0) / capacity;
+        }
+    }
+
+    TaskDispatcher(RewriteExecutor localExecutor, LongSupplier nanoClock) {
+        this.localExecutor = localExecutor;
+        this.nanoClock = nanoClock;
+    }
+
+    @Override
+    public CompletableFuture<RewriteResult> execute(RewriteTask task) {
+        return assignTask(task).orElseGet(() -> localExecutor.execute(task));
+    }
+
+    @Override
+    public synchronized int getCapacity() {
+        int capacity = findUsableWorkers().mapToInt(worker -> worker.capacity).sum();
+        return capacity > 0 ? capacity : localExecutor.getCapacity();
+    }
+
+    /** Returns nothing if the worker is new and there are {@link #MAX_WORKERS} already. */
+    Optional<PollResponse.Builder> handlePoll(PollRequest request) {
+        List<Runnable> completions = new ArrayList<>();
+        Optional<PollResponse.Builder> response = updateWorker(request, completions);
+        completions.forEach(Runnable::run);
+        return response;
+    }
+
+    /** Fails the tasks of silent workers, and tasks that have run for too long. */
+    void expireTasks() {
+        List<Runnable> completions = new ArrayList<>();
+        synchronized (this) {
+            long now = nanoClock.getAsLong();
+            workers.entrySet().removeIf(entry -> expireWorker(entry.getKey(), entry.getValue(), now, completions));
+        }
+        completions.forEach(Runnable::run);
+    }
+
+    private synchronized Optional<CompletableFuture<RewriteResult>> assignTask(RewriteTask task) {
+        if (task.getSerializedSize() > MAX_TASK_BYTES_PER_RESPONSE) {
+            return Optional.empty();
+        }
+        return findUsableWorkers()
+                .filter(worker -> worker.assignments.size() < MAX_TASKS_PER_WORKER)
+                .min(Comparator.comparingDouble(Worker::getLoad))
+                .map(worker -> {
+                    Assignment assignment = new Assignment(task, nanoClock.getAsLong(), new CompletableFuture<>());
+                    worker.assignments.put(UUID.randomUUID().toString(), assignment);
+                    return assignment.result();
+                });
+    }
+
+    private Stream<Worker> findUsableWorkers() {
+        long now = nanoClock.getAsLong();
+        return workers.values().stream().filter(worker -> now - worker.usableFromNanos >= 0);
+    }
+
+    private synchronized Optional<PollResponse.Builder> updateWorker(PollRequest request, List<Runnable> completions) {
+        String workerId = request.getWorkerId();
+        long now = nanoClock.getAsLong();
+        Worker worker = workers.get(workerId);
+        if (worker == null) {
+            if (workers.size() == MAX_WORKERS) {
+                return Optional.empty();
+            }
+            LOG.info("Compactor {} attached with capacity {}", workerId, request.getCapacity());
+            worker = new Worker(now);
+            workers.put(workerId, worker);
+        }
+        Map<String, Assignment> assignments = worker.assignments;
+        worker.lastPollNanos = now;
+        worker.capacity = Math.min(request.getCapacity(), MAX_TASKS_PER_WORKER);
+        Set<String> heldIds = new HashSet<>(request.getHeldTaskIdsList());
+        worker.otherNodesTaskCount =
+                heldIds.stream().filter(id -> !assignments.containsKey(id)).count();
+        for (TaskOutcome outcome : request.getOutcomesList()) {
+            Assignment finished = assignments.remove(outcome.getTaskId());
+            if (finished != null && outcome.hasResult()) {
+                completions.add(() -> finished.result().complete(outcome.getResult()));
+            } else if (finished != null) {
+                worker.usableFromNanos = now + SUSPENSION_AFTER_FAILURE.toNanos();
+                completions.add(() -> failTask(finished, workerId, "failed: " + outcome.getFailure()));
+            }
+        }
+        assignments.values().removeIf(assignment -> assignment.result().isCancelled());
+        return Optional.of(createResponse(assignments, heldIds));
+    }
+
+    private static PollResponse.Builder createResponse(Map<String, Assignment> assignments, Set<String> heldIds) {
+        PollResponse.Builder response = PollResponse.newBuilder().addAllAssignedTaskIds(assignments.keySet());
+        int remainingBytes = MAX_TASK_BYTES_PER_RESPONSE;
+        for (Map.Entry<String, Assignment> entry : assignments.entrySet()) {
+            RewriteTask task = entry.getValue().task();
+            if (!heldIds.contains(entry.getKey()) && task.getSerializedSize() <= remainingBytes) {
+                response.putNewTasks(entry.getKey(), task);
+                remainingBytes -= task.getSerializedSize();
+            }
+        }
+        return response;
+    }
+
+    /** Returns whether the worker is lost. */
+    private static boolean expireWorker(String workerId, Worker worker, long now, List<Runnable> completions) {
+        boolean isLost = now - worker.lastPollNanos > WORKER_TIMEOUT.toNanos();
+        String problem = isLost
+                ? "has not polled for " + WORKER_TIMEOUT.toSeconds() + " s"
+                : "did not finish a task in " + TASK_TIMEOUT.toMinutes() + " min";
+        if (isLost) {
+            LOG.info("Compactor {} {}", workerId, problem);
+        }
+        worker.assignments.values().removeIf(assignment -> {
+            boolean isExpired = isLost || now - assignment.startNanos() > TASK_TIMEOUT.toNanos();
+            if (isExpired) {
+                worker.usableFromNanos = now + SUSPENSION_AFTER_FAILURE.toNanos();
+                completions.add(() -> failTask(assignment, workerId, problem));
+            }
+            return isExpired;
+        });
+        return isLost;
+    }
+
+    private static void failTask(Assignment assignment, String workerId, String problem) {
+        assignment.result().completeExceptionally(new IOException("compactor " + workerId + " " + problem));
+    }
+}

@@ -1,0 +1,151 @@
+package io.epochsink.compaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochsink.compaction.v1.PollResponse;
+import io.epochsink.table.v1.RewriteResult;
+import io.epochsink.table.v1.RewriteTask;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The dispatcher and the workers' task tables, with the test as network and clock. */
+class TaskDispatcherTest {
+    private static final RewriteTask TASK =
+            RewriteTask.newBuilder().setTable("events").build();
+    private static final RewriteResult RESULT =
+            RewriteResult.newBuilder().setAddedBytes(7).build();
+
+    private long nowNanos;
+    private final ManualExecutor local = new ManualExecutor(1);
+    private final TaskDispatcher dispatcher = new TaskDispatcher(local, () -> nowNanos);
+    private final Worker small = new Worker("small", 2);
+    private final Worker large = new Worker("large", 6);
+
+    private final class Worker {
+        final ManualExecutor executor;
+        final HeldTasks tasks;
+
+        Worker(String id, int capacity) {
+            executor = new ManualExecutor(capacity);
+            tasks = new HeldTasks(id, executor);
+        }
+
+        PollResponse sendPoll(TaskDispatcher node, String address) {
+            return node.handlePoll(tasks.createRequest(address)).orElseThrow().build();
+        }
+
+        void pollNode(TaskDispatcher node, String address) {
+            tasks.applyResponse(address, sendPoll(node, address), () -> {});
+        }
+
+        void pollNode() {
+            pollNode(dispatcher, "node");
+        }
+
+        CompletableFuture<RewriteResult> takeExecution() {
+            return executor.executions.remove().result();
+        }
+    }
+
+    @Test
+    void runsTasksLocallyWithoutWorkers() {
+        assertThat(dispatcher.getCapacity()).isEqualTo(1);
+        assertThat(dispatcher.execute(TASK)).isSameAs(local.executions.remove().result());
+    }
+
+    @Test
+    void spreadsTasksByCapacity() {
+        small.pollNode();
+        large.pollNode();
+        assertThat(dispatcher.getCapacity()).isEqualTo(8);
+        assertThat(Stream.generate(() -> dispatcher.execute(TASK)).limit(8)).noneMatch(CompletableFuture::isDone);
+        small.pollNode();
+        large.pollNode();
+        assertThat(small.executor.executions).hasSize(2);
+        assertThat(large.executor.executions).hasSize(6);
+    }
+
+    @Test
+    void countsTheTasksOfOtherNodes() {
+        TaskDispatcher otherNode = new TaskDispatcher(local, () -> nowNanos);
+        large.pollNode(otherNode, "other");
+        assertThat(Stream.generate(() -> otherNode.execute(TASK)).limit(6)).noneMatch(CompletableFuture::isDone);
+        large.pollNode(otherNode, "other");
+        small.pollNode();
+        large.pollNode();
+
+        assertThat(dispatcher.execute(TASK)).isNotDone();
+        small.pollNode();
+        assertThat(small.executor.executions).hasSize(1);
+        assertThat(large.executor.executions)
+                .noneMatch(execution -> execution.result().isDone());
+    }
+
+    @Test
+    void runsATaskOnceDespiteLostResponsesAndASecondAddress() {
+        small.pollNode();
+        CompletableFuture<RewriteResult> result = dispatcher.execute(TASK);
+        small.sendPoll(dispatcher, "node");
+        PollResponse overtaken = small.sendPoll(dispatcher, "alias");
+        small.pollNode();
+        small.tasks.applyResponse("alias", overtaken, () -> {});
+        small.takeExecution().complete(RESULT);
+        small.sendPoll(dispatcher, "node");
+        small.pollNode();
+
+        assertThat(result).isCompletedWithValue(RESULT);
+        assertThat(small.executor.executions).isEmpty();
+        assertThat(small.tasks.createRequest("node").getHeldTaskIdsList()).isEmpty();
+    }
+
+    @Test
+    void passesOnACancellation() {
+        small.pollNode();
+        CompletableFuture<RewriteResult> result = dispatcher.execute(TASK);
+        small.pollNode();
+        result.cancel(false);
+        small.pollNode();
+        assertThat(small.takeExecution()).isCancelled();
+    }
+
+    @Test
+    void failsTheTasksOfASilentWorkerAndTakesItBackLater() {
+        small.pollNode();
+        CompletableFuture<RewriteResult> result = dispatcher.execute(TASK);
+        small.pollNode();
+        nowNanos += TaskDispatcher.WORKER_TIMEOUT.toNanos() + 1;
+        dispatcher.expireTasks();
+        assertThatThrownBy(() -> result.getNow(RESULT)).hasMessageContaining("compactor small has not polled");
+        assertThat(dispatcher.getCapacity()).isEqualTo(1);
+
+        small.pollNode();
+        assertThat(small.takeExecution()).isCancelled();
+        assertThat(dispatcher.getCapacity()).isEqualTo(2);
+    }
+
+    @Test
+    void failsATaskThatHangsInALiveWorker() {
+        small.pollNode();
+        CompletableFuture<RewriteResult> result = dispatcher.execute(TASK);
+        nowNanos += TaskDispatcher.TASK_TIMEOUT.toNanos() + 1;
+        small.pollNode();
+        dispatcher.expireTasks();
+        assertThatThrownBy(() -> result.getNow(RESULT)).hasMessageContaining("did not finish");
+    }
+
+    @Test
+    void suspendsAWorkerAfterAFailure() {
+        small.pollNode();
+        CompletableFuture<RewriteResult> result = dispatcher.execute(TASK);
+        small.pollNode();
+        small.takeExecution().completeExceptionally(new IllegalStateException("access denied"));
+        small.pollNode();
+        assertThatThrownBy(() -> result.getNow(RESULT)).hasMessageContaining("access denied");
+        assertThat(dispatcher.execute(TASK)).isSameAs(local.executions.remove().result());
+
+        nowNanos += TaskDispatcher.SUSPENSION_AFTER_FAILURE.toNanos();
+        assertThat(dispatcher.getCapacity()).isEqualTo(2);
+    }
+}

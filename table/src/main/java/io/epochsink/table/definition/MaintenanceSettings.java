@@ -8,7 +8,6 @@ import org.apache.iceberg.TableProperties;
 
 /** The maintenance settings in a table's properties. docs/maintenance.md describes each. */
 public record MaintenanceSettings(Expiry expiry, Rewrites rewrites, Cleanup cleanup) {
-    private static final String ENABLED_BY_DEFAULT = "false";
 
     /**
      * Snapshot expiry.
@@ -44,7 +43,7 @@ public record MaintenanceSettings(Expiry expiry, Rewrites rewrites, Cleanup clea
     /** Throws {@link InvalidJobException} if a value is invalid. */
     public static MaintenanceSettings parseProperties(Map<String, String> properties) {
         PropertyReader reader = new PropertyReader(properties);
-        boolean enabled = reader.readFlag("epochsink.maintenance.enabled", ENABLED_BY_DEFAULT);
+        boolean enabled = reader.readFlag("epochsink.maintenance.enabled");
         boolean mayDelete = reader.readFlag(TableProperties.GC_ENABLED) && enabled;
         return new MaintenanceSettings(
                 new Expiry(
@@ -75,12 +74,9 @@ public record MaintenanceSettings(Expiry expiry, Rewrites rewrites, Cleanup clea
         /** Far above any useful value, and low enough that no sum or difference overflows. */
         private static final long MAX_NUMBER = Long.MAX_VALUE / 16;
 
+        /** Every flag is true by default. */
         boolean readFlag(String key) {
-            return readFlag(key, "true");
-        }
-
-        boolean readFlag(String key, String defaultValue) {
-            String value = properties.getOrDefault(key, defaultValue).strip();
+            String value = properties.getOrDefault(key, "true").strip();
             if (!value.matches("(?i)true|false")) {
                 throw refuseValue(key, "true or false");
             }

@@ -1,5 +1,8 @@
 package io.epochsink.table.format;
 
+import static io.epochsink.table.format.AvroFiles.NULL_BRANCH;
+import static io.epochsink.table.format.AvroFiles.VALUE_BRANCH;
+import static io.epochsink.table.format.AvroFiles.writePresence;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
@@ -7,14 +10,11 @@ import com.google.common.cache.CacheBuilder;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.PartitionSummary;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.avro.file.CodecFactory;
-import org.apache.avro.file.DataFileWriter;
-import org.apache.avro.io.DatumWriter;
+import java.util.Map;
 import org.apache.avro.io.Encoder;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.GenericManifestFile;
@@ -35,8 +35,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ManifestLists {
     private static final int CACHE_SIZE = 16;
-    private static final int NULL_BRANCH = 0;
-    private static final int VALUE_BRANCH = 1;
     private static final org.apache.avro.Schema AVRO_SCHEMA = AvroSchemaUtil.convert(
             new Schema(
                     ManifestFile.PATH,
@@ -97,72 +95,52 @@ public final class ManifestLists {
     }
 
     public void writeList(Snapshot snapshot, List<ManifestInfo> manifests) {
-        ByteArrayOutputStream content = new ByteArrayOutputStream();
-        try (DataFileWriter<ManifestInfo> writer = new DataFileWriter<>(new EntryWriter())) {
-            writer.setCodec(CodecFactory.deflateCodec(Manifests.COMPRESSION_LEVEL))
-                    .setMeta("format-version", Manifests.TABLE_FORMAT_VERSION)
-                    .setMeta("snapshot-id", snapshot.snapshotId())
-                    .setMeta("parent-snapshot-id", String.valueOf(snapshot.parentId()))
-                    .setMeta("sequence-number", snapshot.sequenceNumber())
-                    .create(AVRO_SCHEMA, content);
-            for (ManifestInfo manifest : manifests) {
-                writer.append(manifest);
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot encode manifest list " + snapshot.manifestListLocation(), e);
-        }
-        storage.putObject(snapshot.manifestListLocation(), content.toByteArray());
+        Map<String, String> metadata = Map.of(
+                "snapshot-id", Long.toString(snapshot.snapshotId()),
+                "parent-snapshot-id", String.valueOf(snapshot.parentId()),
+                "sequence-number", Long.toString(snapshot.sequenceNumber()));
+        storage.putObject(
+                snapshot.manifestListLocation(),
+                AvroFiles.encodeFile(AVRO_SCHEMA, metadata, manifests, ManifestLists::encodeEntry));
         cache.put(snapshot.manifestListLocation(), manifests);
     }
 
-    /** Writes the fields in the order of {@link #AVRO_SCHEMA}. */
-    private static final class EntryWriter implements DatumWriter<ManifestInfo> {
-        @Override
-        public void setSchema(org.apache.avro.Schema schema) {}
-
-        @Override
-        public void write(ManifestInfo manifest, Encoder out) throws IOException {
-            out.writeString(manifest.getLocation());
-            out.writeLong(manifest.getSizeBytes());
-            out.writeInt(manifest.getSpecId());
-            out.writeInt((manifest.getHoldsDeleteFiles() ? ManifestContent.DELETES : ManifestContent.DATA).id());
-            out.writeLong(manifest.getSequenceNumber());
-            out.writeLong(manifest.getMinSequenceNumber());
-            out.writeLong(manifest.getSnapshotId());
-            out.writeInt(manifest.getAddedFileCount());
-            out.writeInt(manifest.getExistingFileCount());
-            out.writeInt(manifest.getDeletedFileCount());
-            out.writeLong(manifest.getAddedRowCount());
-            out.writeLong(manifest.getExistingRowCount());
-            out.writeLong(manifest.getDeletedRowCount());
-            out.writeIndex(VALUE_BRANCH);
-            out.writeArrayStart();
-            out.setItemCount(manifest.getPartitionsCount());
-            for (PartitionSummary summary : manifest.getPartitionsList()) {
-                out.startItem();
-                writeSummary(summary, out);
-            }
-            out.writeArrayEnd();
-            // No key metadata: an encrypted table is refused.
-            out.writeIndex(NULL_BRANCH);
+    private static void encodeEntry(ManifestInfo manifest, Encoder out) throws IOException {
+        out.writeString(manifest.getLocation());
+        out.writeLong(manifest.getSizeBytes());
+        out.writeInt(manifest.getSpecId());
+        out.writeInt((manifest.getHoldsDeleteFiles() ? ManifestContent.DELETES : ManifestContent.DATA).id());
+        out.writeLong(manifest.getSequenceNumber());
+        out.writeLong(manifest.getMinSequenceNumber());
+        out.writeLong(manifest.getSnapshotId());
+        out.writeInt(manifest.getAddedFileCount());
+        out.writeInt(manifest.getExistingFileCount());
+        out.writeInt(manifest.getDeletedFileCount());
+        out.writeLong(manifest.getAddedRowCount());
+        out.writeLong(manifest.getExistingRowCount());
+        out.writeLong(manifest.getDeletedRowCount());
+        out.writeIndex(VALUE_BRANCH);
+        out.writeArrayStart();
+        out.setItemCount(manifest.getPartitionsCount());
+        for (PartitionSummary summary : manifest.getPartitionsList()) {
+            out.startItem();
+            writeSummary(summary, out);
         }
+        out.writeArrayEnd();
+        // No key metadata: an encrypted table is refused.
+        out.writeIndex(NULL_BRANCH);
+    }
 
-        private static void writeSummary(PartitionSummary summary, Encoder out) throws IOException {
-            out.writeBoolean(summary.getContainsNull());
-            if (writePresence(summary.hasContainsNan(), out)) {
-                out.writeBoolean(summary.getContainsNan());
-            }
-            if (writePresence(summary.hasLowerBound(), out)) {
-                out.writeBytes(summary.getLowerBound().toByteArray());
-            }
-            if (writePresence(summary.hasUpperBound(), out)) {
-                out.writeBytes(summary.getUpperBound().toByteArray());
-            }
+    private static void writeSummary(PartitionSummary summary, Encoder out) throws IOException {
+        out.writeBoolean(summary.getContainsNull());
+        if (writePresence(summary.hasContainsNan(), out)) {
+            out.writeBoolean(summary.getContainsNan());
         }
-
-        private static boolean writePresence(boolean present, Encoder out) throws IOException {
-            out.writeIndex(present ? VALUE_BRANCH : NULL_BRANCH);
-            return present;
+        if (writePresence(summary.hasLowerBound(), out)) {
+            out.writeBytes(summary.getLowerBound().toByteArray());
+        }
+        if (writePresence(summary.hasUpperBound(), out)) {
+            out.writeBytes(summary.getUpperBound().toByteArray());
         }
     }
 }

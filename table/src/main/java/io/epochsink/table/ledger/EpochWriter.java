@@ -15,9 +15,10 @@ import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.CompletedEpoch;
+import io.epochsink.table.format.EpochManifestEncoder;
+import io.epochsink.table.format.EpochManifestEncoder.EncodedManifest;
 import io.epochsink.table.format.StoredMessages;
 import io.epochsink.table.format.TableLocations;
-import io.epochsink.table.ledger.EpochManifestEncoder.EncodedManifest;
 import io.epochsink.table.v1.EpochManifest;
 import io.epochsink.table.v1.LedgerEntry;
 import io.epochsink.table.v1.LedgerOwner;
@@ -54,7 +55,7 @@ public final class EpochWriter {
     public PreparedEpoch writeEpoch(CompletedEpoch epoch) {
         Encoders encoders =
                 encodersByLayout.asMap().computeIfAbsent(epoch.job().getLayout(), EpochWriter::createEncoders);
-        LedgerEntry.Builder entry = describeEpoch(epoch, encoders.data().locations());
+        LedgerEntry.Builder entry = describeEpoch(epoch, encoders.data().getLocations());
         List<CompletableFuture<Void>> uploads = new ArrayList<>();
         uploadManifest(epoch, encoders.data(), Report::getFilesList, uploads).ifPresent(entry::setData);
         if (encoders.deadLetters() != null) {

@@ -9,7 +9,8 @@ flink:
   restart-strategy.fixed-delay.attempts: 2147483647
   restart-strategy.fixed-delay.delay: 100ms
   heartbeat.interval: 250
-  heartbeat.timeout: 3000
+  # A killed process is detected by the first failed heartbeat call. A short timeout adds only false failures.
+  heartbeat.timeout: 50000
   heartbeat.rpc-failure-threshold: 1
   # Used only by scenarios that rescale: act on new requirements at the next completed checkpoint.
   jobmanager.adaptive-scheduler.executing.cooldown-after-rescaling: 0ms

@@ -112,7 +112,7 @@ public final class ClusterMember implements ReplicatedLog, AutoCloseable {
     }
 
     public ClusterStatus getStatus() {
-        PeerStatus status = local.readStatus();
+        PeerStatus status = local.readLatestStatus();
         ClusterState state = getState();
         List<ClusterStatus.Member> members = new ArrayList<>();
         new TreeMap<>(status.getMembership().getAddressesMap()).forEach((id, address) -> {
@@ -199,7 +199,7 @@ public final class ClusterMember implements ReplicatedLog, AutoCloseable {
     }
 
     private Optional<String> findSuccessor(ClusterState state) {
-        PeerStatus status = local.readStatus();
+        PeerStatus status = local.readLatestStatus();
         return status.getMembership().getVotersList().stream()
                 .filter(id -> status.getLeaderId().equals(status.getId()) && !id.equals(status.getId()))
                 .filter(id ->

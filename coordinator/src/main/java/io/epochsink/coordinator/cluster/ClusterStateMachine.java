@@ -21,6 +21,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -51,13 +52,25 @@ final class ClusterStateMachine extends BaseStateMachine {
         super.initialize(server, groupId, raftStorage);
         storage.init(raftStorage);
         loadSnapshot();
+        SnapshotInfo snapshot = getLatestSnapshot();
+        if (snapshot != null) {
+            LogSegments.deleteSegmentsBefore(raftStorage, snapshot.getIndex());
+        }
     }
 
     /** Ratis pauses the state machine before it publishes a snapshot from the leader, and then reinitializes it. */
     @Override
-    public synchronized void pause() {
-        if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
-            getLifeCycle().transition(LifeCycle.State.PAUSED);
+    public void pause() {
+        try {
+            LogSegments.waitUntilFlushed(
+                    getServer().join().getDivision(getGroupId()).getRaftLog());
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+        synchronized (this) {
+            if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+                getLifeCycle().transition(LifeCycle.State.PAUSED);
+            }
         }
     }
 

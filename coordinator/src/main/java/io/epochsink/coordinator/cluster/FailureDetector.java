@@ -36,6 +36,7 @@ final class FailureDetector {
     private long nowNanos;
     private long quorumSinceNanos;
     private long lastQuorumNanos;
+    private long localProgressNanos;
     private long leaderHeardNanos = NEVER;
 
     FailureDetector(ClusterTimeouts timeouts) {
@@ -45,6 +46,11 @@ final class FailureDetector {
     /** Advances the clock. It is called once per probe interval, with the real time since the previous call. */
     void advance(Duration elapsed, PeerStatus localStatus, ClusterState state) {
         nowNanos += Math.min(elapsed.toNanos(), 2 * timeouts.getProbeInterval().toNanos());
+        if (localStatus.getAppliedIndex() != local.getAppliedIndex()
+                || !localStatus.getLastEntry().equals(local.getLastEntry())
+                || !isBehindReachableLeader()) {
+            recordLocalProgress();
+        }
         local = localStatus;
         peers.keySet().retainAll(local.getMembership().getAddressesMap().keySet());
         heardNanosByIncarnation
@@ -121,6 +127,15 @@ final class FailureDetector {
                         && peer.status.getLeaderId().equals(peer.status.getId()));
     }
 
+    /** Returns whether this node's log has not moved for a long time, although a leader that it reaches is ahead. */
+    boolean isLocalLogStuck() {
+        return hasElapsed(localProgressNanos, timeouts.getStallTimeout().multipliedBy(2));
+    }
+
+    void recordLocalProgress() {
+        localProgressNanos = nowNanos;
+    }
+
     long getHighestPeerTerm() {
         return peers.values().stream()
                 .mapToLong(peer -> peer.status.getTerm())
@@ -158,6 +173,14 @@ final class FailureDetector {
             return Optional.of("it has stopped applying the log at index " + peer.status.getAppliedIndex());
         }
         return Optional.empty();
+    }
+
+    private boolean isBehindReachableLeader() {
+        // A node that is waiting for its floor refuses entries on purpose, and so knows no leader.
+        Peer leader = peers.get(local.getLeaderId());
+        return leader != null
+                && isReachable(local.getLeaderId())
+                && leader.status.getAppliedIndex() > local.getAppliedIndex();
     }
 
     private boolean isRefusing(Peer peer) {

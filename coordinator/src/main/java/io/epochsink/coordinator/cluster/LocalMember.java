@@ -15,16 +15,12 @@ import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * This process's Raft member: its identity, its applied state, and the Ratis server behind the vote gate. The getters
  * are thread-safe.
  */
 final class LocalMember implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(LocalMember.class);
-
     private final ClusterConfig config;
     private final NodeState node;
     private final VoteGate gate;
@@ -35,6 +31,7 @@ final class LocalMember implements AutoCloseable {
     private final Set<String> verifiedIds = ConcurrentHashMap.newKeySet();
 
     private volatile @Nullable RatisMember ratis;
+    private volatile PeerStatus lastStatus = PeerStatus.getDefaultInstance();
     private Parameters parameters = new Parameters();
     private boolean closed;
 
@@ -84,12 +81,23 @@ final class LocalMember implements AutoCloseable {
     PeerStatus readStatus() {
         // This is read first: a status must not combine an open gate with a log from before it opened.
         boolean gateOpen = gate.isOpen();
-        return getRatis()
+        PeerStatus status = getRatis()
                 .readStatus()
                 .setIncarnation(node.getIncarnation())
                 .setClusterUuid(appliedState.getState().getClusterUuid())
                 .setGateOpen(gateOpen)
                 .build();
+        lastStatus = status;
+        return status;
+    }
+
+    /** Like {@link #readStatus}, but while the Ratis server is closed it returns the last status, with no leader. */
+    PeerStatus readLatestStatus() {
+        try {
+            return readStatus();
+        } catch (IllegalStateException closedLog) {
+            return lastStatus.toBuilder().setId(node.getId()).clearLeaderId().build();
+        }
     }
 
     /** Returns whether {@code sender} is of this cluster. Only then are its Raft messages accepted. */
@@ -117,25 +125,18 @@ final class LocalMember implements AutoCloseable {
         return Optional.empty();
     }
 
-    /**
-     * Restarts the Ratis server if it has closed itself, as it does after a storage error or its removal from the
-     * cluster. Returns whether it is running.
-     */
-    synchronized boolean ensureRunning() {
-        if (closed || failure.isDone()) {
-            return false;
+    /** Returns whether the member has been closed or has failed for good. */
+    synchronized boolean isStopped() {
+        return closed || failure.isDone();
+    }
+
+    /** Replaces the Ratis server with one that is behind a closed gate. */
+    synchronized void restartRatis() throws IOException {
+        if (!isStopped()) {
+            gate.reset();
+            getRatis().close();
+            startRatis();
         }
-        if (!getRatis().isRunning()) {
-            LOG.warn("Restarting the Raft server of node {}, which has closed itself", node.getId());
-            try {
-                getRatis().close();
-                startRatis();
-            } catch (IOException error) {
-                failure.complete(error);
-                return false;
-            }
-        }
-        return true;
     }
 
     @Override

@@ -18,6 +18,8 @@ import org.slf4j.LoggerFactory;
 /** The member's periodic work: it drives the gate, the probes and the liveness policy, and appends what they decide. */
 final class MemberController {
     private static final Logger LOG = LoggerFactory.getLogger(MemberController.class);
+    private static final Duration RESTART_RETRY_DELAY = Duration.ofSeconds(1);
+    private static final int MAX_RESTART_FAILURES = 30;
 
     private final EventLoop loop;
     private final ClusterTimeouts timeouts;
@@ -27,6 +29,8 @@ final class MemberController {
     private final LivenessPolicy policy;
     private final PeerProber prober;
     private long lastTickNanos;
+    private long lastRestartNanos;
+    private int restartFailureCount;
     private boolean registering;
     private boolean appendingAsLeader;
     private String loggedLeaderId = "";
@@ -52,7 +56,10 @@ final class MemberController {
     }
 
     void start() {
-        loop.execute(this::runTick);
+        loop.execute(() -> {
+            prober.restartDiscovery();
+            runTick();
+        });
     }
 
     /** Answers a peer's probe, on a thread of the Raft port. */
@@ -82,9 +89,10 @@ final class MemberController {
         loop.schedule(timeouts.getProbeInterval(), this::runTick);
         Duration elapsed = loop.getElapsed(lastTickNanos);
         lastTickNanos = loop.getNanoTime();
-        if (!local.ensureRunning()) {
+        if (!local.getRatis().isRunning() || detector.isLocalLogStuck()) {
             inContact = false;
             blockedBy = "the Raft server has stopped";
+            restartRatis();
             return;
         }
         PeerStatus status = local.readStatus();
@@ -103,6 +111,32 @@ final class MemberController {
             appendLeaderRecords(state);
         }
         logChanges(status, state);
+    }
+
+    /**
+     * Ratis closes itself after a storage error or its removal from the cluster. An attempt can fail because the old server
+     * is still releasing its directory, so only repeated failures stop the member.
+     */
+    private void restartRatis() {
+        if (local.isStopped()
+                || (restartFailureCount > 0 && loop.getElapsed(lastRestartNanos).compareTo(RESTART_RETRY_DELAY) < 0)) {
+            return;
+        }
+        LOG.warn(
+                "Restarting the Raft server of node {}, which has closed or makes no progress",
+                local.getNode().getId());
+        try {
+            local.restartRatis();
+            restartFailureCount = 0;
+        } catch (IOException error) {
+            LOG.warn("Cannot restart the Raft server: {}", error.getMessage());
+            if (++restartFailureCount == MAX_RESTART_FAILURES) {
+                local.getFailure().complete(error);
+            }
+        }
+        lastRestartNanos = loop.getNanoTime();
+        prober.restartDiscovery();
+        detector.recordLocalProgress();
     }
 
     private void controlElections(PeerStatus status) {

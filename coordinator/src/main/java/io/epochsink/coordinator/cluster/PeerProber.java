@@ -27,13 +27,15 @@ final class PeerProber {
     private final PeerConnections connections;
     private final FailureDetector detector;
     private final Executor blockingExecutor;
-    private final long startNanos;
+
     private final Set<String> pendingIds = new HashSet<>();
     private final Map<String, Outage> outages = new HashMap<>();
     /** The nodes to ask while the gate is closed. An old or empty disk does not list all members. */
     private final Set<String> discoveredIds;
     /** The nodes whose answer, or failure to answer, the gate has seen. */
     private final Set<String> attemptedIds = new HashSet<>();
+
+    private long startNanos;
 
     PeerProber(
             EventLoop loop,
@@ -48,8 +50,13 @@ final class PeerProber {
         this.connections = connections;
         this.detector = detector;
         this.blockingExecutor = blockingExecutor;
-        startNanos = loop.getNanoTime();
         discoveredIds = new TreeSet<>(config.peers().keySet());
+    }
+
+    /** Called when the Ratis server has started. Earlier probes no longer count for the gate. */
+    void restartDiscovery() {
+        startNanos = loop.getNanoTime();
+        attemptedIds.clear();
         attemptedIds.add(config.nodeId());
     }
 
@@ -59,7 +66,7 @@ final class PeerProber {
      */
     boolean isDiscoveryComplete() {
         return local.getGate().getFloor().isPresent()
-                || (isStartDelayOver() && attemptedIds.containsAll(discoveredIds));
+                || (isAfterStartDelay(loop.getNanoTime()) && attemptedIds.containsAll(discoveredIds));
     }
 
     void recordRequest(PeerStatus sender) {
@@ -89,18 +96,19 @@ final class PeerProber {
         outages.keySet().retainAll(peerIds);
         for (String peerId : peerIds) {
             if (pendingIds.add(peerId)) {
-                boolean countsForGate = isStartDelayOver();
+                long sentNanos = loop.getNanoTime();
                 loop.whenComplete(
                         connections.probe(peerId, status, config.timeouts().getLeaderlessTimeout()),
-                        reply -> handleReply(peerId, reply, countsForGate),
-                        error -> handleError(peerId, error, countsForGate));
+                        reply -> handleReply(peerId, reply, isAfterStartDelay(sentNanos)),
+                        error -> handleError(peerId, error, isAfterStartDelay(sentNanos)));
             }
         }
     }
 
     /** After this delay, no candidate is still collecting votes in a round in which the previous incarnation voted. */
-    private boolean isStartDelayOver() {
-        return loop.getElapsed(startNanos).compareTo(config.timeouts().getMaxElectionTimeout()) >= 0;
+    private boolean isAfterStartDelay(long timeNanos) {
+        return timeNanos - startNanos
+                >= config.timeouts().getMaxElectionTimeout().toNanos();
     }
 
     private void discoverNodes(Membership membership) {

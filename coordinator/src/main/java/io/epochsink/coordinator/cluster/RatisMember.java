@@ -68,8 +68,10 @@ final class RatisMember implements AutoCloseable {
     static RatisMember start(
             ClusterConfig config, RaftProperties properties, Parameters parameters, ClusterStateMachine stateMachine)
             throws IOException {
-        // A failed bind would otherwise exit the JVM.
+        // A failed bind would otherwise exit the JVM. The first call also replaces the process's exception handler.
+        Thread.UncaughtExceptionHandler handler = Thread.getDefaultUncaughtExceptionHandler();
         ExitUtils.disableSystemExit();
+        Thread.setDefaultUncaughtExceptionHandler(handler);
         RaftServer server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(config.nodeId()))
                 .setGroup(RaftGroup.valueOf(GROUP_ID, toPeers(config.peers(), RaftPeerRole.FOLLOWER)))

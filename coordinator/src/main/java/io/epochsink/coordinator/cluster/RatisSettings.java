@@ -87,6 +87,8 @@ final class RatisSettings {
         RaftServerConfigKeys.Log.setPurgePreservationLogNum(properties, snapshotInterval / 10);
         RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("4MB"));
         RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
+        // Entries then enter the log as they arrive, and not from a further queue that LogSegments cannot wait for.
+        RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
         RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf("5MB"));
     }
 

@@ -32,8 +32,8 @@ final class VoteGate {
     /** Bounds from above every term and every committed entry of this node's earlier incarnations. */
     record Floor(long term, LogPosition lastEntry) {}
 
-    private final boolean bootstrap;
     private final Map<String, PeerStatus> replies = new TreeMap<>();
+    private boolean bootstrap;
     private volatile @Nullable Floor floor;
     private volatile boolean open;
     private volatile String blockedBy = "starting";
@@ -80,6 +80,15 @@ final class VoteGate {
         if (floor == null) {
             replies.remove(peerId);
         }
+    }
+
+    /** Returns to the first phase, because a storage error may have lost entries while the process ran on. */
+    synchronized void reset() {
+        bootstrap &= !open;
+        open = false;
+        floor = null;
+        replies.clear();
+        blockedBy = "restarting the Raft server";
     }
 
     /** Returns the configuration of the most recent log that is known, because that on an old disk may be obsolete. */

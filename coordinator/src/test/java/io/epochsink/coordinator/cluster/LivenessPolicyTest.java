@@ -138,6 +138,21 @@ class LivenessPolicyTest {
     }
 
     @Test
+    void localLogIsStuckOnlyWhileAReachableLeaderIsAhead() {
+        leaderId = "b";
+        runTicks(20_000);
+        assertThat(detector.isLocalLogStuck()).isFalse();
+
+        behaviors.put("a", Behavior.STALLED);
+        runTicks(11_000);
+        assertThat(detector.isLocalLogStuck()).isTrue();
+
+        behaviors.put("b", Behavior.SILENT);
+        runTicks(1200);
+        assertThat(detector.isLocalLogStuck()).isFalse();
+    }
+
+    @Test
     void leaderStepsDownForAHigherTerm() {
         detector.recordReply(createStatus("c").setTerm(7).build());
 
@@ -186,7 +201,8 @@ class LivenessPolicyTest {
 
     private void runTick(Duration elapsed) {
         appliedIndex++;
-        detector.advance(elapsed, createStatus("a").build(), state);
+        long localIndex = behaviors.get("a") == Behavior.STALLED ? 0 : appliedIndex;
+        detector.advance(elapsed, createStatus("a").setAppliedIndex(localIndex).build(), state);
         if (leaderId.equals("a")) {
             List<LogRecord> decided = policy.decideLeaderRecords(state);
             records.addAll(decided);

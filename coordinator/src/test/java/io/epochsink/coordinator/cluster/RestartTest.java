@@ -7,7 +7,9 @@ import io.epochsink.coordinator.state.ClusterTransitions;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -161,6 +163,36 @@ class RestartTest {
             cluster.startAll();
 
             assertThat(cluster.readState("c1").getJobsMap()).containsOnlyKeys("parcels");
+        }
+    }
+
+    @Test
+    void logThatEndsBeforeTheSnapshotIsDiscarded() throws Exception {
+        try (TestCluster cluster = new TestCluster(directory, 3)) {
+            cluster.setSnapshotInterval(10);
+            cluster.startAll();
+            cluster.stop("c1");
+            Map<Path, byte[]> oldSegments = new HashMap<>();
+            for (Path file : cluster.listFiles("c1", "log_.*")) {
+                oldSegments.put(file, Files.readAllBytes(file));
+            }
+            cluster.startAll();
+            for (int index = 0; index < 30; index++) {
+                cluster.submitJob("c1", "job" + index);
+            }
+            cluster.readState("c1");
+            cluster.stop("c1");
+            // A crash while a snapshot is being installed leaves the new snapshot beside the old log.
+            for (Path file : cluster.listFiles("c1", "log_.*")) {
+                Files.delete(file);
+            }
+            for (Map.Entry<Path, byte[]> segment : oldSegments.entrySet()) {
+                Files.write(segment.getKey(), segment.getValue());
+            }
+
+            cluster.startAll();
+
+            assertThat(cluster.readState("c1").getJobsMap()).hasSize(30);
         }
     }
 

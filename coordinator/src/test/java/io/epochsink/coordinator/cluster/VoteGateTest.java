@@ -82,6 +82,19 @@ class VoteGateTest {
     }
 
     @Test
+    void resetGateNeedsNewRepliesAndDoesNotBootstrapAgain() {
+        VoteGate bootstrapGate = new VoteGate(true);
+        PeerStatus empty = createStatus("a", List.of("a"), 0, 0, 0).build();
+        bootstrapGate.update(empty);
+        assertThat(bootstrapGate.isOpen()).isTrue();
+
+        bootstrapGate.reset();
+        assertThat(bootstrapGate.allowsAppend(9)).isFalse();
+        bootstrapGate.update(empty);
+        assertThat(bootstrapGate.isOpen()).isFalse();
+    }
+
+    @Test
     void discardedReplyDoesNotCount() {
         gate.recordReply(createStatus("b", THREE, 1, 1, 1).build());
         gate.discardReply("b");

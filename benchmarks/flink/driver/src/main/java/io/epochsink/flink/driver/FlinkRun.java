@@ -98,7 +98,9 @@ final class FlinkRun {
         CompletableFuture<ResourceUsage> usage = CompletableFuture.supplyAsync(
                 () -> ResourceSampler.measureUsage(
                         processes::getRunningRoles, plan.getMeasureStartMicros(), plan.getLoadEndMicros()),
-                task -> Threads.startThread("resource-sampler", task));
+                task -> Threads.createFactory("resource-sampler")
+                        .newThread(task)
+                        .start());
         List<InjectedFault> faults = new FlinkFaults(plan, cluster, simulator).injectFaults();
         WallClock.sleepUntil(plan.getLoadEndMicros());
         List<JobLoad> loads = plan.createJobLoads();

@@ -2,7 +2,6 @@ package io.epochsink.table;
 
 import com.google.common.base.Throwables;
 import io.epochsink.protocol.v1.Checkpoint;
-import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitBatch;
@@ -22,7 +21,7 @@ import io.epochsink.table.commit.StagedFileVerifier;
 import io.epochsink.table.commit.TableClient;
 import io.epochsink.table.deadletter.DeadLetterPublisher;
 import io.epochsink.table.ledger.PositionReader;
-import io.epochsink.table.maintenance.MaintenanceResources;
+import io.epochsink.table.maintenance.SharedResources;
 import io.epochsink.table.maintenance.TableMaintenance;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -30,17 +29,17 @@ import java.util.concurrent.CompletableFuture;
 /** One Iceberg table for the duration of a committer's term. */
 final class IcebergTableStore implements TableStore {
     private final TableClient client;
-    private final ObjectStorage storage;
+    private final SharedResources resources;
     private final BlockingCalls calls;
     private final StagedFileVerifier verifier;
     private final DeadLetterPublisher deadLetters;
     private final TableMaintenance maintenance;
 
-    IcebergTableStore(String table, CatalogClient catalog, BlockingCalls calls, MaintenanceResources resources) {
-        storage = resources.storage();
+    IcebergTableStore(String table, CatalogClient catalog, BlockingCalls calls, SharedResources resources) {
+        this.resources = resources;
         this.calls = calls;
-        client = new TableClient(catalog, storage, table);
-        verifier = new StagedFileVerifier(storage, calls);
+        client = new TableClient(catalog, resources.storage(), table);
+        verifier = new StagedFileVerifier(resources.storage(), calls);
         deadLetters = new DeadLetterPublisher(catalog, client, resources);
         maintenance = new TableMaintenance(client, resources, deadLetters::getFirstNeededEpoch);
     }
@@ -76,7 +75,7 @@ final class IcebergTableStore implements TableStore {
 
     @Override
     public CompletableFuture<JobPosition> readPosition(Watermark watermark, Checkpoint ancestor) {
-        return calls.submitCall(() -> PositionReader.readPosition(storage, watermark, ancestor));
+        return calls.submitCall(() -> PositionReader.readPosition(resources.storage(), watermark, ancestor));
     }
 
     @Override
@@ -112,7 +111,7 @@ final class IcebergTableStore implements TableStore {
             return new BuildResult.NothingToCommit();
         }
         maintenance.addExpiry(request);
-        return new BuildResult.Built(request.buildRequest(calls));
+        return new BuildResult.Built(request.buildRequest(resources.uploader()));
     }
 
     private Optional<BuildResult> findObstacle(LoadedTable base, JobEpochs job) {

@@ -7,8 +7,9 @@ import io.epochsink.table.api.CompletedEpoch;
 import io.epochsink.table.api.TableStore;
 import io.epochsink.table.api.Warehouse;
 import io.epochsink.table.catalog.CatalogClient;
+import io.epochsink.table.format.MetadataUploader;
 import io.epochsink.table.ledger.EpochWriter;
-import io.epochsink.table.maintenance.MaintenanceResources;
+import io.epochsink.table.maintenance.SharedResources;
 import io.epochsink.table.rewrite.LocalRewriteExecutor;
 import io.epochsink.table.rewrite.RewriteExecutor;
 import java.util.Map;
@@ -22,14 +23,15 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
     private final BlockingCalls calls = new BlockingCalls();
     private final EpochWriter epochWriter;
     private final LocalRewriteExecutor localRewrites;
-    private final MaintenanceResources resources;
+    private final SharedResources resources;
 
     private IcebergWarehouse(Map<String, String> catalogProperties, UnaryOperator<RewriteExecutor> selectExecutor) {
         catalog = new CatalogClient(catalogProperties);
         storage = ObjectStorage.create(catalogProperties);
         localRewrites = new LocalRewriteExecutor(storage);
-        resources = new MaintenanceResources(storage, calls, selectExecutor.apply(localRewrites));
-        epochWriter = new EpochWriter(storage, calls);
+        resources =
+                new SharedResources(storage, new MetadataUploader(storage), calls, selectExecutor.apply(localRewrites));
+        epochWriter = new EpochWriter(resources.uploader());
     }
 
     /**
@@ -70,6 +72,7 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
     public void close() {
         localRewrites.close();
         calls.close();
+        resources.uploader().close();
         catalog.close();
         storage.close();
     }

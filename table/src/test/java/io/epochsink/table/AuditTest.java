@@ -11,6 +11,7 @@ import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.RequestBuilder;
 import io.epochsink.table.commit.SnapshotChange;
 import io.epochsink.table.commit.TableClient;
+import io.epochsink.table.format.MetadataUploader;
 import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.v1.LedgerEntry;
 import java.io.PrintWriter;
@@ -100,7 +101,8 @@ class AuditTest extends SimulatedTableTest {
     void namesOwnSnapshotThatLosesRows() {
         TestJob job = startJob();
         committer.commitEpochs(job, 2);
-        try (CatalogClient catalog = new CatalogClient(fixture.properties)) {
+        try (CatalogClient catalog = new CatalogClient(fixture.properties);
+                MetadataUploader uploader = new MetadataUploader(fixture.storage)) {
             TableClient client = new TableClient(catalog, fixture.storage, TableFixture.TABLE);
             RequestBuilder request = client.startRequest((LoadedTable) client.loadTable());
             request.addSnapshot(new SnapshotChange(
@@ -110,7 +112,7 @@ class AuditTest extends SimulatedTableTest {
                     0,
                     0,
                     Map.of()));
-            client.sendRequest(request.buildRequest(Runnable::run));
+            client.sendRequest(request.buildRequest(uploader));
         }
         committer.commitEpoch(job);
 

@@ -8,17 +8,17 @@ import io.epochsink.table.format.JobWatermark;
 import io.epochsink.table.format.Lineage;
 import io.epochsink.table.format.ManifestLists;
 import io.epochsink.table.format.Manifests;
+import io.epochsink.table.format.MetadataUploader;
 import io.epochsink.table.format.Summaries;
 import io.epochsink.table.v1.ManifestInfo;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.HistoryEntry;
 import org.apache.iceberg.MetadataUpdate;
@@ -123,15 +123,15 @@ public final class RequestBuilder {
         onRefusal = listener;
     }
 
-    /** Stores the manifest lists, in parallel on {@code executor}. */
-    public PinnedRequest buildRequest(Executor executor) {
+    /** Blocks until the manifest lists are stored. */
+    public PinnedRequest buildRequest(MetadataUploader uploader) {
         // A request that does not move main would not be invalidated by a later fence.
         checkState(!snapshots.isEmpty(), "Cannot build a request without a snapshot");
         Snapshot last = requireNonNull(head);
-        List<CompletableFuture<Void>> uploads = new ArrayList<>();
-        snapshots.forEach((snapshot, manifests) -> uploads.add(CompletableFuture.runAsync(
-                () -> manifestLists.writeList(snapshot, manifests), snapshot.equals(last) ? Runnable::run : executor)));
-        uploads.forEach(CompletableFuture::join);
+        Map<String, byte[]> lists = new HashMap<>();
+        snapshots.forEach((snapshot, manifests) ->
+                lists.put(snapshot.manifestListLocation(), manifestLists.encodeList(snapshot, manifests)));
+        uploader.storeObjects(lists);
 
         SnapshotRef main = base.getMetadata().ref(SnapshotRef.MAIN_BRANCH);
         SnapshotRef newMain = (main == null

@@ -16,7 +16,7 @@ import io.epochsink.table.commit.TableClient;
 import io.epochsink.table.format.JobWatermark;
 import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.maintenance.BackgroundTask;
-import io.epochsink.table.maintenance.MaintenanceResources;
+import io.epochsink.table.maintenance.SharedResources;
 import io.epochsink.table.maintenance.TableMaintenance;
 import io.epochsink.table.v1.EpochManifest;
 import java.time.Duration;
@@ -43,7 +43,7 @@ public final class DeadLetterPublisher implements AutoCloseable {
 
     private final TableClient mainTable;
     private final TableClient client;
-    private final MaintenanceResources resources;
+    private final SharedResources resources;
     private final DeadLetterBacklog backlog;
     private final StagedFileVerifier verifier;
     private final TableMaintenance maintenance;
@@ -54,7 +54,7 @@ public final class DeadLetterPublisher implements AutoCloseable {
     private volatile Map<String, JobWatermark> published = Map.of();
     private volatile long lastRunNanos = System.nanoTime();
 
-    public DeadLetterPublisher(CatalogClient catalog, TableClient mainTable, MaintenanceResources resources) {
+    public DeadLetterPublisher(CatalogClient catalog, TableClient mainTable, SharedResources resources) {
         this.mainTable = mainTable;
         this.resources = resources;
         client = new TableClient(catalog, resources.storage(), DeadLetterTable.getTableName(mainTable.getName()));
@@ -115,7 +115,7 @@ public final class DeadLetterPublisher implements AutoCloseable {
             }
         }
         maintenance.addExpiry(request);
-        CallOutcome outcome = client.sendRequest(request.buildRequest(resources.threads()));
+        CallOutcome outcome = client.sendRequest(request.buildRequest(resources.uploader()));
         checkState(
                 loadTable().getHeadSnapshotId() != base.getHeadSnapshotId(),
                 "The request was not applied: %s",

@@ -26,7 +26,11 @@ final class AvroFiles {
     }
 
     static <T> byte[] encodeFile(
-            org.apache.avro.Schema schema, Map<String, String> metadata, List<T> values, RecordEncoder<T> encoder) {
+            org.apache.avro.Schema schema,
+            CodecFactory codec,
+            Map<String, String> metadata,
+            List<T> values,
+            RecordEncoder<T> encoder) {
         ByteArrayOutputStream content = new ByteArrayOutputStream();
         ByteArrayOutputStream record = new ByteArrayOutputStream();
         // The file writer's own encoder is unbuffered, and takes a lock for each byte.
@@ -34,7 +38,7 @@ final class AvroFiles {
         try (DataFileWriter<Object> writer = new DataFileWriter<>(new GenericDatumWriter<>())) {
             metadata.forEach(writer::setMeta);
             writer.setMeta("format-version", Manifests.TABLE_FORMAT_VERSION)
-                    .setCodec(CodecFactory.deflateCodec(Manifests.COMPRESSION_LEVEL))
+                    .setCodec(codec)
                     .create(schema, content);
             for (T value : values) {
                 record.reset();

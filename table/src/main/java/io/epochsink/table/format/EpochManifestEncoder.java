@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.apache.avro.file.CodecFactory;
 import org.apache.avro.io.Encoder;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileContent;
@@ -91,8 +92,13 @@ public final class EpochManifestEncoder {
                         .schema()
                         .getField(DataFile.PARTITION_NAME)
                         .schema());
+        // Uncompressed: deflate would take longer than the upload of the bytes that it saves.
         byte[] content = AvroFiles.encodeFile(
-                entrySchema, metadata, files, (file, out) -> encodeEntry(directory, file, partitions, out));
+                entrySchema,
+                CodecFactory.nullCodec(),
+                metadata,
+                files,
+                (file, out) -> encodeEntry(directory, file, partitions, out));
         EpochManifest description = EpochManifest.newBuilder()
                 .setFormatVersion(StoredMessages.FORMAT_VERSION)
                 .setTableUuid(locations.tableUuid())

@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.avro.file.CodecFactory;
 import org.apache.avro.io.Encoder;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.GenericManifestFile;
@@ -94,15 +95,19 @@ public final class ManifestLists {
         }
     }
 
-    public void writeList(Snapshot snapshot, List<ManifestInfo> manifests) {
+    /** Returns the content of the snapshot's manifest list, which the caller stores. */
+    public byte[] encodeList(Snapshot snapshot, List<ManifestInfo> manifests) {
         Map<String, String> metadata = Map.of(
                 "snapshot-id", Long.toString(snapshot.snapshotId()),
                 "parent-snapshot-id", String.valueOf(snapshot.parentId()),
                 "sequence-number", Long.toString(snapshot.sequenceNumber()));
-        storage.putObject(
-                snapshot.manifestListLocation(),
-                AvroFiles.encodeFile(AVRO_SCHEMA, metadata, manifests, ManifestLists::encodeEntry));
         cache.put(snapshot.manifestListLocation(), manifests);
+        return AvroFiles.encodeFile(
+                AVRO_SCHEMA,
+                CodecFactory.deflateCodec(Manifests.COMPRESSION_LEVEL),
+                metadata,
+                manifests,
+                ManifestLists::encodeEntry);
     }
 
     private static void encodeEntry(ManifestInfo manifest, Encoder out) throws IOException {

@@ -13,10 +13,10 @@ import io.epochsink.protocol.v1.SliceRange;
 import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.storage.DeadLetterTable;
-import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.CompletedEpoch;
 import io.epochsink.table.format.EpochManifestEncoder;
 import io.epochsink.table.format.EpochManifestEncoder.EncodedManifest;
+import io.epochsink.table.format.MetadataUploader;
 import io.epochsink.table.format.StoredMessages;
 import io.epochsink.table.format.TableLocations;
 import io.epochsink.table.v1.EpochManifest;
@@ -24,11 +24,10 @@ import io.epochsink.table.v1.LedgerEntry;
 import io.epochsink.table.v1.LedgerOwner;
 import io.epochsink.table.v1.LedgerSlice;
 import io.epochsink.table.v1.StoreState;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
@@ -38,17 +37,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Stores the manifests and the ledger entry of a completed epoch. */
 public final class EpochWriter {
-    private final ObjectStorage storage;
-    private final Executor executor;
+    private final MetadataUploader uploader;
     private final Cache<TableLayout, Encoders> encodersByLayout =
             CacheBuilder.newBuilder().maximumSize(Limits.MAX_JOBS).build();
 
     private record Encoders(
             EpochManifestEncoder data, @Nullable EpochManifestEncoder deadLetters) {}
 
-    public EpochWriter(ObjectStorage storage, Executor executor) {
-        this.storage = storage;
-        this.executor = executor;
+    public EpochWriter(MetadataUploader uploader) {
+        this.uploader = uploader;
     }
 
     /** Blocks until every object is stored. The objects are stored in parallel. */
@@ -56,10 +53,10 @@ public final class EpochWriter {
         Encoders encoders =
                 encodersByLayout.asMap().computeIfAbsent(epoch.job().getLayout(), EpochWriter::createEncoders);
         LedgerEntry.Builder entry = describeEpoch(epoch, encoders.data().getLocations());
-        List<CompletableFuture<Void>> uploads = new ArrayList<>();
-        uploadManifest(epoch, encoders.data(), Report::getFilesList, uploads).ifPresent(entry::setData);
+        Map<String, byte[]> uploads = new HashMap<>();
+        encodeManifest(epoch, encoders.data(), Report::getFilesList, uploads).ifPresent(entry::setData);
         if (encoders.deadLetters() != null) {
-            uploadManifest(epoch, encoders.deadLetters(), Report::getDeadLetterFilesList, uploads)
+            encodeManifest(epoch, encoders.deadLetters(), Report::getDeadLetterFilesList, uploads)
                     .ifPresent(entry::setDeadLetters);
         }
         LedgerEntry completeEntry = entry.build();
@@ -69,8 +66,8 @@ public final class EpochWriter {
                 .setDigest(digest)
                 .setStoreState(Ledger.computeState(completeEntry, digest).toByteString())
                 .build();
-        storage.putObject(Ledger.getEntryLocation(checkpoint), content);
-        uploads.forEach(CompletableFuture::join);
+        uploads.put(Ledger.getEntryLocation(checkpoint), content);
+        uploader.storeObjects(uploads);
         return PreparedEpoch.newBuilder()
                 .setCheckpoint(checkpoint)
                 .setPreviousDigest(epoch.previous().getDigest())
@@ -79,20 +76,18 @@ public final class EpochWriter {
                 .build();
     }
 
-    private Optional<EpochManifest> uploadManifest(
+    private static Optional<EpochManifest> encodeManifest(
             CompletedEpoch epoch,
             EpochManifestEncoder encoder,
             Function<Report, List<StagedFile>> selectFiles,
-            List<CompletableFuture<Void>> uploads) {
+            Map<String, byte[]> uploads) {
         List<StagedFile> files =
                 epoch.reports().stream().map(selectFiles).flatMap(List::stream).toList();
         Optional<EncodedManifest> encoded =
                 encoder.encodeManifest(epoch.job().getUuid(), epoch.checkpoint().getEpoch(), files);
-        encoded.ifPresent(manifest -> uploads.add(CompletableFuture.runAsync(
-                () -> storage.putObject(
-                        manifest.description().getManifest().getLocation(),
-                        manifest.content().toByteArray()),
-                executor)));
+        encoded.ifPresent(manifest -> uploads.put(
+                manifest.description().getManifest().getLocation(),
+                manifest.content().toByteArray()));
         return encoded.map(EncodedManifest::description);
     }
 

@@ -59,7 +59,7 @@ public final class TableMaintenance implements AutoCloseable {
     /** {@code firstNeededLedgerEpoch} gives, for a job name and its watermark, the first entry that must be kept. */
     public TableMaintenance(
             TableClient client,
-            MaintenanceResources resources,
+            SharedResources resources,
             ToLongBiFunction<String, JobWatermark> firstNeededLedgerEpoch) {
         this.client = client;
         this.firstNeededLedgerEpoch = firstNeededLedgerEpoch;

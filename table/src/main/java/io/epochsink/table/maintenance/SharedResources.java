@@ -1,12 +1,14 @@
 package io.epochsink.table.maintenance;
 
 import io.epochsink.storage.ObjectStorage;
+import io.epochsink.table.format.MetadataUploader;
 import io.epochsink.table.rewrite.RewriteExecutor;
 import java.util.concurrent.Executor;
 
 /**
- * What the background work of all tables shares.
+ * What the stores of all tables share.
  *
  * @param threads runs blocking calls without queueing them
  */
-public record MaintenanceResources(ObjectStorage storage, Executor threads, RewriteExecutor rewriteExecutor) {}
+public record SharedResources(
+        ObjectStorage storage, MetadataUploader uploader, Executor threads, RewriteExecutor rewriteExecutor) {}

@@ -1,0 +1,28 @@
+package io.epochsink.harness.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WriterHistoryFilesTest {
+    @Test
+    void skipsATornLineAndTellsTheLivesOfAProcessApart(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("w0.jsonl"), """
+
+                {"type":"start","time_us":1,"pid":10}
+                {"type":"join","time_us":2,"job":"a","writer":"w0-0","sequence":1}
+                {"type":"join","time_us":3,"job":"a","wri
+                {"type":"start","time_us":4,"pid":11}
+                {"type":"join","time_us":5,"job":"a","writer":"w0-0","sequence":1}
+                """);
+        assertThat(WriterHistoryFiles.readEvents(List.of(file)).get("a"))
+                .containsExactly(
+                        new WriterEvent.Join(new WriterEvent.Writer("w0-0", "w0.jsonl, start 1"), 2, 1),
+                        new WriterEvent.Join(new WriterEvent.Writer("w0-0", "w0.jsonl, start 2"), 5, 1));
+    }
+}

@@ -42,7 +42,7 @@ public interface WriterClient extends AutoCloseable {
      * Closes all writers as {@link Writer#close} does, waits for them, and releases the client's resources. It must not
      * be called from a listener.
      *
-     * @return whether every appended record is known to be saved
+     * @return whether the records of the current slice writers are all saved
      */
     boolean close(Duration timeout);
 

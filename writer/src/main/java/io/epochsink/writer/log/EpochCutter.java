@@ -40,7 +40,7 @@ public final class EpochCutter {
         LogStatistics statistics;
         long[] idleOffsets = new long[appenders.size()];
         synchronized (log) {
-            store.flushFrame();
+            store.flushForCut();
             extents = store.getExtents(start);
             statistics = log.getStatistics();
             for (int index = 0; index < idleOffsets.length; index++) {

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,6 +23,7 @@ public final class FileLogDisk implements LogDisk {
 
     private final Path directory;
     private final Set<String> unsyncedNames = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean hasUnsyncedFileName = new AtomicBoolean();
     private @Nullable FileOutputStream output;
     private String outputName = "";
 
@@ -46,6 +48,7 @@ public final class FileLogDisk implements LogDisk {
             Files.createDirectories(directory);
             output = new FileOutputStream(getFile(name), true);
             outputName = name;
+            hasUnsyncedFileName.set(true);
         }
         output.write(bytes, start, length);
         unsyncedNames.add(name);
@@ -91,7 +94,7 @@ public final class FileLogDisk implements LogDisk {
             unsyncedNames.remove(name);
             syncPath(directory.resolve(name));
         }
-        if (!names.isEmpty()) {
+        if (hasUnsyncedFileName.getAndSet(false)) {
             syncPath(directory);
         }
     }

@@ -14,6 +14,9 @@ import org.slf4j.LoggerFactory;
 final class SegmentStore {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentStore.class);
 
+    // Only a sealed segment is deleted, and each round's first cut reads through the saved records of the others.
+    private static final long SEAL_AT_CUT_BYTES = 128 << 10;
+
     private final String writerName;
     private final LogDisk disk;
     private final long segmentBytes;
@@ -129,6 +132,14 @@ final class SegmentStore {
         }
         frame.clear();
         if (isDiskFailing || segment.getSize() >= segmentBytes) {
+            active = null;
+        }
+    }
+
+    /** Writes the current frame for the cut of an epoch, and seals the active segment unless it is small. */
+    void flushForCut() {
+        flushFrame();
+        if (active != null && active.getSize() >= SEAL_AT_CUT_BYTES) {
             active = null;
         }
     }

@@ -183,6 +183,17 @@ class WriterLogTest {
     }
 
     @Test
+    void savedRecordsDoNotAccumulateAtALowRate() throws IOException {
+        LogFixture large = new LogFixture(disk, 256 << 20);
+        Rewind rewind = large.rewind(Map.of(0, 0L));
+        for (int epoch = 1; epoch <= 200; epoch++) {
+            appendUntil(rewind.appenders().get(0), epoch * 100L);
+            large.log.markSaved(cutAll(rewind));
+            assertThat(disk.getUsedBytes()).isLessThan(128 << 10);
+        }
+    }
+
+    @Test
     void offsetThatGoesBackIsRefused() {
         SliceAppender appender = fixture.rewind(Map.of(0, 5L)).appenders().get(0);
 

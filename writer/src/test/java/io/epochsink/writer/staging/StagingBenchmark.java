@@ -5,7 +5,9 @@ import static org.apache.iceberg.types.Types.NestedField.optional;
 import com.google.common.collect.Maps;
 import com.sun.management.OperatingSystemMXBean;
 import io.epochsink.protocol.v1.Align;
+import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.PropertiesFiles;
+import io.epochsink.storage.parquet.ParquetMerger;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -14,6 +16,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +31,7 @@ import org.apache.iceberg.types.Types;
  * <ul>
  *   <li>{@code encode JSON|ROW ROWS_PER_FILE}: one thread, without storage, after a warm-up.
  *   <li>{@code paced PROPERTIES_FILE WRITER_COUNT SECONDS}: one epoch a second from a cold start, with uploads.
+ *   <li>{@code merge PROPERTIES_FILE FILE_COUNT}: compaction of staged files, including its GETs.
  * </ul>
  *
  * System properties serve as table properties.
@@ -55,10 +59,38 @@ public final class StagingBenchmark {
     private StagingBenchmark() {}
 
     public static void main(String[] arguments) throws IOException, InterruptedException {
-        if (arguments[0].equals("encode")) {
-            measureEncoding(RecordEncoding.valueOf(arguments[1]), Integer.parseInt(arguments[2]));
-        } else {
-            measurePacedStaging(Path.of(arguments[1]), Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]));
+        int count = Integer.parseInt(arguments[2]);
+        switch (arguments[0]) {
+            case "encode" -> measureEncoding(RecordEncoding.valueOf(arguments[1]), count);
+            case "merge" -> measureMerging(Path.of(arguments[1]), count);
+            default -> measurePacedStaging(Path.of(arguments[1]), count, Integer.parseInt(arguments[3]));
+        }
+    }
+
+    private static void measureMerging(Path propertiesFile, int fileCount) {
+        try (ObjectStorage storage =
+                        ObjectStorage.create(PropertiesFiles.readProperties("properties", propertiesFile));
+                ParquetEpochStager stager = ParquetEpochStager.create(storage);
+                ParquetMerger merger = new ParquetMerger(storage)) {
+            List<ParquetMerger.Input> inputs = IntStream.range(0, fileCount)
+                    .mapToObj(index -> stager.stageEpoch(createRequest(RecordEncoding.ROW, PACED_ROWS_PER_FILE, index))
+                            .join()
+                            .files()
+                            .get(0))
+                    .map(file -> new ParquetMerger.Input(
+                            StagingFixture.getLocation(file), file.getSizeBytes(), file.getRowCount()))
+                    .toList();
+            for (int round = 0; round < 8; round++) {
+                long startCpuNanos = SYSTEM.getProcessCpuTime();
+                long startNanos = System.nanoTime();
+                var merged = merger.mergeFiles(inputs, SCHEMA, Map.of(), () -> "s3://warehouse/merged");
+                System.out.printf(
+                        "round %d: %.3f ms CPU per file, %d ms, %d bytes%n",
+                        round,
+                        (SYSTEM.getProcessCpuTime() - startCpuNanos) / 1e6 / fileCount,
+                        (System.nanoTime() - startNanos) / 1_000_000,
+                        merged.get(0).description().getSizeBytes());
+            }
         }
     }
 

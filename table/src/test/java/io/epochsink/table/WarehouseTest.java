@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Throwables;
+import com.sun.net.httpserver.HttpServer;
 import io.epochsink.protocol.v1.Column;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.storage.ObjectStorage;
@@ -17,6 +18,10 @@ import io.epochsink.table.catalog.CatalogException;
 import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.Target;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -76,6 +81,27 @@ class WarehouseTest extends SimulatedTableTest {
             warehouse.createOrValidateTable(TestJob.createSpec("parcels")).join();
         }
         assertThat(fixture.loadTable().spec().isPartitioned()).isTrue();
+    }
+
+    @Test
+    void notFoundFromProxyDoesNotMeanThatTheTableWasDropped() throws IOException {
+        HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        proxy.createContext("/v1/config", exchange -> {
+            byte[] config = "{\"defaults\": {}, \"overrides\": {}}".getBytes(StandardCharsets.UTF_8);
+            exchange.sendResponseHeaders(200, config.length);
+            exchange.getResponseBody().write(config);
+            exchange.close();
+        });
+        proxy.start();
+        try (IcebergWarehouse warehouse = IcebergWarehouse.open(
+                        Map.of("uri", "http://localhost:" + proxy.getAddress().getPort()));
+                TableStore store = warehouse.openTable(TableFixture.TABLE)) {
+            assertThatThrownBy(() -> store.loadTable().join())
+                    .hasCauseInstanceOf(CatalogException.class)
+                    .hasMessageContaining("HTTP 404");
+        } finally {
+            proxy.stop(0);
+        }
     }
 
     @Test

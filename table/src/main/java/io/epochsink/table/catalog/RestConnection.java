@@ -10,6 +10,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.catalog.Namespace;
@@ -52,25 +53,32 @@ final class RestConnection implements CatalogConnection {
             "rest.client.max-connections", "1024",
             "rest.client.connections-per-route", "1024");
 
+    /**
+     * A missing table stops its jobs, so only the catalog's own answer counts. These types stand for a response without a body, and
+     * for a metadata file that the catalog cannot read.
+     */
+    private static final Set<String> AMBIGUOUS_NOT_FOUND_TYPES = Set.of("RESTException", "NotFoundException");
+
     private static final ErrorHandler ERROR_HANDLER = new ErrorHandler() {
         @Override
         public ErrorResponse parseResponse(int status, String body) {
-            String message;
+            ErrorResponse.Builder response = ErrorResponse.builder().responseCode(status);
             try {
-                message = ErrorResponseParser.fromJson(body).message();
+                ErrorResponse error = ErrorResponseParser.fromJson(body);
+                return response.withMessage(error.message())
+                        .withType(error.type())
+                        .build();
             } catch (RuntimeException e) {
                 // A proxy's error page.
-                message = body;
+                return response.withMessage(body).build();
             }
-            return ErrorResponse.builder()
-                    .responseCode(status)
-                    .withMessage(message)
-                    .build();
         }
 
         @Override
         public void accept(ErrorResponse error) {
-            throw new CatalogException("HTTP " + error.code() + ": " + error.message(), error.code());
+            boolean isAmbiguous = error.code() == NOT_FOUND
+                    && (error.type() == null || AMBIGUOUS_NOT_FOUND_TYPES.contains(error.type()));
+            throw new CatalogException("HTTP " + error.code() + ": " + error.message(), isAmbiguous ? 0 : error.code());
         }
     };
 

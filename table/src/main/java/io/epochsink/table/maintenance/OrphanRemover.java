@@ -63,15 +63,14 @@ public final class OrphanRemover {
         storage.putObject(markerDirectory + UUID.randomUUID(), createMarker().toByteArray());
         List<StoredObject> markers = listMarkers();
         Instant now = markers.get(markers.size() - 1).modifiedAt();
-        List<String> mature = markers.stream()
+        List<StoredObject> mature = markers.stream()
                 .filter(marker -> Duration.between(marker.modifiedAt(), now).compareTo(gracePeriod) >= 0)
-                .map(StoredObject::location)
                 .toList();
         if (mature.isEmpty()) {
             return;
         }
         // Before their snapshots' files, so that a deposed committer which is reading them notices and stops.
-        storage.deleteObjects(mature.subList(0, mature.size() - 1));
+        storage.deleteObjects(Lists.transform(mature.subList(0, mature.size() - 1), StoredObject::location));
         sweepByMarker(mature.get(mature.size() - 1));
     }
 
@@ -96,7 +95,8 @@ public final class OrphanRemover {
         return marker.build();
     }
 
-    private void sweepByMarker(String markerLocation) {
+    private void sweepByMarker(StoredObject storedMarker) {
+        String markerLocation = storedMarker.location();
         CollectionMarker marker = StoredMessages.parseMessage(
                 markerLocation,
                 ByteString.copyFrom(storage.getObject(markerLocation)),
@@ -112,8 +112,12 @@ public final class OrphanRemover {
         long deletedCount = 0;
         for (String directory :
                 new TreeSet<>(List.of(locations.getOwnDataDirectory(), locations.getOwnMetadataDirectory()))) {
+            // The age matters only if the catalog was restored from a backup, and epochs and sequence numbers repeat.
             deletedCount += deleteObjects(
-                    directory, file -> isSettled(file.location(), marker) && !referenced.mayContain(file.location()));
+                    directory,
+                    file -> file.modifiedAt().isBefore(storedMarker.modifiedAt())
+                            && isSettled(file.location(), marker)
+                            && !referenced.mayContain(file.location()));
         }
         if (table.getMetadata().propertyAsBoolean(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED, true)) {
             for (char digit = '0'; digit <= '9'; digit++) {

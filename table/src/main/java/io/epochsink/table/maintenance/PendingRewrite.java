@@ -5,10 +5,12 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.Sets;
 import io.epochsink.table.commit.SnapshotChange;
 import io.epochsink.table.format.Manifests;
+import io.epochsink.table.format.TableLocations;
 import io.epochsink.table.rewrite.DeleteFiles;
 import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -19,6 +21,7 @@ import java.util.stream.Collectors;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.FileIO;
 
 /**
@@ -28,9 +31,17 @@ import org.apache.iceberg.io.FileIO;
  * their manifests are in the base, and the rewrite is never applied twice: the first application removes them.
  *
  * @param harmlessDeleteManifests the locations of delete manifests that are known not to conflict with the rewrite
+ * @param verifiedNanos when its files were last known to exist, or it was started
  */
-record PendingRewrite(String tableUuid, RewriteTask task, RewriteResult result, Set<String> harmlessDeleteManifests) {
-    static PendingRewrite create(String tableUuid, RewriteTask task, RewriteResult result) {
+record PendingRewrite(
+        String tableUuid,
+        RewriteTask task,
+        RewriteResult result,
+        Set<String> harmlessDeleteManifests,
+        long verifiedNanos) {
+    private static final Duration MAX_UNVERIFIED_AGE = Duration.ofSeconds(30);
+
+    static PendingRewrite create(String tableUuid, RewriteTask task, RewriteResult result, long startNanos) {
         long inputRowCount = Manifests.sumDataManifests(task.getInputsList(), Manifests::countLiveRows);
         long outputRowCount = Manifests.countLiveRows(result.getLiveFiles());
         checkState(
@@ -38,7 +49,7 @@ record PendingRewrite(String tableUuid, RewriteTask task, RewriteResult result, 
                 "A rewrite of %s rows returned %s rows",
                 inputRowCount,
                 outputRowCount);
-        return new PendingRewrite(tableUuid, task, result, getLocations(task.getDeleteManifestsList()));
+        return new PendingRewrite(tableUuid, task, result, getLocations(task.getDeleteManifestsList()), startNanos);
     }
 
     static Set<String> getLocations(List<ManifestInfo> manifests) {
@@ -76,6 +87,37 @@ record PendingRewrite(String tableUuid, RewriteTask task, RewriteResult result, 
                 && task.getInputsList().stream().allMatch(input -> manifestLocations.contains(input.getLocation()));
     }
 
+    /** Until the commit, another client's orphan removal sees the outputs as orphans. */
+    boolean isRecentlyVerified(long nowNanos) {
+        return nowNanos - verifiedNanos < MAX_UNVERIFIED_AGE.toNanos();
+    }
+
+    /** Returns nothing if a file that the rewrite wrote no longer exists. */
+    Optional<PendingRewrite> verifyOutputs(FileIO io, TableMetadata table, long nowNanos) {
+        if (isRecentlyVerified(nowNanos)) {
+            return Optional.of(this);
+        }
+        List<String> outputs = new ArrayList<>();
+        if (result.hasRemovedFiles()) {
+            outputs.add(result.getRemovedFiles().getLocation());
+        }
+        TableLocations locations = TableLocations.readFrom(table);
+        var outputName = Optional.of(new TableLocations.RequestFile(task.getMaxBaseSequenceNumber()));
+        try {
+            Manifests.forEachDataFile(result.getLiveFiles(), io, table.specsById(), file -> {
+                if (locations.parseFileName(file.location()).equals(outputName)) {
+                    outputs.add(file.location());
+                }
+            });
+            return outputs.stream()
+                            .allMatch(location -> io.newInputFile(location).exists())
+                    ? Optional.of(new PendingRewrite(tableUuid, task, result, harmlessDeleteManifests, nowNanos))
+                    : Optional.empty();
+        } catch (NotFoundException e) {
+            return Optional.empty();
+        }
+    }
+
     /** A merge of manifests keeps every file and sequence number, so no delete conflicts with it. */
     List<ManifestInfo> findUncheckedDeletes(List<ManifestInfo> manifests) {
         return manifests.stream()
@@ -107,7 +149,8 @@ record PendingRewrite(String tableUuid, RewriteTask task, RewriteResult result, 
                         task,
                         result,
                         Sets.union(harmlessDeleteManifests, getLocations(unchecked))
-                                .immutableCopy()))
+                                .immutableCopy(),
+                        verifiedNanos))
                 : Optional.empty();
     }
 }

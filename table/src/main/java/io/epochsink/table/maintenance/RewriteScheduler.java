@@ -41,7 +41,8 @@ final class RewriteScheduler {
     private volatile List<PendingRewrite> pending = List.of();
     private volatile long lastSettledNanos = System.nanoTime();
 
-    private record RunningTask(String tableUuid, RewriteTask task, CompletableFuture<RewriteResult> result) {}
+    private record RunningTask(
+            String tableUuid, RewriteTask task, CompletableFuture<RewriteResult> result, long startNanos) {}
 
     RewriteScheduler(TableClient client, FileIO io, RewriteExecutor executor, Runnable onTaskEnded) {
         this.client = client;
@@ -73,6 +74,7 @@ final class RewriteScheduler {
         Set<String> locations = PendingRewrite.getLocations(request.getBaseManifests());
         return pending.stream()
                 .filter(rewrite -> rewrite.isApplicable(request.getBase().getMetadata(), locations)
+                        && rewrite.isRecentlyVerified(System.nanoTime())
                         && rewrite.findUncheckedDeletes(request.getBaseManifests())
                                 .isEmpty())
                 .toList();
@@ -90,7 +92,8 @@ final class RewriteScheduler {
             try {
                 RewriteResult result = ended.result().join();
                 if (result.hasLiveFiles()) {
-                    PendingRewrite rewrite = PendingRewrite.create(ended.tableUuid(), ended.task(), result);
+                    PendingRewrite rewrite =
+                            PendingRewrite.create(ended.tableUuid(), ended.task(), result, ended.startNanos());
                     pending =
                             Stream.concat(pending.stream(), Stream.of(rewrite)).toList();
                     continue;
@@ -118,6 +121,7 @@ final class RewriteScheduler {
                     .filter(candidate -> candidate.isApplicable(table.getMetadata(), locations))
                     .flatMap(candidate -> candidate.checkNewDeletes(
                             manifests, io, table.getMetadata().specsById()))
+                    .flatMap(candidate -> candidate.verifyOutputs(io, table.getMetadata(), System.nanoTime()))
                     .ifPresentOrElse(remaining::add, () -> settled.add(rewrite));
         }
         // Only now, so that no input is in two pending rewrites.
@@ -143,7 +147,7 @@ final class RewriteScheduler {
             RewriteTask task = createTask(table, manifests, settings, batch);
             CompletableFuture<RewriteResult> result = executor.execute(task);
             planner.claimManifests(batch.inputs());
-            running.add(new RunningTask(table.getMetadata().uuid(), task, result));
+            running.add(new RunningTask(table.getMetadata().uuid(), task, result, System.nanoTime()));
             var unused = result.whenComplete((value, failure) -> onTaskEnded.run());
         }
     }

@@ -3,7 +3,6 @@ package io.epochsink.coordinator.server;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.epochsink.protocol.v1.CoordinatorBatch;
 import io.epochsink.protocol.v1.SessionGrpc;
-import io.epochsink.protocol.v1.WriterBatch;
 import io.grpc.KnownLength;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -19,6 +18,10 @@ import java.util.concurrent.Executors;
 
 /** The gRPC service for writers. It receives batches as bytes, so that {@link InboundStream} decides when to parse them. */
 final class SessionService implements AutoCloseable {
+    static final MethodDescriptor<byte[], CoordinatorBatch> CONNECT_METHOD = SessionGrpc.getConnectMethod().toBuilder(
+                    new BytesMarshaller(), SessionGrpc.getConnectMethod().getResponseMarshaller())
+            .build();
+
     private final NodeHost host;
     private final ServerLimits limits;
     private final RejectionLog rejections;
@@ -35,12 +38,8 @@ final class SessionService implements AutoCloseable {
     }
 
     ServerServiceDefinition bindService() {
-        MethodDescriptor<WriterBatch, CoordinatorBatch> connect = SessionGrpc.getConnectMethod();
         return ServerServiceDefinition.builder(SessionGrpc.SERVICE_NAME)
-                .addMethod(
-                        connect.toBuilder(new BytesMarshaller(), connect.getResponseMarshaller())
-                                .build(),
-                        (call, headers) -> startCall(call))
+                .addMethod(CONNECT_METHOD, (call, headers) -> startCall(call))
                 .build();
     }
 

@@ -1,0 +1,123 @@
+package io.epochsink.coordinator.server;
+
+import static io.epochsink.coordinator.server.TestServers.createJobFile;
+import static io.epochsink.coordinator.server.TestServers.waitUntil;
+import static io.epochsink.protocol.security.TransportSecurity.LOOPBACK_PLAINTEXT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochsink.admin.AdminClient;
+import io.epochsink.admin.AdminException;
+import io.epochsink.admin.JobFile;
+import io.epochsink.protocol.v1.JobDetails;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.tablesim.api.Fault;
+import io.epochsink.tablesim.api.Target;
+import io.grpc.Status;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AdminServiceTest {
+    @TempDir
+    Path directory;
+
+    private TestServers servers;
+    private AdminClient client;
+
+    @BeforeEach
+    void startServer() throws IOException {
+        servers = new TestServers(directory, 1);
+        client = servers.openClient(LOOPBACK_PLAINTEXT);
+    }
+
+    @AfterEach
+    void stopServer() throws IOException {
+        servers.close();
+    }
+
+    @Test
+    void appliesEachChangeBeforeAcknowledgingIt() {
+        assertThat(client.submitJob(createJobFile("parcels")).getAdopted()).isTrue();
+        client.rescaleJob("parcels", 3);
+        assertThat(client.getJobStatus("parcels").getTargetWriterCount()).isEqualTo(3);
+        client.pauseJob("parcels");
+        assertThat(client.getJobStatus("parcels").getPhase()).isEqualTo("paused");
+        client.resumeJob("parcels");
+        assertThat(client.getJobStatus("parcels").getPhase()).isEqualTo("aligning");
+        client.deleteJob("parcels");
+        assertThat(client.listJobs()).isEmpty();
+    }
+
+    @Test
+    void acceptsTheSameGeneratorFileAgainWithoutUndoingRescale() {
+        JobFile file = JobFile.parse(
+                "{name: load, table: test.load, writers: 2, source: {type: generator, events_per_second: 1}}",
+                directory);
+        JobDetails first = client.submitJob(file);
+        client.rescaleJob("load", 5);
+
+        JobDetails second = client.submitJob(file);
+
+        assertThat(second.getStatus().getJobUuid()).isEqualTo(first.getStatus().getJobUuid());
+        assertThat(second.getSpec().getSource()).isEqualTo(first.getSpec().getSource());
+        assertThat(second.getSpec().getWriterCount()).isEqualTo(5);
+    }
+
+    @Test
+    void refusesAnotherDefinitionOfAnExistingJob() {
+        client.submitJob(createJobFile("parcels"));
+
+        assertThatThrownBy(() -> client.submitJob(createJobFile("parcels", "epoch_interval: 2s")))
+                .isInstanceOf(AdminException.class)
+                .hasMessageContaining("epoch_interval");
+    }
+
+    @Test
+    void refusesColumnsThatDoNotMatchTheTableAndCreatesNoJob() {
+        client.submitJob(createJobFile("first"));
+
+        assertThatThrownBy(() -> client.submitJob(createJobFile("second", "columns: {id: string}")))
+                .isInstanceOf(AdminException.class)
+                .hasMessageContainingAll("test.events", "id", "string");
+        assertThat(client.listJobs()).extracting(job -> job.getSpec().getName()).containsExactly("first");
+    }
+
+    @Test
+    void namesTheCatalogErrorAndCreatesNoJob() {
+        waitUntil(() -> client.getClusterStatus().getHasQuorum());
+        servers.tableSim.createClient().addFault(Fault.error(Target.CATALOG, 500));
+
+        assertThatThrownBy(() -> client.withTimeout(Duration.ofSeconds(8)).submitJob(createJobFile("parcels")))
+                .hasMessageContaining("cannot create or load table test.events");
+        assertThat(client.listJobs()).isEmpty();
+    }
+
+    @Test
+    void refusesSourceOptionsThatNoJobFileCouldHave() {
+        JobSpec.Builder spec = createJobFile("parcels").buildSpec(Instant.EPOCH).toBuilder();
+        spec.getSourceBuilder().setOptionsJson("{\"password\": \"secret\"}");
+
+        assertThatThrownBy(() -> client.submitJob(spec.build()))
+                .hasMessageContaining("source.password")
+                .hasMessageNotContaining("secret");
+    }
+
+    @Test
+    void refusesUnknownNamesAndInvalidWriterCounts() {
+        client.submitJob(createJobFile("parcels"));
+
+        assertThatThrownBy(() -> client.pauseJob("missing"))
+                .isInstanceOfSatisfying(
+                        AdminException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(Status.Code.NOT_FOUND));
+        assertThatThrownBy(() -> client.rescaleJob("parcels", 5)).hasMessageContaining("between 1 and 4");
+        assertThatThrownBy(() -> client.setDraining("c9", true)).hasMessageContaining("c9");
+        assertThatThrownBy(() -> client.addNode("c1", "no-port", false)).hasMessageContaining("HOST:PORT");
+    }
+}

@@ -1,0 +1,80 @@
+package io.epochsink.coordinator.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.JobStatus;
+import io.epochsink.protocol.v1.LocalStatus;
+import io.epochsink.protocol.v1.Ownership;
+import io.epochsink.protocol.v1.TableStatus;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class JobDetailsMergerTest {
+    private static final JobState JOB = JobState.newBuilder()
+            .setSpec(JobSpec.newBuilder().setName("parcels").setTable("test.events"))
+            .setOwner(Ownership.newBuilder().setNodeId("c0").setTerm(4))
+            .setAdopted(true)
+            .setCommitted(Checkpoint.newBuilder().setEpoch(7))
+            .build();
+    private static final ClusterState STATE = ClusterState.newBuilder()
+            .putTables(
+                    "test.events",
+                    Ownership.newBuilder().setNodeId("c1").setTerm(5).build())
+            .build();
+    private static final LocalStatus BLOCKED_COMMITTER = LocalStatus.newBuilder()
+            .addTables(
+                    TableStatus.newBuilder().setTable("test.events").setTerm(5).setBlockedBy("HTTP 503"))
+            .build();
+
+    @Test
+    void answersFromTheReplicatedStateWhenTheOwnerIsSilent() {
+        JobStatus status = mergeStatus(BLOCKED_COMMITTER);
+
+        assertThat(status.getSavedEpoch()).isEqualTo(7);
+        assertThat(status.getBlockedBy()).isEqualTo("The job's coordinator on node c0 does not answer");
+    }
+
+    @Test
+    void ignoresTheReportOfAnEarlierTerm() {
+        assertThat(mergeStatus(createReport(3, 8, "")).getBlockedBy()).contains("does not answer");
+    }
+
+    @Test
+    void namesTheStoreCallWhenAPreparedEpochWaits() {
+        assertThat(mergeStatus(createReport(4, 8, "Epoch 8 waits"), BLOCKED_COMMITTER)
+                        .getBlockedBy())
+                .isEqualTo("HTTP 503. Epoch 8 waits");
+    }
+
+    @Test
+    void namesASilentCommitterWhenAPreparedEpochWaits() {
+        assertThat(mergeStatus(createReport(4, 8, "")).getBlockedBy())
+                .isEqualTo("The table's committer on node c1 does not answer");
+    }
+
+    @Test
+    void doesNotBlameTheCommitterWhenNothingIsPrepared() {
+        assertThat(mergeStatus(createReport(4, 7, "Epoch 8 lacks reports"), BLOCKED_COMMITTER)
+                        .getBlockedBy())
+                .isEqualTo("Epoch 8 lacks reports");
+    }
+
+    private static JobStatus mergeStatus(LocalStatus... reports) {
+        return JobDetailsMerger.mergeDetails(STATE, JOB, List.of(reports)).getStatus();
+    }
+
+    private static LocalStatus createReport(long term, long preparedEpoch, String blockedBy) {
+        return LocalStatus.newBuilder()
+                .addJobs(JobStatus.newBuilder()
+                        .setName("parcels")
+                        .setTerm(term)
+                        .setSavedEpoch(7)
+                        .setPreparedEpoch(preparedEpoch)
+                        .setBlockedBy(blockedBy))
+                .build();
+    }
+}

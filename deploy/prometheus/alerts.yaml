@@ -1,0 +1,111 @@
+# docs/runbook.md has a section for each alert. The thresholds suit an epoch interval of a few seconds or less.
+# A job's series move with it between nodes, so each rule aggregates the label "instance" away.
+groups:
+  - name: epochsink-jobs
+    rules:
+      - alert: EpochsinkJobFailed
+        expr: max by (job_name) (epochsink_job_phase{phase="failed"}) == 1
+        labels:
+          severity: page
+        annotations:
+          summary: "Job {{ $labels.job_name }} has stopped, and needs an operator."
+
+      - alert: EpochsinkJobStalled
+        # The saved epoch is replicated, so this also covers a job that changes its owner again and again.
+        expr: >-
+          max by (job_name) (epochsink_job_saved_epoch)
+            == max by (job_name) (epochsink_job_saved_epoch offset 1m)
+          unless max by (job_name) (epochsink_job_phase{phase=~"paused|failed"}) == 1
+        for: 30s
+        labels:
+          severity: page
+        annotations:
+          summary: "Job {{ $labels.job_name }} has saved no epoch for over a minute."
+
+      - alert: EpochsinkFreshnessHigh
+        expr: >-
+          histogram_quantile(0.9, sum by (job_name, le) (rate(epochsink_epoch_freshness_seconds_bucket[5m]))) > 10
+        for: 10m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "Records of job {{ $labels.job_name }} wait over 10 s to be saved."
+
+      - alert: EpochsinkWritersMissing
+        expr: >-
+          max by (job_name) (epochsink_job_writers) < max by (job_name) (epochsink_job_target_writers)
+          and max by (job_name) (epochsink_job_phase{phase="running"}) == 1
+        for: 10m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "Job {{ $labels.job_name }} runs with fewer writers than its target."
+
+      - alert: EpochsinkRoundsFrequent
+        expr: sum by (job_name) (increase(epochsink_rounds_total[10m])) > 20
+        for: 10m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "Job {{ $labels.job_name }} realigns more than twice a minute."
+
+      - alert: EpochsinkWriterLogFilling
+        expr: max by (job_name) (epochsink_writer_log_utilization_ratio) > 0.8
+        for: 5m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "A writer log of job {{ $labels.job_name }} is over 80% full."
+
+      - alert: EpochsinkDeadLetters
+        expr: >-
+          max by (job_name) (epochsink_job_dead_letters)
+            > max by (job_name) (epochsink_job_dead_letters offset 15m)
+        labels:
+          severity: ticket
+        annotations:
+          summary: "Job {{ $labels.job_name }} has records that do not fit its table."
+
+  - name: epochsink-cluster
+    rules:
+      - alert: EpochsinkNoQuorum
+        expr: max(epochsink_node_ready) == 0 or absent(epochsink_node_ready)
+        for: 30s
+        labels:
+          severity: page
+        annotations:
+          summary: "No coordinator node is ready, so no job commits."
+
+      - alert: EpochsinkNodeDown
+        expr: max((epochsink_cluster_members - epochsink_cluster_live_members) and epochsink_node_ready == 1) > 0
+        for: 5m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "A coordinator node is down."
+
+      - alert: EpochsinkCatalogErrors
+        # Conflicts are normal: they come from hedged requests and from other clients.
+        expr: >-
+          sum by (table) (rate(epochsink_commit_call_duration_seconds_count{outcome=~"failed|throttled"}[5m]))
+            / sum by (table) (rate(epochsink_commit_call_duration_seconds_count[5m])) > 0.1
+        for: 10m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "Over 10% of the commit calls to table {{ $labels.table }} fail."
+
+      - alert: EpochsinkClientsRejected
+        expr: sum by (reason) (increase(epochsink_transport_rejections_total[5m])) > 0
+        for: 10m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "Coordinators keep rejecting clients: {{ $labels.reason }}."
+
+      - alert: EpochsinkCertificateExpiring
+        expr: min(epochsink_certificate_expiry_timestamp_seconds) - time() < 21 * 86400
+        labels:
+          severity: ticket
+        annotations:
+          summary: "A TLS certificate expires within 21 days."

@@ -99,8 +99,21 @@
             </goals>
             <configuration>
               <outputFile>${package.directory}/lib/writer.classpath</outputFile>
-              <excludeGroupIds>org.apache.ratis,org.bouncycastle,org.postgresql,org.snakeyaml</excludeGroupIds>
-              <excludeArtifactIds>sqlite-jdbc,epochsink-coordinator,epochsink-admin,epochsink-harness,epochsink-table-sim</excludeArtifactIds>
+              <!-- What epochsink-sources does not depend on. Group ids are prefixes. -->
+              <excludeGroupIds>
+                org.apache.ratis,org.bouncycastle,org.postgresql,org.snakeyaml,org.yaml,org.apache.hadoop,
+                org.scala-lang,com.typesafe,org.apache.logging,com.fasterxml.woodstox,org.codehaus.woodstox,
+                commons-validator,commons-beanutils,commons-digester,commons-collections,io.netty,net.sourceforge,
+                net.sf,org.bitbucket,com.yammer,com.dynatrace,org.pcollections,com.google.re2j
+              </excludeGroupIds>
+              <excludeArtifactIds>
+                epochsink-coordinator,epochsink-table,epochsink-admin,epochsink-compaction,epochsink-harness,
+                epochsink-table-sim,epochsink-simulation,epochsink-kafka-broker,sqlite-jdbc,commons-collections4,
+                iceberg-data,iceberg-parquet,parquet-avro,parquet-variant,jackson-dataformat-yaml,kafka_2.13,
+                kafka-server,kafka-server-common,kafka-storage,kafka-storage-api,kafka-metadata,kafka-raft,
+                kafka-tools-api,kafka-coordinator-common,kafka-group-coordinator,kafka-group-coordinator-api,
+                kafka-share-coordinator,kafka-transaction-coordinator
+              </excludeArtifactIds>
             </configuration>
           </execution>
         </executions>

@@ -20,6 +20,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -123,9 +124,7 @@ public final class JobFile {
         if (spec.getColumnsCount() == 0 && SourceSpecs.parseOptions(spec.getSource()) instanceof GeneratorOptions) {
             spec.addAllColumns(EventModel.COLUMNS);
         }
-        for (YamlValue field : find("partition_by").map(YamlValue::asList).orElse(List.of())) {
-            checkTable(field, spec.addPartitionBy(field.asText()));
-        }
+        find("partition_by").ifPresent(fields -> readPartitionFields(fields, spec));
         find("event_time_column").ifPresent(column -> checkTable(column, spec.setEventTimeColumn(column.asText())));
         find("table_properties")
                 .map(YamlValue::asMapping)
@@ -138,6 +137,19 @@ public final class JobFile {
             throw new IllegalArgumentException("expected true or false, but found '" + text + "'");
         }
         return Boolean.parseBoolean(text);
+    }
+
+    /** YAML splits {@code [bucket(16, id)]} at its comma, so an element with an open parenthesis continues in the next. */
+    private static void readPartitionFields(YamlValue fields, JobSpec.Builder spec) {
+        Iterator<YamlValue> elements = fields.asList().iterator();
+        while (elements.hasNext()) {
+            YamlValue field = elements.next();
+            String transform = field.asText();
+            if (transform.contains("(") && !transform.contains(")") && elements.hasNext()) {
+                transform += ", " + elements.next().asText();
+            }
+            checkTable(field, spec.addPartitionBy(transform));
+        }
     }
 
     private static void checkTable(YamlValue value, JobSpec.Builder spec) {

@@ -30,6 +30,12 @@ final class GrpcPort implements AutoCloseable {
     /** What a client may send ahead of the event loop, and so the node's memory for one stream. */
     private static final int FLOW_CONTROL_WINDOW_BYTES = 512 << 10;
 
+    /**
+     * Beyond this, gRPC logs the size and resets the stream, and the client learns no cause. It is above the protocol's
+     * limit, so that {@link InboundStream} can name that limit to a client that exceeds it by a plausible amount.
+     */
+    private static final int TRANSPORT_MESSAGE_BYTES = 2 * Limits.MAX_MESSAGE_BYTES;
+
     private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
     /** It frees the sockets of lost machines. Their sessions end much earlier, by the session timeout. */
     private static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(30);
@@ -57,7 +63,7 @@ final class GrpcPort implements AutoCloseable {
                     return channel;
                 })
                 .directExecutor()
-                .maxInboundMessageSize(Limits.MAX_MESSAGE_BYTES)
+                .maxInboundMessageSize(TRANSPORT_MESSAGE_BYTES)
                 .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
                 .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
                 .handshakeTimeout(HANDSHAKE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)

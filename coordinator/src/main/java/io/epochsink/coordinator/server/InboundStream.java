@@ -2,6 +2,7 @@ package io.epochsink.coordinator.server;
 
 import com.google.protobuf.CodedInputStream;
 import io.epochsink.coordinator.node.NodeStream;
+import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.WriterBatch;
 import io.epochsink.protocol.v1.WriterMessage;
 import io.grpc.ServerCall;
@@ -54,6 +55,14 @@ final class InboundStream extends ServerCall.Listener<byte[]> {
 
     @Override
     public void onMessage(byte[] bytes) {
+        if (bytes.length > Limits.MAX_MESSAGE_BYTES) {
+            outbound.rejectStream(
+                    RejectionLog.Reason.MESSAGE_SIZE,
+                    Status.RESOURCE_EXHAUSTED.withDescription("a batch of %d bytes exceeds the maximum size %d"
+                            .formatted(bytes.length, Limits.MAX_MESSAGE_BYTES)));
+            closeNodeStream();
+            return;
+        }
         if (bytes.length > CHUNK_BYTES) {
             largeBatchExecutor.execute(() -> handleChunk(bytes, 0));
             return;

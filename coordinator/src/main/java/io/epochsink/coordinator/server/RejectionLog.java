@@ -19,6 +19,7 @@ final class RejectionLog {
         JOIN_RATE,
         PERMISSION,
         EXPIRED_CERTIFICATE,
+        MESSAGE_SIZE,
         MALFORMED_MESSAGE,
         SLOW_READER
     }

@@ -59,6 +59,16 @@ class SessionServiceTest {
         }
     }
 
+    @Test
+    void resetsAStreamWhoseMessageIsTooLargeToReceive() throws Exception {
+        startServer();
+        try (TestStream stream = openStream()) {
+            stream.sendBytes(new byte[3 * Limits.MAX_MESSAGE_BYTES]);
+
+            assertThat(stream.awaitClose().isOk()).isFalse();
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {3, 2 * InboundStream.CHUNK_BYTES})
     void refusesBytesThatAreNotABatch(int length) throws Exception {
@@ -94,7 +104,7 @@ class SessionServiceTest {
     @Test
     void closesAStreamThatDoesNotRead() throws Exception {
         startServer();
-        // A refusal repeats the job's name twice, so these batches cause more than MAX_QUEUED_BYTES of replies.
+        // A refusal has the job's name twice, so these batches cause more than MAX_QUEUED_BYTES of replies.
         WriterMessage report = WriterMessage.newBuilder()
                 .setJob("j".repeat(128))
                 .setReport(Report.getDefaultInstance())

@@ -1,0 +1,29 @@
+package io.epochsink.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.protocol.v1.JobDetails;
+import io.epochsink.protocol.v1.JobStatus;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class StatusTextTest {
+    @Test
+    void showsWhatBlocksAJobAndItsFullestLog() {
+        JobStatus.Builder job = JobStatus.newBuilder()
+                .setName("parcels")
+                .setBlockedBy("Epoch 8 lacks\u001b[2Jreports")
+                .setSavedEpoch(7)
+                .setClosedEpoch(9);
+        IntStream.range(0, 20).forEach(job::addMissingSlices);
+        job.addWritersBuilder().setWriterId("large").setLogBytes(10 << 20).setMaxLogBytes(100 << 20);
+        job.addWritersBuilder().setWriterId("full").setLogBytes(3 << 20).setMaxLogBytes(4 << 20);
+
+        assertThat(StatusText.formatJob(JobDetails.newBuilder().setStatus(job).build()))
+                .contains(
+                        "Epoch 8 lacks [2Jreports",
+                        "10, 11 and 8 more",
+                        "2 epochs closed",
+                        "75% (3.0 MiB of 4.0 MiB), writer full");
+    }
+}

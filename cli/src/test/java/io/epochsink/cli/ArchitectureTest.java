@@ -1,0 +1,128 @@
+package io.epochsink.cli;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.google.common.base.Splitter;
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The permitted dependencies between packages, and the conditions under which the simulation is deterministic. */
+class ArchitectureTest {
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .importPackages("io.epochsink");
+
+    private static final DescribedPredicate<JavaClass> STATE_MACHINES = resideInAnyPackage(expandPackages(
+                    "coordinator.state coordinator.job coordinator.commit coordinator.node writer.session writer.log"))
+            .and(DescribedPredicate.not(nameMatching(".*\\.FileLogDisk(\\$.*)?")));
+
+    /** Each package, with its subpackages, may use itself, the protocol, and the packages on its line. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            protocol            | ''
+            monitoring          | ''
+            storage             | ''
+            table               | storage
+            table.api           | ''
+            compaction          | table storage
+            coordinator.state   | ''
+            coordinator.job     | coordinator.state table.api
+            coordinator.commit  | coordinator.state table.api
+            coordinator.node    | coordinator.job coordinator.commit coordinator.state table.api
+            coordinator.cluster | coordinator.state
+            coordinator.server  | coordinator table compaction storage monitoring sources.options
+            writer              | storage
+            writer.staging      | storage
+            writer.log          | writer.staging
+            writer.session      | writer.log writer.staging
+            writer.transport    | writer.session
+            sources             | writer storage monitoring
+            sources.options     | ''
+            admin               | monitoring sources.options sources.events table.api table.definition
+            cli                 | monitoring
+            tablesim            | ''
+            harness             | admin storage sources.options sources.events tablesim.api kafkabroker
+            """)
+    void packageUsesOnlyPermittedPackages(String name, String permittedNames) {
+        classes()
+                .that()
+                .resideInAnyPackage(expandPackages(name))
+                .should()
+                .onlyDependOnClassesThat(resideOutsideOfPackage("io.epochsink..")
+                        .or(resideInAnyPackage(expandPackages(name + " protocol " + permittedNames))))
+                .check(CLASSES);
+    }
+
+    @Test
+    void packagesHaveNoCycles() {
+        slices().matching("io.epochsink.(**)").should().beFreeOfCycles().check(CLASSES);
+    }
+
+    @Test
+    void onlyTheClusterPackageKnowsRatis() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("io.epochsink.coordinator.cluster..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("org.apache.ratis..")
+                .check(CLASSES);
+    }
+
+    @Test
+    void stateMachinesDoNoIo() {
+        noClasses()
+                .that(STATE_MACHINES)
+                .should()
+                .dependOnClassesThat(resideInAnyPackage(
+                                "java.net..",
+                                "java.nio.file..",
+                                "java.nio.channels..",
+                                "java.sql..",
+                                "io.grpc..",
+                                "org.apache..",
+                                "software.amazon..")
+                        .or(nameMatching("java\\.io\\.(File\\w*|RandomAccessFile|PrintStream)")))
+                .check(CLASSES);
+    }
+
+    @Test
+    void stateMachinesHaveNoThreadClockOrRandomnessOfTheirOwn() {
+        DescribedPredicate<JavaAccess<?>> isNondeterministic = DescribedPredicate.describe(
+                "reads a clock, or unseeded randomness",
+                access -> access.getTarget()
+                        .getFullName()
+                        .matches(
+                                "java\\.lang\\.System\\.(nanoTime|currentTimeMillis|getenv|identityHashCode).*|java\\.time\\.\\w+\\.now\\(\\)"
+                                        + "|java\\.lang\\.Math\\.random.*|java\\.util\\.UUID\\.randomUUID.*|java\\.util\\.\\w*Random\\.<init>\\(\\)"));
+        noClasses()
+                .that(STATE_MACHINES)
+                .should()
+                .accessTargetWhere(isNondeterministic)
+                .orShould()
+                .dependOnClassesThat(
+                        nameMatching(
+                                ".*\\.(Thread|ThreadEventLoop|Executors|ForkJoinPool|ThreadLocalRandom|SecureRandom|Clock|Stopwatch)"))
+                .check(CLASSES);
+    }
+
+    private static String[] expandPackages(String names) {
+        return Splitter.on(' ')
+                .omitEmptyStrings()
+                .splitToStream(names)
+                .map(name -> "io.epochsink." + name + "..")
+                .toArray(String[]::new);
+    }
+}

@@ -1,0 +1,52 @@
+package io.epochsink.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class MainTest {
+    private final StringWriter out = new StringWriter();
+    private final StringWriter err = new StringWriter();
+
+    static List<CommandEntry> listCommands() {
+        return CommandEntry.ALL;
+    }
+
+    @ParameterizedTest
+    @MethodSource("listCommands")
+    void everyCommandLoadsAndHasHelp(CommandEntry entry) {
+        assertThat(runCommand((entry.name() + " --help").split(" ", -1))).isZero();
+        assertThat(out.toString()).contains("Usage: epochsink " + entry.name());
+    }
+
+    @Test
+    void reportsAFailureAsOneLine(@TempDir Path directory) {
+        Path file = directory.resolve("missing.yaml");
+
+        assertThat(runCommand("job", "validate", file.toString())).isEqualTo(1);
+        assertThat(err.toString().lines()).containsExactly("epochsink job validate: " + file + ": no such file");
+    }
+
+    @Test
+    void reportsInvalidArgumentsAsOneLine() {
+        assertThat(runCommand("job", "validate")).isEqualTo(2);
+        assertThat(err.toString().lines()).singleElement().asString().contains("FILE", "epochsink job validate --help");
+    }
+
+    @Test
+    void listsTheCommandsAfterAnUnknownOne() {
+        assertThat(runCommand("cluster", "start")).isEqualTo(2);
+        assertThat(err.toString()).contains("unknown command 'cluster start'", "cluster up");
+    }
+
+    private int runCommand(String... arguments) {
+        return Main.runCommand(List.of(arguments), new PrintWriter(out, true), new PrintWriter(err, true));
+    }
+}

@@ -4,6 +4,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.epochsink.admin.AdminClient;
 import io.epochsink.admin.JobFile;
+import io.epochsink.compaction.CompactionService;
 import io.epochsink.protocol.security.TransportSecurity;
 import io.epochsink.table.IcebergWarehouse;
 import io.epochsink.tablesim.TableSim;
@@ -129,7 +130,7 @@ final class TestServers implements AutoCloseable {
                 "--node-timeout=4s"));
         arguments.addAll(extraArguments);
         arguments.addAll(List.of(nodeArguments));
-        servers.put(index, CoordinatorServer.start(parseArguments(arguments), warehouse));
+        servers.put(index, CoordinatorServer.start(parseArguments(arguments), warehouse, new CompactionService()));
     }
 
     private static Ports findFreePorts() throws IOException {

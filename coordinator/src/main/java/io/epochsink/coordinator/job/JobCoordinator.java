@@ -56,6 +56,7 @@ public final class JobCoordinator {
         round = RoundId.newBuilder()
                 .setClusterUuid(clusterUuid)
                 .setTerm(job.getOwner().getTerm())
+                .setIncarnation(job.getOwner().getIncarnation())
                 .build();
         phase = new Stopped(context, "node " + job.getOwner().getNodeId() + " took the job");
         // Now, so that the Joins that follow the announcement of the new owner find a round open.

@@ -1,5 +1,6 @@
 package io.epochsink.coordinator.commit;
 
+import com.google.common.collect.Comparators;
 import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CallOutcome;
@@ -13,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when to call the catalog.
+ * Sends, hedges and retries a table's commit calls.
  *
  * <p>Every request is pinned to a base, so of all requests on one base at most one is applied, however many are sent
  * and however late they arrive. An attempt therefore needs no outcome: it ends when a view shows another head.
@@ -23,8 +24,14 @@ final class CallScheduler {
     private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
     private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
     private static final Duration MAX_THROTTLE_DELAY = Duration.ofMinutes(1);
-    /** After this long a call may have been lost, and another is sent beside it. */
+    /** After this long a call may have been lost, and another is sent beside it whatever the policy says. */
     private static final Duration LOST_CALL_TIMEOUT = Duration.ofSeconds(10);
+    /** An older request is built again, which checks that its files still exist. */
+    private static final Duration MAX_REQUEST_AGE = Duration.ofSeconds(5);
+
+    private static final Duration SLOW_ATTEMPT = Duration.ofSeconds(1);
+
+    private record BuiltRequest(CommitBatch batch, CommitRequest request, long builtNanos) {}
 
     /** The calls on one base. */
     private static final class Attempt {
@@ -32,11 +39,16 @@ final class CallScheduler {
         final long startNanos;
         boolean building;
         int callsInFlight;
-        int failureCount;
+        int endedCount;
         long lastCallNanos;
         long retryNanos;
         /** The load that shows the result of the last call that ended. */
         long settlingLoadNumber;
+        /** When a view showed another head. */
+        long settledNanos;
+
+        @Nullable
+        BuiltRequest lastRequest;
 
         Attempt(long baseSnapshotId, long startNanos) {
             this.baseSnapshotId = baseSnapshotId;
@@ -46,48 +58,105 @@ final class CallScheduler {
     }
 
     private final CommitContext context;
+    private final CallPolicy policy;
     private final Consumer<BuildResult> onUnbuilt;
     private @Nullable Attempt attempt;
-    private long earliestCallNanos;
-    private int callsInFlight;
-    private long requestCount;
+    private long throttledUntilNanos;
     private String error = "";
-    private boolean closed;
 
     /** {@code onUnbuilt} receives the reason for which a batch gave no request. */
     CallScheduler(CommitContext context, Consumer<BuildResult> onUnbuilt) {
         this.context = context;
         this.onUnbuilt = onUnbuilt;
-        earliestCallNanos = context.loop.getNanoTime();
+        policy = new CallPolicy(context.loop, context.environment.settings());
+        throttledUntilNanos = context.loop.getNanoTime();
     }
 
-    /** Ends the attempt if {@code view} shows that its base is no longer the head. */
+    /** Ends the attempt if {@code view} shows that its base is no longer the head, and polls for that otherwise. */
     void observeView(TableView view) {
-        if (attempt != null && attempt.baseSnapshotId != view.getHeadSnapshotId()) {
+        Attempt current = attempt;
+        if (current == null) {
+            return;
+        }
+        if (current.baseSnapshotId != view.getHeadSnapshotId()) {
+            current.settledNanos = context.loop.getNanoTime();
             attempt = null;
             error = "";
+        } else if (current.callsInFlight > 0) {
+            policy.findPollInterval().ifPresent(interval -> {
+                if (context.alarm.checkTimeout(current.startNanos, interval)
+                        && context.loader.requestPeriodicLoad(interval)) {
+                    policy.recordPoll();
+                }
+            });
         }
     }
 
-    /** Returns whether no request on the current head can still be applied, as far as this committer knows. */
+    /** Returns whether no call on the current head is being built or in flight. */
     boolean isIdle() {
         return attempt == null || (!attempt.building && attempt.callsInFlight == 0);
     }
 
     /** Sends {@code batch} on {@code view} and returns true, if a call is due. */
     boolean sendIfDue(TableView view, CommitBatch batch) {
-        if (attempt == null) {
+        if (attempt == null || (isIdle() && attempt.endedCount == 0)) {
             attempt = new Attempt(view.getHeadSnapshotId(), context.loop.getNanoTime());
         }
         Attempt current = attempt;
-        if (current.building
-                || !context.loader.hasLoaded(current.settlingLoadNumber)
-                || !context.alarm.checkDeadline(earliestCallNanos)
-                || !context.alarm.checkDeadline(current.retryNanos)
-                || (current.callsInFlight > 0
-                        && !context.alarm.checkTimeout(current.lastCallNanos, LOST_CALL_TIMEOUT))) {
+        if (!isCallDue(current)) {
             return false;
         }
+        BuiltRequest last = current.lastRequest;
+        if (last != null
+                && last.batch().equals(batch)
+                && context.loop.getElapsed(last.builtNanos()).compareTo(MAX_REQUEST_AGE) < 0) {
+            sendRequest(current, last.request());
+        } else {
+            buildRequest(current, view, batch);
+        }
+        return true;
+    }
+
+    void describe(TableStatus.Builder status) {
+        status.setCallsInFlight(policy.getCallsInFlight())
+                .setRequestCount(policy.getCallCount())
+                .setPolicy(policy.describe())
+                .setBlockedBy(error);
+        if (attempt != null && attempt.callsInFlight > 0) {
+            Duration elapsed = context.loop.getElapsed(attempt.startNanos);
+            if (elapsed.compareTo(SLOW_ATTEMPT) >= 0) {
+                status.setBlockedBy("The catalog has not committed to table %s for %d ms%s"
+                        .formatted(context.table, elapsed.toMillis(), error.isEmpty() ? "" : ". " + error));
+            }
+        }
+    }
+
+    /** Prevents a request that is being built from being sent. */
+    void close() {
+        attempt = null;
+    }
+
+    private boolean isCallDue(Attempt current) {
+        return !current.building
+                && context.loader.hasLoaded(current.settlingLoadNumber)
+                && context.alarm.checkDeadline(throttledUntilNanos)
+                && context.alarm.checkDeadline(current.retryNanos)
+                && (current.callsInFlight == 0 ? isCatalogFree() : isHedgeDue(current));
+    }
+
+    private boolean isCatalogFree() {
+        return policy.findBlockingCall()
+                .map(call -> context.alarm.checkTimeout(call.startNanos(), LOST_CALL_TIMEOUT))
+                .orElse(true);
+    }
+
+    private boolean isHedgeDue(Attempt current) {
+        return context.alarm.checkTimeout(
+                current.lastCallNanos,
+                policy.findHedgeDelay(current.callsInFlight).orElse(LOST_CALL_TIMEOUT));
+    }
+
+    private void buildRequest(Attempt current, TableView view, CommitBatch batch) {
         current.building = true;
         context.loop.whenComplete(
                 context.store.buildRequest(view, batch),
@@ -95,7 +164,8 @@ final class CallScheduler {
                     current.building = false;
                     if (!(result instanceof BuildResult.Built built)) {
                         onUnbuilt.accept(result);
-                    } else if (attempt == current && !closed) {
+                    } else if (attempt == current) {
+                        current.lastRequest = new BuiltRequest(batch, built.request(), context.loop.getNanoTime());
                         sendRequest(current, built.request());
                     }
                     context.alarm.wakeNow();
@@ -103,68 +173,52 @@ final class CallScheduler {
                 failure -> {
                     current.building = false;
                     recordError("Cannot build a commit request: " + failure.getMessage());
-                    retryAfterLoad(current, Duration.ZERO);
+                    retryAfterLoad(current);
                 });
-        return true;
-    }
-
-    void describe(TableStatus.Builder status) {
-        status.setCallsInFlight(callsInFlight).setRequestCount(requestCount).setPolicy("one call at a time");
-        if (attempt != null && attempt.callsInFlight > 0) {
-            long elapsedMillis = context.loop.getElapsed(attempt.startNanos).toMillis();
-            if (elapsedMillis >= 1_000) {
-                status.setBlockedBy("The catalog has not committed to table %s for %d ms%s"
-                        .formatted(context.table, elapsedMillis, error.isEmpty() ? "" : ". " + error));
-                return;
-            }
-        }
-        status.setBlockedBy(error);
-    }
-
-    void close() {
-        closed = true;
     }
 
     private void sendRequest(Attempt current, CommitRequest request) {
-        long startNanos = context.loop.getNanoTime();
-        current.lastCallNanos = startNanos;
+        CallPolicy.Call call = policy.startCall(current.callsInFlight > 0);
+        current.lastCallNanos = call.startNanos();
         current.callsInFlight++;
-        callsInFlight++;
-        requestCount++;
-        Consumer<CallOutcome> onOutcome = outcome -> {
-            current.callsInFlight--;
-            callsInFlight--;
-            context.environment
-                    .observer()
-                    .onCommitCallEnded(context.table, outcome, context.loop.getElapsed(startNanos));
-            if (attempt == current) {
-                settleCall(current, outcome);
-            }
-        };
         context.loop.whenComplete(
                 context.store.sendRequest(request),
-                onOutcome,
-                failure -> onOutcome.accept(new CallOutcome.Failed(failure.toString())));
+                outcome -> endCall(current, call, outcome),
+                failure -> endCall(current, call, new CallOutcome.Failed(failure.toString())));
+        context.alarm.wakeNow();
     }
 
-    /** No outcome proves anything, so each leads to a load. The retry happens only if that shows the same head. */
-    private void settleCall(Attempt current, CallOutcome outcome) {
+    /** No outcome proves anything, so each leads to a load. A retry happens only if that shows the same head. */
+    private void endCall(Attempt current, CallPolicy.Call call, CallOutcome outcome) {
+        current.callsInFlight--;
+        policy.endCall(call, outcome);
+        context.environment
+                .observer()
+                .onCommitCallEnded(context.table, outcome, context.loop.getElapsed(call.startNanos()));
         if (outcome instanceof CallOutcome.Throttled throttled) {
+            throttledUntilNanos = context.loop.getNanoTime()
+                    + Comparators.min(throttled.retryAfter(), MAX_THROTTLE_DELAY)
+                            .toNanos();
+        }
+        if (attempt != current) {
+            if (current.endedCount++ == 0) {
+                policy.recordEarlySettlement(context.loop.getElapsed(current.settledNanos));
+            }
+            context.alarm.wakeNow();
+            return;
+        }
+        if (outcome instanceof CallOutcome.Throttled) {
             recordError("The catalog throttles commit calls");
-            retryAfterLoad(current, min(throttled.retryAfter(), MAX_THROTTLE_DELAY));
         } else if (outcome instanceof CallOutcome.Failed failed) {
             recordError("A commit call failed: " + failed.error());
-            retryAfterLoad(current, Duration.ZERO);
-        } else {
-            retryAfterLoad(current, Duration.ZERO);
         }
+        retryAfterLoad(current);
     }
 
-    private void retryAfterLoad(Attempt current, Duration throttleDelay) {
-        Duration backoff =
-                min(MIN_RETRY_DELAY.multipliedBy(1L << Math.min(current.failureCount++, 10)), MAX_RETRY_DELAY);
-        current.retryNanos = context.loop.getNanoTime() + backoff.toNanos();
-        earliestCallNanos = context.loop.getNanoTime() + throttleDelay.toNanos();
+    private void retryAfterLoad(Attempt current) {
+        Duration backoff = MIN_RETRY_DELAY.multipliedBy(1L << Math.min(current.endedCount++, Byte.SIZE));
+        current.retryNanos = context.loop.getNanoTime()
+                + Comparators.min(backoff, MAX_RETRY_DELAY).toNanos();
         current.settlingLoadNumber = context.loader.requestLoad();
     }
 
@@ -173,9 +227,5 @@ final class CallScheduler {
             LOG.warn("Table {}: {}", context.table, message);
         }
         error = message;
-    }
-
-    private static Duration min(Duration first, Duration second) {
-        return first.compareTo(second) <= 0 ? first : second;
     }
 }

@@ -26,6 +26,14 @@ public final class TableCommitter {
     /** Later than this after a commit, a maintenance call would probably delay the next epoch. */
     private static final Duration MAINTENANCE_GAP = Duration.ofMillis(50);
 
+    /**
+     * Jobs on a shared table close their epochs at different times. Committing each at once would add a snapshot per
+     * job and epoch, and leave other clients no time in which to commit.
+     */
+    private static final int MAX_COMMITS_PER_INTERVAL = 2;
+
+    private static final Duration MAX_SPACED_INTERVAL = Duration.ofSeconds(2);
+
     private final CommitContext context;
     private final CallScheduler calls;
     private final Proposer proposer;
@@ -33,6 +41,10 @@ public final class TableCommitter {
     private long headSnapshotId;
     private long headChangeNanos;
     private long maintenanceNanos;
+    /** When the latest commit of epochs or of a fence started. */
+    private long batchNanos;
+
+    private Duration minBatchInterval = Duration.ZERO;
 
     public TableCommitter(CommitEnvironment environment, String table, long term) {
         context = new CommitContext(environment, table, term, this::advance);
@@ -40,6 +52,7 @@ public final class TableCommitter {
         proposer = new Proposer(environment.log(), context.loop, context.alarm);
         headChangeNanos = context.loop.getNanoTime();
         maintenanceNanos = headChangeNanos;
+        batchNanos = headChangeNanos;
     }
 
     public long getTerm() {
@@ -58,6 +71,14 @@ public final class TableCommitter {
             next.put(job.getSpec().getName(), reconciler);
         }
         reconcilers = next;
+        int shortestIntervalMillis = jobs.stream()
+                .mapToInt(job -> job.getSpec().getEpochIntervalMs())
+                .min()
+                .orElse(0);
+        minBatchInterval = jobs.size() == 1
+                ? Duration.ZERO
+                : Duration.ofMillis(Math.min(shortestIntervalMillis, MAX_SPACED_INTERVAL.toMillis()))
+                        .dividedBy(MAX_COMMITS_PER_INTERVAL);
         context.alarm.wakeNow();
     }
 
@@ -109,7 +130,15 @@ public final class TableCommitter {
                 maintenanceNanos = context.loop.getNanoTime();
             }
         } else {
-            batch.ifPresent(content -> calls.sendIfDue(view, content));
+            batch.ifPresent(content -> sendBatch(view, content));
+        }
+    }
+
+    private void sendBatch(TableView view, CommitBatch batch) {
+        if (!calls.isIdle()) {
+            calls.sendIfDue(view, batch);
+        } else if (context.alarm.checkTimeout(batchNanos, minBatchInterval) && calls.sendIfDue(view, batch)) {
+            batchNanos = context.loop.getNanoTime();
         }
     }
 

@@ -64,11 +64,13 @@ final class TableLoader {
         return requestedNumber;
     }
 
-    /** Requests a load if none is pending and none has started within {@code interval}. */
-    void requestPeriodicLoad(Duration interval) {
-        if (hasLoaded(requestedNumber) && alarm.checkTimeout(lastStartNanos, interval)) {
+    /** Requests a load and returns true, if none is pending and none has started within {@code interval}. */
+    boolean requestPeriodicLoad(Duration interval) {
+        boolean due = hasLoaded(requestedNumber) && alarm.checkTimeout(lastStartNanos, interval);
+        if (due) {
             requestLoad();
         }
+        return due;
     }
 
     void startRequestedLoad() {

@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import io.epochsink.coordinator.cluster.ClusterConfig;
 import io.epochsink.coordinator.cluster.ClusterTimeouts;
 import io.epochsink.coordinator.commit.CommitSettings;
+import io.epochsink.coordinator.commit.HedgingMode;
 import io.epochsink.coordinator.job.JobSettings;
 import io.epochsink.coordinator.node.NodeSettings;
 import io.epochsink.monitoring.MonitoringOptions;
@@ -85,6 +86,19 @@ final class CoordinatorOptions {
     private Duration reportTimeout = JobSettings.DEFAULTS.reportTimeout();
 
     @Option(
+            names = "--hedging",
+            paramLabel = "MODE",
+            description = "Whether a slow commit call is raced by another: adaptive (the default), off or always.")
+    private HedgingMode hedging = CommitSettings.DEFAULTS.hedging();
+
+    @Option(
+            names = "--poll-during-calls",
+            arity = "1",
+            paramLabel = "BOOLEAN",
+            description = "Read the table during commit calls, while that shows commits early (default: true).")
+    private boolean pollDuringCalls = CommitSettings.DEFAULTS.pollDuringCalls();
+
+    @Option(
             names = "--election-timeout",
             paramLabel = "DURATION",
             converter = DurationConverter.class,
@@ -157,7 +171,7 @@ final class CoordinatorOptions {
         return new NodeSettings(
                 sessionTimeout,
                 new JobSettings(job.joinQuietPeriod(), job.maxJoinPeriod(), reportTimeout),
-                CommitSettings.DEFAULTS);
+                new CommitSettings(hedging, pollDuringCalls, CommitSettings.DEFAULTS.idleLoadInterval()));
     }
 
     private Map<String, String> parsePeers() {

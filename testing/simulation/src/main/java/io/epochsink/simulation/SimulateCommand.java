@@ -11,6 +11,7 @@ import picocli.CommandLine.Option;
 /** Runs a range of seeds on all cores. */
 @Command(
         name = "simulate",
+        subcommands = LatencyModelCommand.class,
         description = "Runs the deterministic simulation, and prints each violation and the rare branches reached.")
 public final class SimulateCommand implements Callable<Integer> {
     private static final int MAX_PRINTED_VIOLATIONS = 20;

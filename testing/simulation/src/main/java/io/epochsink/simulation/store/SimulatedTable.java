@@ -10,6 +10,7 @@ import io.epochsink.table.api.CommitBatch;
 import io.epochsink.table.api.CommitRequest;
 import io.epochsink.table.api.Watermark;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,13 +39,17 @@ public final class SimulatedTable {
     private final Scheduler scheduler;
     private final RandomGenerator latencyRandom;
     private final BiConsumer<String, Checkpoint> onEpochAdded;
+    private final List<Runnable> heldCalls = new ArrayList<>();
     private StoreProfile profile;
     private TableState state;
     private double faultProbability;
     private long freeNanos;
     private long nextSnapshotId = 1;
     private long callCount;
+    private long loadCount;
     private boolean maintenancePending;
+    private boolean holding;
+    private boolean droppingAll;
 
     /** {@code onEpochAdded} receives the job name and checkpoint of each epoch that a snapshot adds. */
     public SimulatedTable(
@@ -56,12 +61,17 @@ public final class SimulatedTable {
         state = new TableState(name, -1, false, 0, Map.of());
     }
 
-    public TableState getState() {
+    TableState load() {
+        loadCount++;
         return state;
     }
 
     public long getCallCount() {
         return callCount;
+    }
+
+    public long getLoadCount() {
+        return loadCount;
     }
 
     public void setProfile(StoreProfile profile) {
@@ -71,6 +81,26 @@ public final class SimulatedTable {
     /** Sets the probability of each of: a very late request, a lost request, a wrong reply, a lost reply. */
     public void setFaultProbability(double probability) {
         faultProbability = probability;
+    }
+
+    /** Sets whether new commit calls hang until {@link #releaseHeldCalls}. */
+    public void setHolding(boolean holding) {
+        this.holding = holding;
+    }
+
+    public int getHeldCallCount() {
+        return heldCalls.size();
+    }
+
+    /** Applies and answers the held calls at once. */
+    public void releaseHeldCalls() {
+        heldCalls.forEach(Runnable::run);
+        heldCalls.clear();
+    }
+
+    /** Sets whether every commit call is acknowledged and not applied. */
+    public void setDroppingAll(boolean droppingAll) {
+        this.droppingAll = droppingAll;
     }
 
     public void requestMaintenance() {
@@ -110,13 +140,17 @@ public final class SimulatedTable {
 
     void receiveCall(Request request, Consumer<CallOutcome> reply) {
         callCount++;
+        if (holding) {
+            heldCalls.add(() -> reply.accept(createOutcome(applyRequest(request))));
+            return;
+        }
         if (scheduler.drawChance(faultProbability)) {
             scheduler.countBranch("request held in the catalog");
             scheduler.schedule(scheduler.drawDuration(500, 20_000), () -> applyRequest(request));
             reply.accept(scheduler.drawElement(ERRORS));
             return;
         }
-        boolean dropped = scheduler.drawChance(faultProbability);
+        boolean dropped = droppingAll || scheduler.drawChance(faultProbability);
         boolean[] applied = {false};
         serveCall(() -> applied[0] = !dropped && applyRequest(request), () -> {
             if (dropped) {
@@ -126,9 +160,13 @@ public final class SimulatedTable {
                 scheduler.countBranch(applied[0] ? "request applied and answered with an error" : "request failed");
                 reply.accept(scheduler.drawElement(ERRORS));
             } else if (!scheduler.drawChance(faultProbability)) {
-                reply.accept(applied[0] ? new CallOutcome.Acknowledged() : new CallOutcome.Conflict());
+                reply.accept(createOutcome(applied[0]));
             }
         });
+    }
+
+    private static CallOutcome createOutcome(boolean applied) {
+        return applied ? new CallOutcome.Acknowledged() : new CallOutcome.Conflict();
     }
 
     private void serveCall(Runnable swap, Runnable reply) {

@@ -83,7 +83,7 @@ public record SimulatedWarehouse(
 
         @Override
         public CompletableFuture<TableView> loadTable() {
-            return callStore(table::getState);
+            return callStore(table::load);
         }
 
         @Override

@@ -1,0 +1,160 @@
+package io.epochsink.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.coordinator.node.NodeSettings;
+import io.epochsink.protocol.v1.AlterJob;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.JobStatus;
+import io.epochsink.simulation.store.SimulatedTable;
+import io.epochsink.simulation.store.StoreProfile;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+
+/** A scripted run. Every promise is checked throughout, and at the end every record must be saved. */
+final class Scenario {
+    static final String JOB = "job0";
+
+    /** The sizes of a scenario. Job i writes to table i. */
+    static final class Builder {
+        int jobCount = 1;
+        int processCount = 3;
+        int writersPerProcess = 2;
+        int sliceCount = 12;
+        double recordsPerSecond = 30;
+        double skew = 1;
+        long maxLogBytes = 1 << 20;
+
+        /** Runs {@code script} on a cluster that has been saving epochs for a few seconds. */
+        Simulation.Result run(Consumer<Scenario> script) {
+            return runSeed(0, script);
+        }
+
+        /** Runs {@code script} once for each step, each time with another seed. */
+        List<Simulation.Result> runEachStep(int stepCount, ObjIntConsumer<Scenario> script) {
+            return IntStream.range(0, stepCount)
+                    .parallel()
+                    .mapToObj(step -> runSeed(step, scenario -> script.accept(scenario, step)))
+                    .toList();
+        }
+
+        private Simulation.Result runSeed(long seed, Consumer<Scenario> script) {
+            Simulation.Result result = Simulation.runScript(seed, false, scheduler -> {
+                Scenario scenario = new Scenario(new World(scheduler, createConfiguration()));
+                scenario.world.start();
+                scenario.waitUntil(() -> scenario.getSavedEpoch() >= 3);
+                script.accept(scenario);
+                scenario.world.awaitConvergence();
+            });
+            assertThat(result.violation()).as("seed %d", seed).isEmpty();
+            return result;
+        }
+
+        private Configuration createConfiguration() {
+            List<JobSpec> jobs = IntStream.range(0, jobCount)
+                    .mapToObj(index -> JobSpec.newBuilder()
+                            .setName("job" + index)
+                            .setTable("table" + index)
+                            .setWriterCount(processCount * writersPerProcess)
+                            .setMinWriterCount(1)
+                            .setFixedSliceCount(sliceCount)
+                            .setEpochIntervalMs(1_000)
+                            .setMaxSnapshotsPerRequest(1)
+                            .build())
+                    .toList();
+            return new Configuration(
+                    3,
+                    processCount,
+                    writersPerProcess,
+                    jobs,
+                    sliceCount,
+                    recordsPerSecond,
+                    skew,
+                    maxLogBytes,
+                    Duration.ofMillis(5),
+                    new StoreProfile(Duration.ofMillis(300), Duration.ofSeconds(2), false, false),
+                    NodeSettings.DEFAULTS);
+        }
+    }
+
+    final World world;
+
+    private Scenario(World world) {
+        this.world = world;
+    }
+
+    void waitUntil(BooleanSupplier condition) {
+        world.scheduler.runUntil(condition, Duration.ofMinutes(5));
+        assertThat(world.scheduler.getViolation()).isNull();
+        assertThat(condition.getAsBoolean()).as("the awaited condition").isTrue();
+    }
+
+    void runEvents(int eventCount) {
+        long end = world.scheduler.getEventCount() + eventCount;
+        waitUntil(() -> world.scheduler.getEventCount() >= end);
+    }
+
+    void runSeconds(double seconds) {
+        world.runFor(Duration.ofMillis((long) (seconds * 1_000)));
+    }
+
+    void waitForSavedEpochs(int count) {
+        long end = getSavedEpoch() + count;
+        waitUntil(() -> getSavedEpoch() >= end);
+    }
+
+    /** Waits until the catalog holds a commit call, which stays held while later calls are served. */
+    void holdOneCommit() {
+        getTable().setHolding(true);
+        waitUntil(() -> getTable().getHeldCallCount() > 0);
+        getTable().setHolding(false);
+    }
+
+    void rescale(int writerCount) {
+        world.alterJob(AlterJob.newBuilder().setJob(JOB).setRescaleToWriterCount(writerCount));
+    }
+
+    SimulatedTable getTable() {
+        return world.getTable("table0");
+    }
+
+    JobState getJob() {
+        return getJob(JOB);
+    }
+
+    JobState getJob(String name) {
+        return world.getLog().getState().getJobsOrDefault(name, JobState.getDefaultInstance());
+    }
+
+    long getSavedEpoch() {
+        return getJob().getCommitted().getEpoch();
+    }
+
+    CoordinatorMachine getOwner() {
+        return world.getCoordinator(getJob().getOwner().getNodeId());
+    }
+
+    JobStatus getStatus() {
+        return getOwner().getNode().getJobStatus(JOB).orElseThrow();
+    }
+
+    long getLargestLogBytes() {
+        return world.writers.stream()
+                .flatMap(machine -> machine.getApplications().stream())
+                .mapToLong(
+                        application -> application.getWriter().getStatistics().logBytes())
+                .max()
+                .orElseThrow();
+    }
+
+    static long countBranch(List<Simulation.Result> results, String branch) {
+        return results.stream()
+                .mapToLong(result -> result.branchCounts().getOrDefault(branch, 0L))
+                .sum();
+    }
+}

@@ -1,0 +1,133 @@
+package io.epochsink.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.simulation.runtime.Network;
+import io.epochsink.simulation.store.StoreProfile;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** Failures and changes of the store that users of comparable systems have reported, or that follow from the design. */
+class StoreFailureTest {
+    private final Scenario.Builder cluster = new Scenario.Builder();
+
+    /** apache/amoro 4290. */
+    @Test
+    void nothingIsSavedWhileTheCatalogAcknowledgesWithoutApplying() {
+        cluster.run(scenario -> {
+            scenario.getTable().setDroppingAll(true);
+            scenario.runSeconds(5);
+            long savedEpoch = scenario.getSavedEpoch();
+            long callCount = scenario.getTable().getCallCount();
+
+            scenario.runSeconds(30);
+
+            assertThat(scenario.getTable().getCallCount()).isGreaterThan(callCount);
+            assertThat(scenario.getSavedEpoch()).isEqualTo(savedEpoch);
+            scenario.getTable().setDroppingAll(false);
+        });
+    }
+
+    /** risingwavelabs/risingwave 26242. With four jobs on three nodes, one shares a node with the first. */
+    @Test
+    void otherTablesAndHandshakesGoOnWhileOneTablesCommitHangs() {
+        cluster.jobCount = 4;
+        cluster.run(scenario -> {
+            scenario.getTable().setHolding(true);
+            scenario.runSeconds(30);
+            scenario.world.writers.get(0).kill(true);
+            scenario.world.writers.get(0).startIfStopped();
+            scenario.runSeconds(30);
+
+            for (String job : new String[] {"job1", "job2", "job3"}) {
+                assertThat(scenario.getJob(job).getCommitted().getEpoch()).isGreaterThan(55);
+                assertThat(scenario.getJob(job).getMembersCount()).isEqualTo(6);
+            }
+            assertThat(scenario.getStatus().getSessionCount()).isEqualTo(6);
+            assertThat(scenario.getStatus().getBlockedBy()).contains("commit to table table0 is pending");
+            assertThat(scenario.getOwner()
+                            .getNode()
+                            .getTableStatus("table0")
+                            .orElseThrow()
+                            .getBlockedBy())
+                    .contains("The catalog has not committed");
+            scenario.getTable().setHolding(false);
+            scenario.getTable().releaseHeldCalls();
+        });
+    }
+
+    /** apache/iceberg 16361. */
+    @Test
+    void tenMinuteCatalogOutageLeavesLogsBoundedAndFewEpochsToCommit() {
+        cluster.processCount = 8;
+        cluster.writersPerProcess = 50;
+        cluster.sliceCount = 400;
+        cluster.recordsPerSecond = 400;
+        cluster.maxLogBytes = 16 << 10;
+        cluster.run(scenario -> {
+            scenario.getTable().setHolding(true);
+            scenario.runSeconds(450);
+            long fullLogBytes = scenario.getLargestLogBytes();
+            scenario.runSeconds(150);
+            assertThat(scenario.getLargestLogBytes()).isEqualTo(fullLogBytes).isBetween(8L << 10, 16L << 10);
+            long savedEpoch = scenario.getSavedEpoch();
+            long recordCount =
+                    scenario.world.getChecker(Scenario.JOB).getSource().getRecordCount();
+
+            scenario.getTable().setHolding(false);
+            scenario.getTable().releaseHeldCalls();
+            scenario.waitUntil(() -> scenario.getJob().getCommitted().getTotalRowCount() >= recordCount);
+
+            assertThat(scenario.getSavedEpoch() - savedEpoch).isLessThan(10);
+        });
+    }
+
+    /** apache/amoro 915. */
+    @Test
+    void epochIsStagedAgainWhenAnotherProgramDeletesItsFilesDuringAStall() {
+        Simulation.Result result = cluster.run(scenario -> {
+            scenario.waitForSavedEpochs(1);
+            String owner = scenario.getOwner().name;
+            scenario.world.network.block(owner, Network.STORE);
+            scenario.runSeconds(20);
+            scenario.world.objects.deleteUnrequestedFiles();
+            scenario.world.network.unblock(owner, Network.STORE);
+        });
+
+        assertThat(result.branchCounts().keySet()).anyMatch(branch -> branch.contains("is staged again"));
+    }
+
+    @Test
+    void rollbackStopsTheJobAndNamesTheMissingEpochs() {
+        cluster.run(scenario -> {
+            scenario.waitForSavedEpochs(10);
+            long savedEpoch = scenario.getSavedEpoch();
+            scenario.getTable().rollBack();
+            scenario.world.getChecker(Scenario.JOB).expectFailure();
+
+            scenario.runSeconds(10);
+
+            assertThat(scenario.getStatus().getPhase()).isEqualTo("failed");
+            assertThat(scenario.getStatus().getBlockedBy())
+                    .contains("rolled back", "epochs " + savedEpoch + " to " + savedEpoch);
+        });
+    }
+
+    @Test
+    void hedgingFollowsAChangeOfTheStoreInBothDirections() {
+        cluster.run(scenario -> {
+            assertThat(measureCallsPerEpoch(scenario, false)).isBetween(1.2, 2.0);
+            assertThat(measureCallsPerEpoch(scenario, true)).isBetween(1.0, 1.1);
+            assertThat(measureCallsPerEpoch(scenario, false)).isBetween(1.2, 2.0);
+        });
+    }
+
+    private static double measureCallsPerEpoch(Scenario scenario, boolean serialized) {
+        scenario.getTable()
+                .setProfile(new StoreProfile(Duration.ofMillis(300), Duration.ofSeconds(2), serialized, false));
+        scenario.waitForSavedEpochs(200);
+        long callCount = scenario.getTable().getCallCount();
+        scenario.waitForSavedEpochs(200);
+        return (scenario.getTable().getCallCount() - callCount) / 200.0;
+    }
+}

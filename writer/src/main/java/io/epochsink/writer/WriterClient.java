@@ -19,7 +19,7 @@ public interface WriterClient extends AutoCloseable {
      * @throws IOException if the data directory cannot be created, or another client has locked it
      */
     static WriterClient open(WriterClientConfig config) throws IOException {
-        String description = Objects.requireNonNullElse(System.getenv("HOSTNAME"), "process") + ":"
+        String description = Objects.requireNonNullElse(System.getenv("HOSTNAME"), "pid") + ":"
                 + ProcessHandle.current().pid();
         return create(ProcessResources.open(config), config.coordinators(), config.maxLogBytes(), description);
     }

@@ -198,6 +198,22 @@ class CommitFailureTest extends SimulatedTableTest {
     }
 
     @Test
+    void operatorAcceptsRollbackByRemovingTheLineage() {
+        TestJob job = startJob();
+        committer.commitEpoch(job);
+        long first = committer.loadTable().getHeadSnapshotId();
+        committer.commitEpoch(job);
+        fixture.loadTable().manageSnapshots().rollbackTo(first).commit();
+        committer.commitFence();
+
+        fixture.loadTable().updateProperties().remove("epochsink.lineage").commit();
+        committer.commitEpoch(job);
+
+        job.ids.subList(6, 12).clear();
+        assertTableHolds(job);
+    }
+
+    @Test
     void recreatedTableRefusesOldRequestsAndHasNoWatermark() {
         TestJob job = startJob();
         CommitBatch batch = job.toBatch(job.prepareEpoch());

@@ -5,12 +5,16 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** The line syntax of a JSON Lines file. LF, CRLF and CR each end a line; ranges are half-open. */
 final class Lines {
     private static final JsonFactory JSON = new JsonFactory();
+private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private Lines() {}
 
@@ -18,8 +22,23 @@ final class Lines {
         return value == '\n' || value == '\r';
     }
 
-    /** Returns the index of the first terminator in the range, or -1. */
+    /** Returns the index of the first terminator in the range, or -1. It skips eight bytes at a time. */
     static int findTerminator(byte[] bytes, int start, int end) {
+        int index = start;
+        for (; index + Long.BYTES <= end; index += Long.BYTES) {
+            long word = (long) WORDS.get(bytes, index);
+            // Subtracting CR + 1 from each byte sets a high bit that was clear only if some byte is CR or lower.
+            if (((word - 0x0E0E0E0E0E0E0E0EL) & ~word & 0x8080808080808080L) != 0) {
+                int terminatorIndex = scanBytes(bytes, index, index + Long.BYTES);
+                if (terminatorIndex >= 0) {
+                    return terminatorIndex;
+                }
+            }
+        }
+        return scanBytes(bytes, index, end);
+    }
+
+    private static int scanBytes(byte[] bytes, int start, int end) {
         for (int index = start; index < end; index++) {
             if (isTerminator(bytes[index])) {
                 return index;

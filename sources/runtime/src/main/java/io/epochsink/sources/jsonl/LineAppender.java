@@ -65,12 +65,17 @@ final class LineAppender {
             return ReadResult.MORE_AVAILABLE;
         }
         long lineLength = scannedOffset - offset;
+        long nextOffset = scannedOffset + 1;
+        if (end < 0) {
+            // A producer that recovers from a crash may rewrite its unfinished line, so it is scanned again.
+            scannedOffset = offset;
+        }
         if (lineLength <= Payload.MAX_BYTES) {
             byte[] line = FileBytes.readRange(file, offset, (int) lineLength);
             if (end < 0) {
                 return appendUnterminatedLine(line, 0, line.length);
             }
-            return appendLine(line, 0, line.length, scannedOffset + 1) ? ReadResult.MORE_AVAILABLE : ReadResult.REFUSED;
+            return appendLine(line, 0, line.length, nextOffset) ? ReadResult.MORE_AVAILABLE : ReadResult.REFUSED;
         }
         if (end < 0) {
             return ReadResult.CAUGHT_UP;
@@ -78,7 +83,7 @@ final class LineAppender {
         String reason = "The line has " + lineLength + " bytes; the limit is " + Payload.MAX_BYTES;
         Payload payload =
                 Payload.ofRejected(reason, buffer, 0, FileBytes.readInto(file, offset, buffer, buffer.length));
-        boolean isAppended = moveOffset(slice.tryAppend(offset, scannedOffset + 1, payload), scannedOffset + 1);
+        boolean isAppended = moveOffset(slice.tryAppend(offset, nextOffset, payload), nextOffset);
         return isAppended ? ReadResult.MORE_AVAILABLE : ReadResult.REFUSED;
     }
 

@@ -14,7 +14,7 @@ import java.nio.file.Path;
 /** The line syntax of a JSON Lines file. LF, CRLF and CR each end a line; ranges are half-open. */
 final class Lines {
     private static final JsonFactory JSON = new JsonFactory();
-private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private Lines() {}
 

@@ -2,6 +2,7 @@ package io.epochsink.sources.kafka;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochsink.sources.spi.SourceException;
+import io.epochsink.sources.spi.SourceThreads;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
@@ -55,8 +56,7 @@ final class PartitionFetcher {
         this.config = config;
         this.admin = admin;
         this.topicIdCheck = new TopicIdCheck(admin);
-        this.thread = new Thread(this::fetchUntilClosed, threadName);
-        thread.setDaemon(true);
+        this.thread = SourceThreads.createThread(threadName, this::fetchUntilClosed);
         thread.start();
     }
 

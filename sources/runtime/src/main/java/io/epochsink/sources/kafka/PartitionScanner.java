@@ -42,7 +42,8 @@ final class PartitionScanner {
                         "Kafka topic " + options.topic() + (jobSlices.isEmpty() ? " does not exist" : " was deleted"));
             }
         } catch (KafkaException e) {
-            if (!KafkaAdmin.isTransient(e)) {
+            // A job that has never reached its brokers probably has the wrong address or security settings.
+            if (!KafkaAdmin.isTransient(e) || (jobSlices.isEmpty() && missingPeriod.recordFault())) {
                 throw KafkaAdmin.describeFailure(options.topic(), e);
             }
             LOG.warn("Cannot describe Kafka topic {}; retrying: {}", options.topic(), e.toString());

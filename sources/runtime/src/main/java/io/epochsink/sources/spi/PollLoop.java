@@ -66,8 +66,7 @@ public final class PollLoop implements AutoCloseable {
         final Queue<Task> addedTasks = new ConcurrentLinkedQueue<>();
 
         Worker(String threadName) {
-            thread = new Thread(this::pollUntilClosed, threadName);
-            thread.setDaemon(true);
+            thread = SourceThreads.createThread(threadName, this::pollUntilClosed);
         }
 
         private void pollUntilClosed() {

@@ -98,6 +98,16 @@ class JsonlSourceTest {
     }
 
     @Test
+    void readsTheLinesThatReplaceALongUnfinishedLine() throws IOException {
+        String header = createLine(5_000);
+        FakeSliceWriter slice = followFile(header + "\n{\"text\":\"" + "x".repeat(300_000));
+        String longLine = createLine(400_000);
+        replaceFile(header + "\n" + FIRST + "\n" + longLine + "\n");
+        waitUntilCaughtUp(slice);
+        assertThat(slice.getTexts().equals(List.of(header, FIRST, longLine))).isTrue();
+    }
+
+    @Test
     void losesNothingUnderBackpressure() throws IOException {
         List<String> lines = IntStream.range(0, 3_000)
                 .mapToObj(index -> createLine(index % 700 == 0 ? 300_000 + index : 20 + index))

@@ -13,6 +13,8 @@ import io.epochsink.writer.FakeSliceWriter.Appended;
 import io.epochsink.writer.FakeWriter;
 import io.epochsink.writer.SavedEpoch;
 import io.epochsink.writer.staging.RecordEncoding;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
@@ -152,6 +154,19 @@ class KafkaSourceTest {
         assertThat(writer.waitForFailure()).contains(kafka.topic + " was deleted and recreated");
         assertThat(discoveringWriter.waitForFailure()).contains(kafka.topic + " was deleted and recreated");
         assertThat(slice.getTexts()).isEqualTo(createValues(0, 5));
+    }
+
+    @Test
+    void stopsANewJobWhoseTopicIsMissingOrWhoseBrokerNeverAnswers() throws Exception {
+        FakeWriter unconnectedWriter = new FakeWriter();
+        try (ServerSocket silentServer = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+                KafkaFixture silentKafka = new KafkaFixture(
+                        broker, Map.of("bootstrap.servers", "localhost:" + silentServer.getLocalPort()))) {
+            unconnectedWriter.assignSlices(silentKafka.openSource(), List.of());
+            writer.assignSlices(kafka.openSource(), List.of());
+            assertThat(writer.waitForFailure()).isEqualTo("Kafka topic " + kafka.topic + " does not exist");
+            assertThat(unconnectedWriter.waitForFailure()).contains(silentKafka.topic, "TimeoutException");
+        }
     }
 
     @Test

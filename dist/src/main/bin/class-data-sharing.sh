@@ -12,6 +12,7 @@ add_class_data_sharing_flags() {
   local cache=${EPOCHSINK_CACHE_DIRECTORY:-${XDG_CACHE_HOME:-${HOME:-/nonexistent}/.cache}/epochsink}
   local installation_hash content_hash
   installation_hash=$(cksum <<<"$home $java")
+  # shellcheck disable=SC2012 # The listing is hashed, not parsed.
   content_hash=$(ls -lnL "$home/lib" "$java" | cksum)
   local prefix=$cache/$archive_name-${installation_hash%% *}
   local archive=$prefix-${content_hash%% *}.jsa
@@ -53,7 +54,10 @@ create_archive() {
     nice -n 19 "$java" -Xshare:dump -Xmx512m -XX:+UseSerialGC "-XX:SharedClassListFile=$lock/classes" \
       "-XX:SharedArchiveFile=$lock/$jvm_pid.jsa" -cp "$class_path"; then
     # The JVM does not verify an archive's checksum, so a power loss must not leave a partial one.
-    sync "$lock/$jvm_pid.jsa" && rm -f "$prefix"-*.jsa && mv -f "$lock/$jvm_pid.jsa" "$archive" || true
+    if sync "$lock/$jvm_pid.jsa"; then
+      rm -f "$prefix"-*.jsa
+      mv -f "$lock/$jvm_pid.jsa" "$archive"
+    fi
   fi
   rm -rf "$lock"
 }

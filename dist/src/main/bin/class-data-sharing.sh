@@ -6,6 +6,7 @@
 # at once. The cache is outside the installation, which may be read-only. Any failure only costs start-up time.
 
 readonly RECORDING_SECONDS=15
+readonly MAX_ARCHIVE_COUNT=12
 readonly LOCK_TIMEOUT_MINUTES=3
 
 add_class_data_sharing_flags() {
@@ -57,7 +58,14 @@ create_archive() {
     if sync "$lock/$jvm_pid.jsa"; then
       rm -f "$prefix"-*.jsa
       mv -f "$lock/$jvm_pid.jsa" "$archive"
+      remove_oldest_archives "${prefix%/*}"
     fi
   fi
   rm -rf "$lock"
+}
+
+# Each installation directory has its own archives, of 40 to 90 MB each, and nothing else removes them.
+remove_oldest_archives() {
+  # shellcheck disable=SC2012 # The names consist of letters, digits and hyphens.
+  (cd "$1" && ls -t -- *-[0-9]*-[0-9]*.jsa | tail -n "+$((MAX_ARCHIVE_COUNT + 1))" | xargs rm -f --) || true
 }

@@ -5,8 +5,6 @@
 # waits for it. A directory serves as the lock, and the archive appears by rename, so any number of processes may start
 # at once. The cache is outside the installation, which may be read-only. Any failure only costs start-up time.
 
-readonly RECORDING_SECONDS=15
-readonly MAX_ARCHIVE_COUNT=12
 readonly LOCK_TIMEOUT_MINUTES=3
 
 add_class_data_sharing_flags() {
@@ -22,8 +20,9 @@ add_class_data_sharing_flags() {
     flags+=("-XX:SharedArchiveFile=$archive" -Xshare:auto)
   elif acquire_lock "$prefix.lock" 2>/dev/null; then
     flags+=("-XX:DumpLoadedClassList=$prefix.lock/recorded")
-    # The outer subshell exits at once, so the task is not a child of the JVM that replaces this shell.
-    (create_archive $$ "$prefix" "$archive" </dev/null >/dev/null 2>&1 &)
+    # The outer subshell exits at once, so the task is not a child of the JVM that replaces this shell. The task
+    # is a script of its own, so that a search for the JVM by its arguments does not find it.
+    (bash "$home/bin/create-class-archive.sh" $$ "$java" "$class_path" "$prefix" "$archive" </dev/null >/dev/null 2>&1 &)
   fi
 }
 
@@ -41,31 +40,4 @@ acquire_lock() {
   # A lock outlives its task if that is killed together with the JVM.
   find "$lock" -maxdepth 0 -mmin "+$LOCK_TIMEOUT_MINUTES" -exec rm -rf {} + || true
   mkdir "$lock"
-}
-
-create_archive() {
-  local jvm_pid=$1 prefix=$2 archive=$3 second
-  local lock=$prefix.lock
-  for ((second = 0; second < RECORDING_SECONDS; second++)); do
-    sleep 1
-    kill -0 "$jvm_pid" || break
-  done
-  # The last line can be incomplete. A process that never opened a connection, as with --help, is not representative.
-  if sed '$d' "$lock/recorded" >"$lock/classes" && grep -q io/grpc/internal/ "$lock/classes" &&
-    nice -n 19 "$java" -Xshare:dump -Xmx512m -XX:+UseSerialGC "-XX:SharedClassListFile=$lock/classes" \
-      "-XX:SharedArchiveFile=$lock/$jvm_pid.jsa" -cp "$class_path"; then
-    # The JVM does not verify an archive's checksum, so a power loss must not leave a partial one.
-    if sync "$lock/$jvm_pid.jsa"; then
-      rm -f "$prefix"-*.jsa
-      mv -f "$lock/$jvm_pid.jsa" "$archive"
-      remove_oldest_archives "${prefix%/*}"
-    fi
-  fi
-  rm -rf "$lock"
-}
-
-# Each installation directory has its own archives, of 40 to 90 MB each, and nothing else removes them.
-remove_oldest_archives() {
-  # shellcheck disable=SC2012 # The names consist of letters, digits and hyphens.
-  (cd "$1" && ls -t -- *-[0-9]*-[0-9]*.jsa | tail -n "+$((MAX_ARCHIVE_COUNT + 1))" | xargs rm -f --) || true
 }

@@ -20,6 +20,8 @@ import picocli.CommandLine.Option;
                 "Compact small files on behalf of the coordinators. It has no state, and can be killed at any time.")
 public final class CompactorCommand implements Callable<Integer> {
     private static final int MAX_THREADS = 128;
+    /** One merge of small files and half a merge of large ones. */
+    private static final long HEAP_BYTES_PER_THREAD = 320 << 20;
 
     @Option(
             names = "--coordinators",
@@ -33,8 +35,8 @@ public final class CompactorCommand implements Callable<Integer> {
             names = "--threads",
             paramLabel = "COUNT",
             description = "Concurrent merges of new small files; half as many merges of larger files run beside them"
-                    + " (default: the number of cores, at most 8).")
-    private int threadCount = Math.min(8, Runtime.getRuntime().availableProcessors());
+                    + " (default: the number of cores, at most 8, and at most one per 320 MiB of heap).")
+    private int threadCount = computeDefaultThreadCount();
 
     @Mixin
     private CatalogOptions catalog = new CatalogOptions();
@@ -55,5 +57,11 @@ public final class CompactorCommand implements Callable<Integer> {
             Thread.currentThread().join();
         }
         return ExitCode.OK;
+    }
+
+    private static int computeDefaultThreadCount() {
+        Runtime runtime = Runtime.getRuntime();
+        int affordableCount = (int) Math.min(8, runtime.maxMemory() / HEAP_BYTES_PER_THREAD);
+        return Math.max(1, Math.min(affordableCount, runtime.availableProcessors()));
     }
 }

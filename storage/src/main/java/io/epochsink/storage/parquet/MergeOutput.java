@@ -21,13 +21,18 @@ final class MergeOutput implements AutoCloseable {
 
     void appendFile(ParquetInput input) throws IOException {
         for (RowGroup rowGroup : input.getFooter().getRow_groups()) {
+            writer.reserveBytes(rowGroup.getTotal_compressed_size());
+            uploadFinishedRowGroups();
             input.copyRowGroup(rowGroup, writer);
-            if (writer.getDrainableBytes() >= ObjectUpload.MIN_PART_BYTES) {
-                if (upload == null) {
-                    upload = storage.startUpload(location);
-                }
-                upload.writePart(writer.drainOutput());
+        }
+    }
+
+    private void uploadFinishedRowGroups() {
+        if (writer.getDrainableBytes() >= ObjectUpload.MIN_PART_BYTES) {
+            if (upload == null) {
+                upload = storage.startUpload(location);
             }
+            upload.writePart(writer.drainOutput());
         }
     }
 

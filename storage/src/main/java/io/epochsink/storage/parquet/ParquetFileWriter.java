@@ -27,6 +27,7 @@ public final class ParquetFileWriter {
     static final String SCHEMA_KEY = "iceberg.schema";
 
     private static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
+    private static final double MAX_ROW_GROUP_OVERSHOOT = 1.25;
     private static final ColumnOrder TYPE_ORDER = ColumnOrder.TYPE_ORDER(new TypeDefinedOrder());
 
     private final ParquetLayout layout;
@@ -101,6 +102,13 @@ public final class ParquetFileWriter {
         output.clear();
         drainedBytes = outputBytes;
         return content.array();
+    }
+
+    /** Appended rows cannot be split, so a row group ends early if they would take it far beyond its size. */
+    void reserveBytes(long compressedBytes) {
+        if (rowGroupBytes + compressedBytes > layout.getRowGroupBytes() * MAX_ROW_GROUP_OVERSHOOT) {
+            finishRowGroup();
+        }
     }
 
     /** The caller appends the same rows to every column, and then calls {@link #finishRows}. */

@@ -1,5 +1,6 @@
 package io.epochsink.writer.staging;
 
+import com.fasterxml.jackson.core.io.SerializedString;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ final class Field {
     final Type type;
     final int id;
     final String name;
+    final SerializedString jsonName;
     /** The position in the parent struct. */
     final int index;
 
@@ -35,6 +37,7 @@ final class Field {
         kind = FieldKind.classifyType(type);
         id = field.fieldId();
         name = field.name();
+        jsonName = new SerializedString(name);
         isRequired = field.isRequired();
         this.index = index;
         this.path = path;

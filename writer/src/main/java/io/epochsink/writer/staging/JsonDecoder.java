@@ -99,8 +99,9 @@ final class JsonDecoder {
             throw JsonScalars.createMismatch(struct, "an object", parser);
         }
         @Nullable Object[] values = new Object[struct.children.length];
-        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-            Field field = struct.getChild(name);
+        for (Field field = readName(struct, 0, parser);
+                field != null;
+                field = readName(struct, field.index + 1, parser)) {
             if (values[field.index] != null) {
                 throw new InvalidValueException(field, "the key appears twice");
             }
@@ -114,6 +115,17 @@ final class JsonDecoder {
         }
         struct.checkRequiredChildren(values);
         return values;
+    }
+
+    /** Returns null at the end of the object. A name in the order of the schema is matched without being decoded. */
+    private static @Nullable Field readName(Field struct, int expectedIndex, JsonParser parser)
+            throws IOException, InvalidValueException {
+        if (expectedIndex == struct.children.length) {
+            parser.nextToken();
+        } else if (parser.nextFieldName(struct.children[expectedIndex].jsonName)) {
+            return struct.children[expectedIndex];
+        }
+        return parser.hasToken(JsonToken.FIELD_NAME) ? struct.getChild(parser.currentName()) : null;
     }
 
     private @Nullable Object[] readArray(Field field, JsonParser parser) throws IOException, InvalidValueException {

@@ -111,6 +111,7 @@ class JsonRecordsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             {"id":1,"weight":2}                       | record: the table has no field "weight"
+            {"idle":1}                                | record: the table has no field "idle"
             {"ID":1}                                  | names are case-sensitive; it has "id"
             {"id":1,"location":{"latitude":1,"x":2}}  | field location: the table has no field "x"
             {"id":1,"location":{}}                    | field location.latitude (double): a required value
@@ -157,7 +158,7 @@ class JsonRecordsTest {
                 List.of(
                         "\uFEFF{\"id\":1}\r",
                         " { \"name\" : null , \"tags\" : [ ] , \"id\" : 2 } \t\r\n",
-                        "{\"id\":3,\"counts\":[{\"key\":5,\"value\":null}]}"));
+                        "{\"\\u0069d\":3,\"counts\":[{\"key\":5,\"value\":null}]}"));
         assertThat(fixture.readRows(epoch, NESTED_SCHEMA))
                 .map(Record::toString)
                 .containsExactly(

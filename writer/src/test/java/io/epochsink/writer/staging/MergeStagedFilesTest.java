@@ -64,7 +64,7 @@ class MergeStagedFilesTest {
                         convertToInput(fixture.stagePayloads(align, RecordEncoding.ROW, payloads.subList(90, 180))))
                 .get(0);
 
-        assertThat(fixture.storage.lastPartCount).isEqualTo(3);
+        assertThat(fixture.storage.lastPartCount).isEqualTo(2);
         assertThat(merged.description().getSplitOffsetsList()).hasSize(2);
         assertThat(merged.description().getSizeBytes()).isEqualTo(fixture.storage.getObject(merged.location()).length);
         assertThat(fixture.readFile(merged.location(), SCHEMA))

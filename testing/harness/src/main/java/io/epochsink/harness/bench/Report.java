@@ -24,6 +24,7 @@ public record Report(
         long eventsDeadLettered,
         Percentiles freshnessMs,
         Percentiles freshnessWithWarmupMs,
+        Percentiles freshnessBeforeFaultsMs,
         Map<String, Percentiles> floorFreshnessMs,
         Percentiles closeToSavedMs,
         Percentiles overheadMs,

@@ -74,6 +74,7 @@ public final class ReportBuilder {
                 countRows(Observation.Kind.DEAD_LETTERS),
                 figures.getFreshness(),
                 figures.getFreshnessWithWarmup(),
+                figures.getFreshnessBeforeFaults(),
                 computeFloors(),
                 figures.getCloseToSaved(),
                 figures.getOverhead(0, 1),

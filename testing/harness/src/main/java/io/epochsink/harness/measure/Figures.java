@@ -12,6 +12,8 @@ import org.HdrHistogram.Histogram;
 
 /** The latency figures of all jobs of a run. docs/benchmarks.md defines them. */
 public final class Figures {
+    private static final long MARGIN_BEFORE_FAULT_MICROS = 5_000_000;
+
     private final RunTimes times;
     private final List<InjectedFault> faults;
     private final List<JobFigures> jobs;
@@ -42,6 +44,14 @@ public final class Figures {
 
     public Percentiles getFreshnessWithWarmup() {
         return freshness.getWithWarmup();
+    }
+
+    /** Leaves out the events that may still have been unsaved when the first fault began. */
+    public Percentiles getFreshnessBeforeFaults() {
+        return freshness.getMeasuredBefore(faults.stream()
+                .mapToLong(fault -> fault.startMicros() - MARGIN_BEFORE_FAULT_MICROS)
+                .min()
+                .orElse(times.loadEndMicros()));
     }
 
     public List<Freshness.Sample> getFreshnessSeries() {

@@ -52,9 +52,13 @@ public final class SnapshotScanner {
     private final Map<String, LiveFile> liveFiles = new HashMap<>();
     private long previousSnapshotId = CommitCall.NO_SNAPSHOT;
 
-    /** One of {@code count} disjoint sets of a table's files. */
+    /**
+     * One of {@code count} disjoint sets of a table's manifest entries. A manifest with many files belongs to one
+     * shard, so that the other shards need not read it. The files of other manifests may be large, and are spread.
+     */
     public record Shard(int index, int count) {
         public static final Shard ALL = new Shard(0, 1);
+        private static final int MAX_SPREAD_FILE_COUNT = 100;
 
         public Shard {
             if (index < 0 || index >= count) {
@@ -62,7 +66,19 @@ public final class SnapshotScanner {
             }
         }
 
-        boolean containsFile(String location) {
+        boolean needsManifest(ManifestFile manifest) {
+            return isSpread(manifest) || containsLocation(manifest.path());
+        }
+
+        boolean containsEntry(ManifestFile manifest, DataFile file) {
+            return containsLocation(isSpread(manifest) ? file.location() : manifest.path());
+        }
+
+        private static boolean isSpread(ManifestFile manifest) {
+            return manifest.addedFilesCount() + manifest.existingFilesCount() <= MAX_SPREAD_FILE_COUNT;
+        }
+
+        private boolean containsLocation(String location) {
             int hash = Hashing.murmur3_32_fixed()
                     .hashString(location, StandardCharsets.UTF_8)
                     .asInt();
@@ -134,7 +150,7 @@ public final class SnapshotScanner {
             throw new CompletionException(new IllegalStateException("the manifest list names a manifest twice"));
         }
         List<ManifestFile> added = manifests.stream()
-                .filter(manifest -> !filesByManifest.containsKey(manifest.path()))
+                .filter(manifest -> shard.needsManifest(manifest) && !filesByManifest.containsKey(manifest.path()))
                 .toList();
         List<List<String>> addedLocations = access.mapInParallel(
                 added, manifest -> TableAccess.callWithRetries(() -> readManifest(manifest, newFiles)));
@@ -157,7 +173,7 @@ public final class SnapshotScanner {
         List<String> locations = new ArrayList<>();
         try (var entries = ManifestFiles.read(manifest, access.getFileIo(), table.specs())) {
             for (DataFile file : entries) {
-                if (shard.containsFile(file.location())) {
+                if (shard.containsEntry(manifest, file)) {
                     locations.add(file.location());
                     if (!liveFiles.containsKey(file.location())) {
                         newFiles.put(file.location(), file);

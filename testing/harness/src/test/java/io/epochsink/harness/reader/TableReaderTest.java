@@ -17,7 +17,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.Metrics;
@@ -103,6 +105,34 @@ class TableReaderTest {
                     .forEach(shard -> shard.rows().values().forEach(runs -> rows.addRuns(runs, 1)));
         }
         assertThat(rows.getRuns()).containsExactly(new Run(0, 0, 8, 1));
+    }
+
+    @Test
+    void readsEachEntryInOneShardWhenFilesMoveToALargeManifest() throws IOException {
+        appendFile(0, 1);
+        appendFile(1, 2);
+        AppendFiles append = table.newFastAppend();
+        for (int offset = 2; offset < 110; offset++) {
+            append.appendFile(writeFile(offset, offset + 1));
+        }
+        append.commit();
+        table.rewriteManifests().clusterBy(file -> 0).commit();
+        List<TableReader> shards = IntStream.range(0, 3)
+                .mapToObj(index -> new TableReader(access, load.table(), List.of(load), new Shard(index, 3)))
+                .toList();
+        assertThat(recorder.pollSnapshots())
+                .map(snapshot -> {
+                    var rows = new OffsetCounts();
+                    for (TableReader shard : shards) {
+                        shard.scanNextSnapshot(snapshot).rows().values().forEach(runs -> rows.addRuns(runs, 1));
+                    }
+                    return rows.getRuns();
+                })
+                .containsExactly(
+                        List.of(new Run(0, 0, 1, 1)),
+                        List.of(new Run(0, 1, 2, 1)),
+                        List.of(new Run(0, 2, 110, 1)),
+                        List.of());
     }
 
     @Test

@@ -77,7 +77,10 @@ final class HistoryFile implements AutoCloseable {
     }
 
     private static void writeRound(JsonGenerator json, RoundId round) throws IOException {
-        json.writeStringField("round", round.getClusterUuid() + "/" + round.getTerm() + "/" + round.getNumber());
+        json.writeStringField(
+                "round",
+                round.getClusterUuid() + "/" + round.getTerm() + "/" + round.getNumber() + "/"
+                        + round.getIncarnation());
     }
 
     private static <T> void writeNumbers(JsonGenerator json, String name, List<T> elements, ToLongFunction<T> getter)

@@ -59,12 +59,12 @@ class HistoryFileTest {
                     {"type":"start","version":1,"pid":%d}
                     {"type":"refusal","code":"REFUSAL_CODE_SURPLUS"}
                     {"type":"join","sequence":4}
-                    {"type":"align","job_uuid":"job-uuid","round":"cluster/2/3","sequence":4,"resume_epoch":5,\
+                    {"type":"align","job_uuid":"job-uuid","round":"cluster/2/3/a","sequence":4,"resume_epoch":5,\
                     "slices":[7],"offsets":[10]}
                     {"type":"read","slice":7,"offset":10}
-                    {"type":"report","round":"cluster/2/3","epoch":5,"scheduled_close_ms":1234,"slices":[7],\
+                    {"type":"report","round":"cluster/2/3/a","epoch":5,"scheduled_close_ms":1234,"slices":[7],\
                     "start_offsets":[10],"end_offsets":[12],"log_bytes":99}
-                    {"type":"saved","round":"cluster/2/3","epoch":5,"slices":[7],"end_offsets":[12]}
+                    {"type":"saved","round":"cluster/2/3/a","epoch":5,"slices":[7],"end_offsets":[12]}
                     """.formatted(ProcessHandle.current().pid()));
         }
     }

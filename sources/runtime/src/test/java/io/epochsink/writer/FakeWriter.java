@@ -31,6 +31,7 @@ public final class FakeWriter implements Writer {
                 .setClusterUuid("cluster")
                 .setTerm(2)
                 .setNumber(3)
+                .setIncarnation("a")
                 .build();
         return new Assignment("job-uuid", round, 4, spec, layout, jobSlices, 5, 0, writers, offsets, writers);
     }

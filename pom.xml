@@ -34,6 +34,7 @@
     <module>cli</module>
     <module>dist</module>
     <module>examples/parcel-scans</module>
+    <module>testing/system-tests</module>
     <module>testing/interop-tests</module>
   </modules>
 

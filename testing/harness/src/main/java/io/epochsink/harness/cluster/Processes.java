@@ -1,6 +1,7 @@
 package io.epochsink.harness.cluster;
 
 import com.google.common.base.Splitter;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,8 +30,9 @@ public final class Processes {
         return command;
     }
 
-    /** Runs the launcher to its end, and throws {@link IOException} with its output if it fails. */
-    public static void runLauncher(String... arguments) throws IOException {
+    /** Runs the launcher and returns its output, or throws {@link IOException} with that output if it fails. */
+    @CanIgnoreReturnValue
+    public static String runLauncher(String... arguments) throws IOException {
         Process process = new ProcessBuilder(createLauncherCommand(arguments))
                 .redirectErrorStream(true)
                 .start();
@@ -38,6 +40,7 @@ public final class Processes {
         if (process.onExit().join().exitValue() != 0) {
             throw new IOException(List.of(arguments) + " failed: " + output);
         }
+        return output;
     }
 
     /** Runs {@code command} when this JVM exits, by SIGKILL too. Destroying the returned process cancels that. */
@@ -81,7 +84,7 @@ public final class Processes {
     }
 
     /** Returns false for a zombie too, which a container without an init process never reaps. */
-    static boolean isRunning(ProcessHandle process) {
+    public static boolean isRunning(ProcessHandle process) {
         if (!process.isAlive() || !HAS_PROC) {
             return process.isAlive();
         }

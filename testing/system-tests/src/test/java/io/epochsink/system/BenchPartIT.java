@@ -1,0 +1,87 @@
+package io.epochsink.system;
+
+import static io.epochsink.harness.cluster.Processes.runLauncher;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.harness.cluster.ClusterOptions;
+import io.epochsink.harness.cluster.ClusterPlanner;
+import io.epochsink.harness.cluster.LocalCluster;
+import io.epochsink.harness.cluster.PortAllocator;
+import io.epochsink.harness.cluster.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands of a run across machines, on one machine. */
+class BenchPartIT {
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    @Test
+    void verifiesEveryRecordInShards() throws IOException {
+        String scenario =
+                Files.writeString(directory.resolve("small.yaml"), """
+                duration: 4s
+                start_delay: 2s
+                cluster: {writer_processes: 1}
+                jobs: {writers: 4, slices: 8}
+                load: {events_per_second: 500}
+                """).toString();
+        assertThat(runLauncher("bench-part", "describe", scenario)).contains("w0 --job job00=4");
+        var options = new ClusterOptions(
+                directory,
+                1,
+                1,
+                Map.of("job00", 4),
+                ClusterOptions.Placement.SPREAD,
+                Map.of(),
+                Map.of(),
+                /* recordsHistory= */ true,
+                /* proxied= */ false);
+        LocalCluster cluster = LocalCluster.createCluster(options, new PortAllocator(directory, Map.of()));
+        String coordinators =
+                "--coordinators=" + cluster.getFile().coordinators().get(0);
+        String catalog = formatOption("catalog-properties", "catalog.properties");
+        String plan = formatOption("plan", "plan.json");
+        String record = formatOption("record", "record.json");
+        try {
+            for (Role role : Role.values()) {
+                cluster.startProcesses(role);
+            }
+            runLauncher("bench-part", "plan", scenario, formatOption("output", "plan.json"));
+            runLauncher("bench-part", "submit", plan, coordinators);
+            runLauncher("bench-part", "record", plan, coordinators, catalog, formatOption("output", "record.json"));
+            for (int index = 0; index < 2; index++) {
+                runLauncher(
+                        "bench-part",
+                        "scan",
+                        plan,
+                        record,
+                        catalog,
+                        "--shard-count=2",
+                        "--shard-index=" + index,
+                        formatOption("output", index + ".gz"));
+            }
+        } finally {
+            cluster.stopProcesses();
+        }
+        assertThat(runLauncher(
+                        "bench-part",
+                        "report",
+                        plan,
+                        record,
+                        "--histories=" + ClusterPlanner.getHistoryFile(directory, "w0"),
+                        formatOption("scans", "0.gz"),
+                        formatOption("scans", "1.gz")))
+                .containsPattern("([1-9]\\d+) sent, \\1 in the table")
+                .containsPattern("violations +0");
+    }
+
+    private String formatOption(String name, String fileName) {
+        return "--" + name + "=" + directory.resolve(fileName);
+    }
+}

@@ -1,0 +1,186 @@
+package io.epochsink.system;
+
+import static io.epochsink.harness.cluster.Processes.isRunning;
+import static io.epochsink.harness.cluster.Processes.runLauncher;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.epochsink.harness.reader.TableAccess;
+import io.epochsink.harness.util.Json;
+import io.epochsink.tablesim.api.Latency;
+import io.epochsink.tablesim.api.TableSimClient;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.data.IcebergGenerics;
+
+/** A cluster of JSON Lines jobs, used as a user would: through the commands and cluster.json. */
+final class TestCluster implements AutoCloseable {
+    static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    private final Path directory;
+    private final Map<String, List<String>> appendedValues = new HashMap<>();
+    private final Map<String, ProcessHandle> restartedProcesses = new HashMap<>();
+    private JsonNode description;
+    private TableAccess tables;
+
+    TestCluster(Path directory) {
+        this.directory = directory;
+    }
+
+    /** Starts jobs that write to the tables "test.JOB", each with {@code writerCount} writers and files. */
+    void startJobs(int writerCount, String... jobs) throws IOException {
+        List<String> arguments = new ArrayList<>();
+        for (String job : jobs) {
+            Files.createDirectories(directory.resolve(job));
+            for (int slice = 0; slice < writerCount; slice++) {
+                appendRows(job, slice, "first", 200);
+            }
+            Files.writeString(getJobFile(job), """
+                    name: %s
+                    table: test.%s
+                    columns: {value: string}
+                    writers: %d
+                    epoch_interval: 200ms
+                    source: {type: jsonl, path: %s}
+                    """.formatted(job, job, writerCount, job));
+            arguments.add("--job=" + getJobFile(job));
+        }
+        runClusterUp(arguments);
+        Map<String, String> catalog = new HashMap<>();
+        description
+                .get("catalog")
+                .properties()
+                .forEach(entry -> catalog.put(entry.getKey(), entry.getValue().asText()));
+        tables = new TableAccess(catalog, 1);
+        for (String job : jobs) {
+            waitForExactRows(job);
+        }
+    }
+
+    void runClusterUp(List<String> extraArguments) throws IOException {
+        List<String> arguments = new ArrayList<>(List.of("cluster", "up", "--dir=" + getClusterDirectory()));
+        arguments.addAll(extraArguments);
+        runLauncher(arguments.toArray(String[]::new));
+        description = Json.readFile(getClusterDirectory().resolve("cluster.json"), JsonNode.class);
+        restartedProcesses.clear();
+        getSimulator().updateSettings(settings -> settings.withCommitLatency(Latency.NONE));
+    }
+
+    String runClusterDown() throws IOException {
+        return runLauncher("cluster", "down", "--dir=" + getClusterDirectory());
+    }
+
+    void submitJob(String job) throws IOException {
+        runLauncher("job", "submit", getJobFile(job).toString(), getCoordinatorsArgument());
+    }
+
+    JsonNode getJobStatus(String job) throws IOException {
+        return Json.MAPPER.readTree(runLauncher("job", "status", job, "--json", getCoordinatorsArgument()));
+    }
+
+    /** Appends, in one write, rows with the values "PREFIX-SLICE-INDEX". */
+    void appendRows(String job, int slice, String prefix, int rowCount) throws IOException {
+        var text = new StringBuilder();
+        for (int index = 0; index < rowCount; index++) {
+            String value = prefix + "-" + slice + "-" + index;
+            appendedValues.computeIfAbsent(job, unused -> new ArrayList<>()).add(value);
+            text.append("{\"value\": \"").append(value).append("\"}\n");
+        }
+        Files.writeString(getSourceFile(job, slice), text, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+    }
+
+    /** Waits until the job has saved as many rows as were appended, and asserts that the table has each once. */
+    void waitForExactRows(String job) throws IOException {
+        List<String> expected = appendedValues.get(job);
+        await().atMost(TIMEOUT).ignoreException(IOException.class).untilAsserted(() -> {
+            JsonNode status = getJobStatus(job);
+            assertThat(status.get("saved_row_count").asLong()).as("%s", status).isGreaterThanOrEqualTo(expected.size());
+        });
+        assertThat(readValues(job)).containsExactlyInAnyOrderElementsOf(expected);
+    }
+
+    List<String> readValues(String job) throws IOException {
+        List<String> values = new ArrayList<>();
+        try (var rows = IcebergGenerics.read(tables.loadTable("test." + job)).build()) {
+            rows.forEach(row -> values.add((String) row.getField("value")));
+        }
+        return values;
+    }
+
+    void killProcess(String id) {
+        ProcessHandle process = restartedProcesses.containsKey(id)
+                ? restartedProcesses.get(id)
+                : ProcessHandle.of(getProcessEntry(id).get("pid").asLong()).orElseThrow();
+        process.destroyForcibly();
+        await().atMost(TIMEOUT).until(() -> !isRunning(process));
+    }
+
+    /** Runs the process's command from cluster.json. */
+    void restartProcess(String id) throws IOException {
+        JsonNode entry = getProcessEntry(id);
+        Process process = new ProcessBuilder(
+                        entry.get("command").valueStream().map(JsonNode::asText).toList())
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        Path.of(entry.get("log_file").asText()).toFile()))
+                .start();
+        restartedProcesses.put(id, process.toHandle());
+    }
+
+    Path getDataDirectory(String id) {
+        return Path.of(getProcessEntry(id).get("data_directory").asText());
+    }
+
+    Path getSourceFile(String job, int slice) {
+        return directory.resolve(job).resolve(slice + ".jsonl");
+    }
+
+    TableAccess getTables() {
+        return tables;
+    }
+
+    TableSimClient getSimulator() {
+        return new TableSimClient(
+                URI.create(description.get("catalog").get("uri").asText()));
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (Files.exists(getClusterDirectory().resolve("cluster.json"))) {
+            runClusterDown();
+        }
+        if (tables != null) {
+            tables.close();
+        }
+    }
+
+    private JsonNode getProcessEntry(String id) {
+        return description
+                .get("processes")
+                .valueStream()
+                .filter(entry -> entry.get("id").asText().equals(id))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private String getCoordinatorsArgument() {
+        return "--coordinators=" + description.get("coordinators").get(0).asText();
+    }
+
+    private Path getJobFile(String job) {
+        return directory.resolve(job + ".yaml");
+    }
+
+    private Path getClusterDirectory() {
+        return directory.resolve("cluster");
+    }
+}

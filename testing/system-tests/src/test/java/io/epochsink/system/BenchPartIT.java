@@ -2,6 +2,7 @@ package io.epochsink.system;
 
 import static io.epochsink.harness.cluster.Processes.runLauncher;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsink.harness.cluster.ClusterOptions;
 import io.epochsink.harness.cluster.ClusterPlanner;
@@ -69,16 +70,22 @@ class BenchPartIT {
         } finally {
             cluster.stopProcesses();
         }
-        assertThat(runLauncher(
-                        "bench-part",
-                        "report",
-                        plan,
-                        record,
-                        "--histories=" + ClusterPlanner.getHistoryFile(directory, "w0"),
-                        formatOption("scans", "0.gz"),
-                        formatOption("scans", "1.gz")))
+        assertThat(runReport(ClusterPlanner.getHistoryFile(directory, "w0")))
                 .containsPattern("([1-9]\\d+) sent, \\1 in the table")
                 .containsPattern("violations +0");
+        assertThatThrownBy(() -> runReport(Files.createFile(directory.resolve("empty.jsonl"))))
+                .hasMessageContaining("VIOLATION P2 job00");
+    }
+
+    private String runReport(Path historyFile) throws IOException {
+        return runLauncher(
+                "bench-part",
+                "report",
+                formatOption("plan", "plan.json"),
+                formatOption("record", "record.json"),
+                "--histories=" + historyFile,
+                formatOption("scans", "0.gz"),
+                formatOption("scans", "1.gz"));
     }
 
     private String formatOption(String name, String fileName) {

@@ -68,6 +68,21 @@ class RecoveryIT {
     }
 
     @Test
+    void refusesAWriterThatJoinsOutsideARound() throws Exception {
+        cluster.startJobs(1, JOB);
+        Path historyFile = Files.createFile(directory.resolve("late.jsonl"));
+        Process lateWriter = cluster.startExtraWriter(JOB, historyFile);
+        try {
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> assertThat(historyFile).content().contains("NO_OPEN_ROUND"));
+        } finally {
+            lateWriter.destroyForcibly().waitFor();
+        }
+        cluster.appendRows(JOB, 0, "later", 50);
+        cluster.waitForExactRows(JOB);
+    }
+
+    @Test
     void replaysAnIntactLogWithoutReadingTheSourceAgain() throws Exception {
         cluster.startJobs(1, JOB);
         try (FaultHandle hold =

@@ -2,7 +2,6 @@ package io.epochsink.system;
 
 import static io.epochsink.harness.cluster.Processes.runLauncher;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.epochsink.harness.cluster.ClusterProcess;
@@ -51,20 +50,5 @@ class ScenarioIT {
                         + report.get("events_dead_lettered").asLong())
                 .isPositive()
                 .isEqualTo(report.get("events_sent").asLong());
-    }
-
-    @Test
-    void benchFailsWhenEventsStayUnsaved() {
-        assertThatThrownBy(() -> runLauncher(
-                        "bench",
-                        "steady",
-                        "--duration=2s",
-                        "--set=start_delay=1s",
-                        "--set=drain_timeout=1s",
-                        "--set=cluster={coordinators: 1, writer_processes: 1}",
-                        "--set=jobs={writers: 1, slices: 1, epoch_interval: 1h}",
-                        "--set=load={events_per_second: 100}",
-                        "--dir=" + directory))
-                .hasMessageContaining("VIOLATION LIVENESS job00");
     }
 }

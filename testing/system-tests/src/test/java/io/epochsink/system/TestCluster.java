@@ -1,5 +1,6 @@
 package io.epochsink.system;
 
+import static io.epochsink.harness.cluster.Processes.createLauncherCommand;
 import static io.epochsink.harness.cluster.Processes.isRunning;
 import static io.epochsink.harness.cluster.Processes.runLauncher;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -134,6 +135,20 @@ final class TestCluster implements AutoCloseable {
                         Path.of(entry.get("log_file").asText()).toFile()))
                 .start();
         restartedProcesses.put(id, process.toHandle());
+    }
+
+    Process startExtraWriter(String job, Path historyFile) throws IOException {
+        return new ProcessBuilder(createLauncherCommand(
+                        "writer",
+                        "--id=extra",
+                        "--job=" + job + "=1",
+                        getCoordinatorsArgument(),
+                        "--data-directory=" + directory.resolve("extra"),
+                        "--catalog-properties=" + getClusterDirectory().resolve("catalog.properties"),
+                        "--history-file=" + historyFile))
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve("extra.log").toFile())
+                .start();
     }
 
     Path getDataDirectory(String id) {

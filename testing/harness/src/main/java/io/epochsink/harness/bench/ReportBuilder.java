@@ -59,7 +59,7 @@ public final class ReportBuilder {
 
     public Report buildReport(Duration maxClockSkew) {
         List<Violation> violations = new ArrayList<>(Checker.checkHistory(
-                history, new Checker.Limits(maxClockSkew, scenario.cluster().maxLogBytes())));
+                history, new Checker.Limits(maxClockSkew, scenario.cluster().maxLogBytes(), recording.endMicros())));
         violations.addAll(recording.violations());
         Map<String, RecordedSnapshot> lastSnapshots = new TreeMap<>();
         recording.snapshots().forEach(snapshot -> lastSnapshots.put(snapshot.table(), snapshot));

@@ -13,8 +13,9 @@ public final class Checker {
      *
      * @param maxClockSkew between the machines that recorded the histories; zero on one machine
      * @param maxLogBytes of one writer
+     * @param endMicros when the catalog's history ends; what writers were told later cannot be compared with it
      */
-    public record Limits(Duration maxClockSkew, long maxLogBytes) {}
+    public record Limits(Duration maxClockSkew, long maxLogBytes, long endMicros) {}
 
     private Checker() {}
 
@@ -26,7 +27,7 @@ public final class Checker {
             new ContentCheck(history, table, violations).checkObservations();
         });
         history.jobs().parallelStream().forEach(job -> {
-            var epochCheck = new EpochCheck(job, skewMicros, violations);
+            var epochCheck = new EpochCheck(job, skewMicros, limits.endMicros(), violations);
             epochCheck.checkAcknowledgements();
             epochCheck.checkOwnership();
             epochCheck.checkResumption();

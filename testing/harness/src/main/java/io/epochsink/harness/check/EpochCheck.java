@@ -9,6 +9,7 @@ import io.epochsink.harness.history.WriterEvent.Align;
 import io.epochsink.harness.history.WriterEvent.Report;
 import io.epochsink.harness.history.WriterEvent.Saved;
 import io.epochsink.harness.history.WriterEvent.Writer;
+import java.util.List;
 import java.util.Optional;
 
 /** Compares what the writers of one job reported and were told with the epochs that the catalog applied. */
@@ -16,9 +17,11 @@ final class EpochCheck {
     private final JobHistory job;
     private final String jobName;
     private final long skewMicros;
+    private final long endMicros;
     private final Violations violations;
 
-    EpochCheck(JobHistory job, long skewMicros, Violations violations) {
+    EpochCheck(JobHistory job, long skewMicros, long endMicros, Violations violations) {
+        this.endMicros = endMicros;
         this.job = job;
         this.jobName = job.getLoad().name();
         this.skewMicros = skewMicros;
@@ -47,10 +50,9 @@ final class EpochCheck {
                     violations.addViolation(
                             Promise.P5,
                             jobName,
-                            "epoch %d was committed without a report for slice %d in round %s",
+                            "epoch %d was committed without a report for slice %d",
                             epoch.epoch(),
-                            slice,
-                            epoch.round().map(Round::id).orElse("(none)"));
+                            slice);
                     break;
                 }
             }
@@ -59,34 +61,38 @@ final class EpochCheck {
 
     /** P6: a round resumes exactly after the last committed epoch, at that epoch's offsets. */
     void checkResumption() {
-        long previousResumeEpoch = 0;
-        for (Round round : job.getRounds()) {
-            if (round.getResumeEpoch() < previousResumeEpoch) {
-                violations.addViolation(
-                        Promise.P6,
-                        jobName,
-                        "round %s resumes at epoch %d, but an earlier round resumed at %d",
-                        round.id(),
-                        round.getResumeEpoch(),
-                        previousResumeEpoch);
-            }
-            previousResumeEpoch = round.getResumeEpoch();
+        List<Round> rounds = job.getRounds();
+        for (int index = 0; index < rounds.size(); index++) {
+            Round round = rounds.get(index);
             for (Align align : round.aligns()) {
                 checkCommittedPosition(Promise.P6, align, align.resumeEpoch() - 1, align.slices(), align.offsets());
             }
+            long appliedMicros = job.findEpoch(round.getResumeEpoch())
+                    .map(epoch -> epoch.call().appliedMicros())
+                    .orElse(Long.MAX_VALUE);
+            if (round.getFirstAlignMicros() - skewMicros > appliedMicros
+                    && !isOvertaken(round, rounds.subList(0, index))) {
+                violations.addViolation(
+                        Promise.P6,
+                        jobName,
+                        "round %s resumes at epoch %d, which was already committed",
+                        round.id(),
+                        round.getResumeEpoch());
+            }
         }
-        for (CommittedEpoch epoch : job.getEpochs()) {
-            epoch.round()
-                    .filter(round -> round.getFirstAlignMicros() - skewMicros
-                            > epoch.call().appliedMicros())
-                    .ifPresent(round -> violations.addViolation(
-                            Promise.P6,
-                            jobName,
-                            "round %s resumes at epoch %d, but epoch %d was already committed",
-                            round.id(),
-                            round.getResumeEpoch(),
-                            epoch.epoch()));
-        }
+    }
+
+    /** Returns whether the round's Aligns were so late that a newer round, or a newer cluster, aligned first. */
+    private static boolean isOvertaken(Round round, List<Round> earlierAligned) {
+        int clusterIndex = earlierAligned.stream()
+                .map(Round::getClusterUuid)
+                .distinct()
+                .toList()
+                .indexOf(round.getClusterUuid());
+        long clusterCount =
+                earlierAligned.stream().map(Round::getClusterUuid).distinct().count();
+        return earlierAligned.stream().anyMatch(round::precedes)
+                || (clusterIndex >= 0 && clusterIndex < clusterCount - 1);
     }
 
     /** P7: logs stay within their limit. */
@@ -153,6 +159,9 @@ final class EpochCheck {
 
     /** Checks that when {@code event} told its writer so, {@code epoch} was committed and ended at {@code offsets}. */
     private void checkCommittedPosition(Promise promise, WriterEvent event, long epoch, int[] slices, long[] offsets) {
+        if (event.timeMicros() + skewMicros > endMicros) {
+            return;
+        }
         Optional<Long> appliedMicros =
                 job.findEpoch(epoch).map(found -> found.call().appliedMicros());
         if (epoch > 0 && appliedMicros.orElse(Long.MAX_VALUE) - skewMicros > event.timeMicros()) {

@@ -2,6 +2,7 @@ package io.epochsink.harness.history;
 
 import io.epochsink.harness.history.WriterEvent.Align;
 import io.epochsink.harness.history.WriterEvent.Report;
+import io.epochsink.harness.history.WriterEvent.Saved;
 import io.epochsink.harness.load.JobLoad;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,20 +18,17 @@ public final class JobHistory {
     private final List<WriterEvent> events;
     private final List<CommitCall> calls;
     private final List<Round> rounds;
+    private final Map<String, Long> lastSavedEpochs;
     private final TreeMap<Long, CommittedEpoch> epochs = new TreeMap<>();
 
     /**
      * An epoch that the catalog applied.
      *
-     * @param round the last round that resumed at or before the epoch, which is the only one that may have made it
-     * @param reports that round's reports of the epoch
+     * @param reports those of the round that made the epoch
      * @param endOffsets by slice
      */
     @SuppressWarnings("ArrayRecordComponent") // Epochs are never compared.
-    public record CommittedEpoch(
-            long epoch, CommitCall call, Optional<Round> round, List<Report> reports, long[] endOffsets) {}
-
-    private record RoundEpoch(String round, long epoch) {}
+    public record CommittedEpoch(long epoch, CommitCall call, List<Report> reports, long[] endOffsets) {}
 
     /**
      * Joins the histories.
@@ -43,11 +41,14 @@ public final class JobHistory {
         this.events = events;
         this.calls = calls;
         this.rounds = Round.groupAligns(getEvents(Align.class));
-        Map<RoundEpoch, List<Report>> reports = getEvents(Report.class).stream()
-                .collect(Collectors.groupingBy(report -> new RoundEpoch(report.round(), report.epoch())));
+        this.lastSavedEpochs =
+                getEvents(Saved.class).stream().collect(Collectors.toMap(Saved::round, Saved::epoch, Math::max));
+        Map<Long, List<Report>> reports =
+                getEvents(Report.class).stream().collect(Collectors.groupingBy(Report::epoch));
         for (CommitCall call : selectAppliedCalls(calls)) {
             for (CommitCall.Snapshot snapshot : call.snapshots()) {
-                snapshot.findEpoch(load.name()).ifPresent(epoch -> addEpoch(epoch, call, reports));
+                snapshot.findEpoch(load.name())
+                        .ifPresent(epoch -> addEpoch(epoch, call, reports.getOrDefault(epoch, List.of())));
             }
         }
     }
@@ -94,25 +95,38 @@ public final class JobHistory {
         return entry == null ? new long[load.getSliceCount()] : entry.getValue().endOffsets();
     }
 
-    private void addEpoch(long epoch, CommitCall call, Map<RoundEpoch, List<Report>> reportsByEpoch) {
-        Optional<Round> round = findRound(epoch);
-        List<Report> reports = round.map(found -> reportsByEpoch.get(new RoundEpoch(found.id(), epoch)))
-                .orElse(List.of());
+    private void addEpoch(long epoch, CommitCall call, List<Report> reportsOfAllRounds) {
+        List<Report> reports = selectCommittedReports(epoch, call, reportsOfAllRounds);
         long[] endOffsets = getEndOffsets(epoch - 1).clone();
         for (Report report : reports) {
             for (int index = 0; index < report.slices().length; index++) {
                 endOffsets[report.slices()[index]] = report.endOffsets()[index];
             }
         }
-        epochs.putIfAbsent(epoch, new CommittedEpoch(epoch, call, round, reports, endOffsets));
+        epochs.putIfAbsent(epoch, new CommittedEpoch(epoch, call, reports, endOffsets));
     }
 
-    private Optional<Round> findRound(long epoch) {
-        for (int index = rounds.size() - 1; index >= 0; index--) {
-            if (rounds.get(index).getResumeEpoch() <= epoch) {
-                return Optional.of(rounds.get(index));
-            }
-        }
-        return Optional.empty();
+    /**
+     * Several rounds may have reported an epoch. It came from the one whose writers were told that it is saved, or else
+     * from the last that reported it completely before it was applied. Round ids cannot decide, because terms repeat
+     * after all nodes are restored from old disks. A wrong choice cannot hide a violation, since the reader's rows must
+     * match the chosen ranges.
+     */
+    private List<Report> selectCommittedReports(long epoch, CommitCall call, List<Report> reportsOfAllRounds) {
+        return reportsOfAllRounds.stream().collect(Collectors.groupingBy(Report::round)).values().stream()
+                .max(Comparator.<List<Report>, Boolean>comparing(reports ->
+                                lastSavedEpochs.getOrDefault(reports.get(0).round(), 0L) >= epoch)
+                        .thenComparing(reports -> isComplete(reports, call.appliedMicros()))
+                        .thenComparing(reports -> isComplete(reports, CommitCall.NEVER))
+                        .thenComparing(reports -> reports.get(0).timeMicros()))
+                .orElse(List.of());
+    }
+
+    private boolean isComplete(List<Report> reports, long byMicros) {
+        return reports.stream()
+                        .filter(report -> report.timeMicros() <= byMicros)
+                        .mapToInt(report -> report.slices().length)
+                        .sum()
+                >= load.getSliceCount();
     }
 }

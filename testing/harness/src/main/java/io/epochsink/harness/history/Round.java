@@ -11,7 +11,7 @@ import java.util.Map;
 /**
  * An alignment round, as its members saw it.
  *
- * @param id "CLUSTER_UUID/TERM/NUMBER"
+ * @param id unique, and starts with "CLUSTER_UUID/TERM/NUMBER"
  * @param aligns in order of time; never empty
  */
 public record Round(String id, List<Align> aligns) {
@@ -23,7 +23,20 @@ public record Round(String id, List<Align> aligns) {
         return aligns.get(0).timeMicros();
     }
 
-    /** Returns the rounds in the order of their opening. Arrival times would not do: an Align can be very late. */
+    /** Returns whether this round has a lower term or number than {@code other}, in the same cluster. */
+    public boolean precedes(Round other) {
+        return getIdPart(0).equals(other.getIdPart(0))
+                && Comparator.<Round>comparingLong(round -> Long.parseLong(round.getIdPart(1)))
+                                .thenComparingLong(round -> Long.parseLong(round.getIdPart(2)))
+                                .compare(this, other)
+                        < 0;
+    }
+
+    public String getClusterUuid() {
+        return getIdPart(0);
+    }
+
+    /** Returns the rounds in the order of their first Align. */
     static List<Round> groupAligns(List<Align> aligns) {
         Map<String, Round> rounds = new LinkedHashMap<>();
         for (Align align : aligns) {
@@ -31,15 +44,7 @@ public record Round(String id, List<Align> aligns) {
                     .aligns()
                     .add(align);
         }
-        List<String> clusters = rounds.values().stream()
-                .map(round -> round.getIdPart(0))
-                .distinct()
-                .toList();
-        return rounds.values().stream()
-                .sorted(Comparator.<Round>comparingInt(round -> clusters.indexOf(round.getIdPart(0)))
-                        .thenComparingLong(round -> Long.parseLong(round.getIdPart(1)))
-                        .thenComparingLong(round -> Long.parseLong(round.getIdPart(2))))
-                .toList();
+        return List.copyOf(rounds.values());
     }
 
     private String getIdPart(int index) {

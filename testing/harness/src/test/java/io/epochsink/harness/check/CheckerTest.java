@@ -29,7 +29,7 @@ class CheckerTest {
     private static final Writer THIRD_WRITER = new Writer("x-0", "x");
 
     private HistoryFixture run = new HistoryFixture();
-    private Checker.Limits limits = new Checker.Limits(Duration.ZERO, 1_000);
+    private Checker.Limits limits = new Checker.Limits(Duration.ZERO, 1_000, toMicros(10_000));
 
     @Test
     void acceptsACorrectHistory() {
@@ -57,6 +57,24 @@ class CheckerTest {
     }
 
     @Test
+    void ignoresTheReportsOfAnAbandonedRoundWithAHigherTerm() {
+        run.events.add(new Join(THIRD_WRITER, toMicros(-900), 1));
+        run.events.add(
+                new Align(THIRD_WRITER, toMicros(-800), "cluster/9/9", 1, 1, new int[] {0, 1}, new long[] {0, 0}));
+        run.events.add(new Report(
+                THIRD_WRITER,
+                toMicros(1_100),
+                "cluster/9/9",
+                1,
+                0,
+                new int[] {0, 1},
+                new long[] {0, 0},
+                new long[] {5, 5},
+                0));
+        assertThat(checkHistory()).isEmpty();
+    }
+
+    @Test
     void findsAnEarlyAcknowledgement() {
         run.events.add(run.createSaved(0, 2, 2_199));
         assertOnlyViolation(Promise.P1, "that epoch 2 is committed, but the catalog applied it at");
@@ -65,7 +83,7 @@ class CheckerTest {
     @Test
     void allowsForTheStatedClockSkew() {
         run.events.add(run.createSaved(0, 2, 2_199));
-        limits = new Checker.Limits(Duration.ofMillis(1), 1_000);
+        limits = new Checker.Limits(Duration.ofMillis(1), 1_000, toMicros(10_000));
         assertThat(checkHistory()).isEmpty();
     }
 
@@ -172,7 +190,7 @@ class CheckerTest {
     @Test
     void findsARoundThatReplaysACommittedEpoch() {
         run.addAdmission(WRITERS.get(0), 0, "cluster/2/2", 3, 3_500);
-        assertViolation(Promise.P6, "resumes at epoch 3, but epoch 3 was already committed");
+        assertViolation(Promise.P6, "resumes at epoch 3, which was already committed");
     }
 
     @Test
@@ -183,7 +201,7 @@ class CheckerTest {
 
     @Test
     void findsALogBeyondItsLimit() {
-        limits = new Checker.Limits(Duration.ZERO, 999);
+        limits = new Checker.Limits(Duration.ZERO, 999, toMicros(10_000));
         assertOnlyViolation(Promise.P7, "held 1000 bytes");
     }
 

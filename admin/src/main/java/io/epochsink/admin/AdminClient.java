@@ -130,8 +130,15 @@ public final class AdminClient implements AutoCloseable {
         alterJob(AlterJob.newBuilder().setJob(job).setDelete(getJobStatus(job).getJobUuid()));
     }
 
+    /** Returns the view of a node that has a quorum, or if no seed has one, the last known state of another. */
     public ClusterStatus getClusterStatus() {
-        return call(stub -> stub.getCluster(GetClusterRequest.getDefaultInstance()));
+        for (int attempt = 1; ; attempt++) {
+            ClusterStatus status = call(stub -> stub.getCluster(GetClusterRequest.getDefaultInstance()));
+            if (status.getHasQuorum() || attempt == caller.getAddressCount()) {
+                return status;
+            }
+            caller.preferNextAddress();
+        }
     }
 
     /** Moves a node's jobs and committers to other nodes and keeps new ones away, or ends that. */

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLException;
@@ -30,7 +31,7 @@ final class FailoverCaller implements AutoCloseable {
     private final List<String> addresses;
     private final TransportSecurity security;
     private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
-    private volatile int preferredIndex;
+    private final AtomicInteger preferredIndex = new AtomicInteger();
 
     FailoverCaller(List<String> addresses, TransportSecurity security) {
         checkArgument(!addresses.isEmpty(), "at least one coordinator address is required");
@@ -48,7 +49,7 @@ final class FailoverCaller implements AutoCloseable {
         Map<String, String> failures = new LinkedHashMap<>();
         Duration retryDelay = MIN_RETRY_DELAY;
         while (true) {
-            int firstIndex = preferredIndex;
+            int firstIndex = preferredIndex.get();
             int handshakeFailureCount = 0;
             for (int offset = 0; offset < addresses.size(); offset++) {
                 Duration remaining = Duration.ofNanos(deadlineNanos - System.nanoTime());
@@ -62,7 +63,7 @@ final class FailoverCaller implements AutoCloseable {
                 String address = addresses.get(index);
                 try {
                     T result = method.apply(createStub(address, Comparators.min(remaining, attemptTimeout)));
-                    preferredIndex = index;
+                    preferredIndex.set(index);
                     return result;
                 } catch (StatusRuntimeException error) {
                     recordFailure(address, error.getStatus(), failures);
@@ -75,8 +76,17 @@ final class FailoverCaller implements AutoCloseable {
             }
             attemptTimeout = Comparators.min(timeout, attemptTimeout.multipliedBy(2));
             Uninterruptibles.sleepUninterruptibly(retryDelay);
- retryDelay = Comparators.min(MAX_RETRY_DELAY, retryDelay.multipliedBy(2));
+            retryDelay = Comparators.min(MAX_RETRY_DELAY, retryDelay.multipliedBy(2));
         }
+    }
+
+    int getAddressCount() {
+        return addresses.size();
+    }
+
+    /** Starts the next call at the address after the one that answered last. */
+    void preferNextAddress() {
+        preferredIndex.updateAndGet(index -> (index + 1) % addresses.size());
     }
 
     @Override

@@ -50,8 +50,12 @@ record YamlValue(String fileName, int line, String keyPath, Node node) {
                     .orElseThrow(() -> new InvalidJobFileException(fileName + ": the file is empty"));
             return new YamlValue(fileName, getLine(root.getStartMark()), "", root);
         } catch (MarkedYamlEngineException error) {
-            throw new InvalidJobFileException(
-                    "%s:%d: invalid YAML: %s".formatted(fileName, getLine(error.getProblemMark()), error.getProblem()));
+            String hint = error.getProblem().startsWith("mapping values are not allowed")
+                    ? " (check the indentation, that an ordinary space follows each key's colon, and that a value"
+                            + " with ': ' is quoted)"
+                    : "";
+            throw new InvalidJobFileException("%s:%d: invalid YAML: %s%s"
+                    .formatted(fileName, getLine(error.getProblemMark()), error.getProblem(), hint));
         } catch (YamlEngineException error) {
             Throwable cause = error.getCause();
             throw new InvalidJobFileException(fileName + ": "

@@ -89,6 +89,11 @@ class ClusterOperationsTest {
     @Test
     void addsDrainsAndRemovesNodes() throws IOException {
         int index = servers.startAdditionalNode();
+        assertThat(servers.openClient(LOOPBACK_PLAINTEXT, index, 0)
+                        .getClusterStatus()
+                        .getAnsweredBy())
+                .as("a seed with a quorum is preferred to one without")
+                .isEqualTo("c0");
         client.addNode("c3", "127.0.0.1:" + servers.getPorts(index).raft(), /* listener= */ true);
         waitUntil(() -> findNode("c3")
                 .filter(node -> node.getLive() && node.getRaftRole().equals("listener"))

@@ -94,7 +94,7 @@ class SecurityTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"ADMIN", "MONITOR", "COORDINATOR"})
+    @EnumSource(names = "WRITER", mode = EnumSource.Mode.EXCLUDE)
     void otherRolesCannotWrite(Role role) throws Exception {
         try (TestStream stream = openStream(credentials.createSecurity(role))) {
             assertThat(stream.awaitClose().getCode()).isEqualTo(Status.Code.PERMISSION_DENIED);

@@ -1,0 +1,71 @@
+# Encoding small Parquet files
+
+## Problem
+
+One job writes 400 files a second, of about 83 rows and 7 KB each, on the commit's critical path. Iceberg's
+`Parquet.writeData` takes 6-9.5 ms per file, which alone is twice the whole CPU target. Writer JVMs also stay cold: a
+process with one writer runs the per-file code once a second.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Iceberg's writer | 6-9.5 ms per file, and Hadoop's jars |
+| parquet-java's low-level writer with Iceberg's value writers | 0.14-0.20 ms warm without decoding records, but 10-54 ms per file in a cold JVM's first minute, with the PUT |
+| Own column buffers, with parquet-format's Thrift classes for headers and footers (**chosen**) | 0.17 ms warm including the decoding of typed rows; 11 ms per file at one file a second, with the PUT and all JVM threads |
+
+The first two rows come from the prototypes that preceded the design, and were not measured again. Warm, the last two
+are alike. The own encoder was chosen for its short cold path, and because its page buffers are also what compaction
+needs (compaction-data-plane.md). The risk of writing a file format is covered by `RoundTripTest`: random nested schemas
+are read back by Iceberg's reader, and their statistics must equal those of Iceberg's writer.
+
+A record is decoded to an `Object[]` before any column sees it. Writing straight into the columns would save the boxing,
+but the partition, and so the file, is known only after decoding, and a bad record would need a rollback.
+
+## Measurements
+
+`StagingBenchmark` (writer tests), ten columns, JSON records of about 280 bytes, JDK 17. The machine had 32 virtual cores
+and a load average of 30 to 50, so only figures from the same line are comparable. C1 is the `writer` command's default.
+
+```sh
+java -XX:+UseSerialGC [-XX:TieredStopAtLevel=1] -cp CLASSES io.epochsink.writer.staging.StagingBenchmark encode ROW 20000
+```
+
+Each change by itself, in thousands of rows per second of one core, on files of 20,000 rows:
+
+| Change | Input | C1 before | C1 after | C2 before | C2 after |
+|---|---|---|---|---|---|
+| zstd level 1 instead of 3; the file is 0.3% smaller | typed | 396 | 519 | 629 | 781 |
+| `hour` and `day` by division instead of Iceberg's `java.time` code (median of 3) | typed | 469 | 565 | 756 | 858 |
+| Match the next JSON name against the next column's bytes (median of 3) | JSON | 200 | 227 | 405 | 466 |
+
+The first, single comparison of the `hour` change showed no gain under C1; three interleaved pairs did.
+
+| File of 83 rows | C1 | C2 |
+|---|---|---|
+| Typed rows, no compression | 165 us | 48 us |
+| Typed rows, zstd level 1 | 273 us | 173 us |
+| JSON, zstd level 1, before the name matching | 519 us | not measured |
+
+**Floor.** zstd builds its entropy tables once per page, so ten small pages cost 110-125 us whatever the Java code does.
+That is the floor for a compressed file, and C2 is within 1.5 times of it. A table with
+`write.parquet.compression-codec=uncompressed` avoids it, at 12.5 KB per file instead of 6.8 KB. On large files zstd
+takes 0.4-0.7 us of each row.
+
+From a cold start under C1, with uploads to the simulator (`StagingBenchmark paced`, JSON, 40 s):
+
+| Writers in the process | CPU per file, all threads | Encoder threads | Upload threads | Close to stored, p50 |
+|---|---|---|---|---|
+| 50 | 1.35 ms | 0.79 ms | 0.32 ms | 20 ms |
+| 1 | 11 ms, much of it JIT compilation | 2.5 ms | 1.9 ms | 7 ms |
+
+## Not done
+
+- **Dictionaries.** pyarrow rewrote a compacted file of 332,000 such rows with dictionaries and zstd level 3 in 16.76 MB
+  against our 16.94 MB. Low-cardinality columns shrink to a quarter or a half, so a table that consists of them would gain
+  more, and readers could skip row groups by dictionary.
+- **An own JSON parser.** JSON misses 500,000 rows a second per core. Its profile is flat: no method has more than 5%, and
+  most of the time is in Jackson, which converts bytes to characters that we convert back. A parser over bytes is the
+  next step; it was not worth giving up a well-tested library for 33,000 events a second.
+- **Decoding before the epoch closes** would take the encoder off the critical path, but it would hold every open epoch
+  in memory, and a rewind would have to discard it.

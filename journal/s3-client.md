@@ -1,0 +1,36 @@
+# The cost of a PUT
+
+## Problem
+
+With the encoder at under 1 ms per file, the AWS SDK became most of a writer's CPU time. A warm `putObject` takes
+0.3-0.5 ms, but writer JVMs run C1 and send between 1 and 50 requests a second.
+
+## Options
+
+Both are in the code; `s3.direct-requests-enabled=false` selects the SDK. `StagingBenchmark paced`, 30 s from a cold
+start, C1, no class-data archive, the simulator on loopback without latency, a machine with a load average near 29. CPU
+includes encoding, which is the same for both.
+
+| Client | Writers | CPU per file | Close to stored: first epoch, p50, max | RSS |
+|---|---|---|---|---|
+| SDK with the Apache 5 client | 50 | 5.04 ms | 1,429, 39, 99 ms | 145 MB |
+| Direct (**chosen**) | 50 | 1.66 ms | 364, 20, 44 ms | 105 MB |
+| SDK | 1 | 24.8 ms | 642, 15, 29 ms | 113 MB |
+| Direct | 1 | 13.6 ms | 244, 8, 18 ms | 87 MB |
+
+At 400 files a second the SDK would take 2.0 cores, more than the target for the whole system, and the direct path 0.66.
+
+The direct path is Signature Version 4 over Apache HttpCore's blocking connection. To keep it small and safe, it handles
+only success, `NoSuchKey` and transient errors. The SDK gets every other response, resolves credentials, regions and
+endpoints that the properties leave open, and serves every other operation. The signer is compared with the SDK's on
+random input, and runs against MinIO. It has not run against Amazon S3 itself.
+
+The body is protected by a signed CRC-32 instead of a signed SHA-256, because HotSpot's SHA intrinsics need C2. That
+choice was not measured by itself.
+
+## Threads
+
+Requests block, so 50 uploads with a latency of 30 ms need 50 threads, while a process with one writer should have one. A
+`ThreadPoolExecutor` with a queue cannot do both. A `ForkJoinPool` was tried first, and `ElasticThreadPool` replaced it at
+the same cost (1.33 and 1.35 ms per file): a fork-join pool does not promise a thread for each blocked task, and a hedge
+must never wait behind the request that it duplicates.

@@ -1,0 +1,154 @@
+package io.epochsink.coordinator.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.CoordinatorMessage;
+import io.epochsink.protocol.v1.Refusal;
+import io.epochsink.protocol.v1.RefusalCode;
+import io.epochsink.protocol.v1.Report;
+import io.epochsink.protocol.v1.WriterMessage;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class JobCoordinatorTest {
+    private final TestJob job = new TestJob();
+
+    @Test
+    void epochIsPreparedOnceEveryMemberHasReported() {
+        job.first.sendReport(job.first.createReport().setSourceTimeMicros(500));
+        assertThat(job.getJob().getPreparedList()).isEmpty();
+
+        job.second.sendReport(job.second.createReport().setSourceTimeMicros(300));
+
+        Checkpoint checkpoint = job.getJob().getPrepared(0).getCheckpoint();
+        assertThat(checkpoint.getEndOffsetsList()).containsExactly(15L, 15L, 15L, 15L);
+        assertThat(checkpoint.getTotalRowCount()).isEqualTo(40);
+        assertThat(checkpoint.getSourceTimeMicros()).isEqualTo(300);
+    }
+
+    @Test
+    void sourceTimeIsUnknownWhileOneSliceHasNoEventTime() {
+        job.first.sendReport(job.first.createReport().setSourceTimeMicros(500));
+        job.second.sendReport(job.second.createReport().setSourceTimeMicros(Long.MIN_VALUE));
+
+        assertThat(job.getJob().getPrepared(0).getCheckpoint().hasSourceTimeMicros())
+                .isFalse();
+    }
+
+    @Test
+    void joinOutsideARoundIsRefusedAndChangesNothing() {
+        TestJob.WriterProcess late = job.new WriterProcess("c");
+
+        late.sendJoin(1);
+
+        assertThat(late.received).hasSize(1);
+        assertThat(late.listRefusals().get(0).getCode()).isEqualTo(RefusalCode.REFUSAL_CODE_NO_OPEN_ROUND);
+        assertThat(late.listRefusals().get(0).getRetryDelayMs()).isPositive();
+        assertThat(job.getJob().getRound().getNumber()).isEqualTo(1);
+        assertThat(job.coordinator.getStatus().getStandbyCount()).isEqualTo(1);
+    }
+
+    @Test
+    void repeatedJoinAfterTheAlignDisturbsNobody() {
+        job.first.sendJoin(1);
+
+        assertThat(job.first.listRefusals())
+                .extracting(Refusal::getCode)
+                .containsExactly(RefusalCode.REFUSAL_CODE_LATE_JOIN);
+        assertThat(job.second.received).noneMatch(CoordinatorMessage::hasRoundOpened);
+        assertThat(job.coordinator.getStatus().getSessionCount()).isEqualTo(2);
+    }
+
+    @Test
+    void processCannotReportForAWriterOfAnother() {
+        job.first.sendReport(job.first.createReport());
+
+        job.first.sendReport(job.second.createReport());
+
+        assertThat(job.first.listRefusals())
+                .extracting(Refusal::getCode)
+                .containsExactly(RefusalCode.REFUSAL_CODE_WRONG_ROUND);
+        assertThat(job.getJob().getPreparedList()).isEmpty();
+    }
+
+    static Stream<Arguments> listDefects() {
+        return Stream.of(
+                createDefect("2 assigned slices", report -> report.removeRanges(1)),
+                createDefect(
+                        "of slice 0 is expected",
+                        report -> report.getRangesBuilder(0).setSlice(1)),
+                createDefect(
+                        "offset 0 of slice 0 is expected",
+                        report -> report.getRangesBuilder(0).setStartOffset(1)),
+                createDefect(
+                        "cannot hold 10 records",
+                        report -> report.getRangesBuilder(0).setEndOffset(9)),
+                createDefect(
+                        "cannot hold 10 records",
+                        report -> report.getRangesBuilder(0).setEndOffset(-1)),
+                createDefect("has not been closed", report -> report.setEpoch(2)),
+                createDefect("files have 0 rows", Report.Builder::clearFiles),
+                createDefect("is repeated", report -> report.addFiles(report.getFiles(0))),
+                createDefect(
+                        "not of the form", report -> report.getFilesBuilder(0).setName("../other/1.parquet")),
+                createDefect(
+                        "not of the form", report -> report.getFilesBuilder(0).setName("00/1-1-0-0-07.parquet")),
+                createDefect("size_bytes 0", report -> report.getFilesBuilder(0).setSizeBytes(0)));
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("listDefects")
+    void invalidReportIsRefusedAndEndsTheRound(String expectedReason, Consumer<Report.Builder> defect) {
+        Report.Builder report = job.first.createReport();
+        defect.accept(report);
+        job.second.sendReport(job.second.createReport());
+
+        job.first.sendReport(report);
+
+        assertThat(job.first.listRefusals().get(0).getCode()).isEqualTo(RefusalCode.REFUSAL_CODE_INVALID_MESSAGE);
+        assertThat(job.first.listRefusals().get(0).getReason()).contains(expectedReason);
+        assertThat(job.getJob().getPreparedList()).isEmpty();
+        assertThat(job.getJob().getRound().getNumber()).isEqualTo(2);
+    }
+
+    @Test
+    void corruptedReportIsRefusedOrStillCoversItsSlices() {
+        Random random = new Random(1);
+        int refusedCount = 0;
+        for (int attempt = 0; attempt < 5_000; attempt++) {
+            TestJob fuzzed = new TestJob();
+            fuzzed.second.sendReport(fuzzed.second.createReport());
+            byte[] bytes = WriterMessage.newBuilder()
+                    .setReport(fuzzed.first.createReport())
+                    .build()
+                    .toByteArray();
+            for (int count = random.nextInt(1, 4); count > 0; count--) {
+                bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+            }
+            try {
+                fuzzed.first.sendMessage(WriterMessage.parseFrom(bytes));
+            } catch (InvalidProtocolBufferException refusedByTheTransport) {
+                continue;
+            }
+            refusedCount += fuzzed.first.listRefusals().size();
+            fuzzed.getJob().getPreparedList().forEach(epoch -> {
+                assertThat(epoch.getCheckpoint().getTotalRowCount()).isEqualTo(40);
+                assertThat(epoch.getCheckpoint().getEndOffsetsList()).hasSize(4).allMatch(offset -> offset >= 10);
+            });
+        }
+
+        assertThat(refusedCount).isGreaterThan(500);
+    }
+
+    private static Arguments createDefect(String expectedReason, Consumer<Report.Builder> defect) {
+        return arguments(expectedReason, defect);
+    }
+}

@@ -1,0 +1,160 @@
+package io.epochsink.coordinator.job;
+
+import com.google.protobuf.ByteString;
+import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.coordinator.state.Transition;
+import io.epochsink.protocol.StagedFileNames;
+import io.epochsink.protocol.v1.Align;
+import io.epochsink.protocol.v1.ApplyResult;
+import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.CoordinatorMessage;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.Join;
+import io.epochsink.protocol.v1.LogRecord;
+import io.epochsink.protocol.v1.Ownership;
+import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.protocol.v1.Refusal;
+import io.epochsink.protocol.v1.Report;
+import io.epochsink.protocol.v1.SliceRange;
+import io.epochsink.protocol.v1.StagedFile;
+import io.epochsink.protocol.v1.WriterAssignment;
+import io.epochsink.protocol.v1.WriterMessage;
+import io.epochsink.table.api.CompletedEpoch;
+import io.epochsink.table.api.TableStore;
+import io.epochsink.table.api.Warehouse;
+import io.epochsink.testing.ManualEventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A job of four slices whose writers "a" and "b" are aligned, with epoch 1 closed. Nothing commits its epochs. */
+final class TestJob implements Warehouse {
+    /** A process with one writer. */
+    final class WriterProcess implements WriterStream {
+        final List<CoordinatorMessage> received = new ArrayList<>();
+        private final String writerId;
+
+        WriterProcess(String writerId) {
+            this.writerId = writerId;
+        }
+
+        @Override
+        public String getProcessId() {
+            return toString();
+        }
+
+        @Override
+        public String getDescription() {
+            return writerId;
+        }
+
+        @Override
+        public void send(CoordinatorMessage message) {
+            received.add(message);
+        }
+
+        void sendMessage(WriterMessage message) {
+            coordinator.onMessage(this, message);
+            loop.runDueTasks();
+        }
+
+        void sendJoin(long sequence) {
+            sendMessage(WriterMessage.newBuilder()
+                    .setJoin(Join.newBuilder().setWriterId(writerId).setSequence(sequence))
+                    .build());
+        }
+
+        void sendReport(Report.Builder report) {
+            sendMessage(WriterMessage.newBuilder().setReport(report).build());
+        }
+
+        /** Returns a valid report of epoch 1, with ten records of each slice in one file. */
+        Report.Builder createReport() {
+            Align align = received.stream()
+                    .filter(CoordinatorMessage::hasAlign)
+                    .findFirst()
+                    .orElseThrow()
+                    .getAlign();
+            WriterAssignment assignment = align.getAssignments(0);
+            Report.Builder report = Report.newBuilder()
+                    .setWriterId(writerId)
+                    .setRound(align.getRound())
+                    .setEpoch(1)
+                    .addFiles(StagedFile.newBuilder()
+                            .setName(
+                                    new StagedFileNames(align.getRound(), 1, assignment.getMemberIndex()).createName(7))
+                            .setSizeBytes(100)
+                            .setRowCount(10L * assignment.getSlicesCount()));
+            for (int slice : assignment.getSlicesList()) {
+                report.addRanges(
+                        SliceRange.newBuilder().setSlice(slice).setEndOffset(15).setRecordCount(10));
+            }
+            return report;
+        }
+
+        List<Refusal> listRefusals() {
+            return received.stream()
+                    .filter(CoordinatorMessage::hasRefusal)
+                    .map(CoordinatorMessage::getRefusal)
+                    .toList();
+        }
+    }
+
+    final ManualEventLoop loop = new ManualEventLoop();
+    final WriterProcess first = new WriterProcess("a");
+    final WriterProcess second = new WriterProcess("b");
+    private ClusterState state = ClusterTransitions.INITIAL_STATE.toBuilder()
+            .putJobs(
+                    "job",
+                    JobState.newBuilder()
+                            .setAdopted(true)
+                            .setOwner(Ownership.newBuilder().setTerm(1))
+                            .setSpec(JobSpec.newBuilder()
+                                    .setName("job")
+                                    .setWriterCount(2)
+                                    .setMinWriterCount(1)
+                                    .setFixedSliceCount(4)
+                                    .setEpochIntervalMs(1_000)
+                                    .setMaxSnapshotsPerRequest(1))
+                            .build())
+            .build();
+    final JobCoordinator coordinator = new JobCoordinator(
+            new JobEnvironment(loop, this::appendRecord, this, JobSettings.DEFAULTS, new JobObserver() {}),
+            "",
+            getJob());
+
+    TestJob() {
+        first.sendJoin(1);
+        second.sendJoin(1);
+    }
+
+    JobState getJob() {
+        return state.getJobsOrThrow("job");
+    }
+
+    @Override
+    public CompletableFuture<PreparedEpoch> writeEpoch(CompletedEpoch epoch) {
+        return CompletableFuture.completedFuture(PreparedEpoch.newBuilder()
+                .setCheckpoint(epoch.checkpoint().toBuilder().setDigest(ByteString.copyFromUtf8("digest")))
+                .setPreviousDigest(epoch.previous().getDigest())
+                .build());
+    }
+
+    @Override
+    public CompletableFuture<Void> createOrValidateTable(JobSpec spec) {
+        throw new AssertionError("A job coordinator does not create tables");
+    }
+
+    @Override
+    public TableStore openTable(String table) {
+        throw new AssertionError("A job coordinator does not open tables");
+    }
+
+    private CompletableFuture<ApplyResult> appendRecord(LogRecord record) {
+        Transition transition = ClusterTransitions.apply(state, record);
+        state = transition.state();
+        loop.execute(() -> coordinator.onJobState(getJob(), false));
+        return CompletableFuture.completedFuture(transition.result());
+    }
+}

@@ -7,6 +7,8 @@ import io.epochsink.table.api.CompletedEpoch;
 import io.epochsink.table.api.TableStore;
 import io.epochsink.table.api.Warehouse;
 import io.epochsink.table.catalog.CatalogClient;
+import io.epochsink.table.commit.LoadedTable;
+import io.epochsink.table.commit.TableClient;
 import io.epochsink.table.format.MetadataUploader;
 import io.epochsink.table.ledger.EpochWriter;
 import io.epochsink.table.maintenance.SharedResources;
@@ -48,6 +50,15 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
     public static IcebergWarehouse open(
             Map<String, String> catalogProperties, UnaryOperator<RewriteExecutor> selectExecutor) {
         return new IcebergWarehouse(catalogProperties, selectExecutor);
+    }
+
+    /** Reads {@code table} and its manifest list, so that the first commit does not wait for the clients' set-up. */
+    public void openConnections(String table) {
+        TableClient client = new TableClient(catalog, storage, table);
+        if (client.loadTable() instanceof LoadedTable view) {
+            storage.warmUp(view.getLocations().data());
+            client.readManifests(view);
+        }
     }
 
     @Override

@@ -59,7 +59,12 @@ public final class ReportBuilder {
 
     public Report buildReport(Duration maxClockSkew) {
         List<Violation> violations = new ArrayList<>(Checker.checkHistory(
-                history, new Checker.Limits(maxClockSkew, scenario.cluster().maxLogBytes(), recording.endMicros())));
+                history,
+                new Checker.Parameters(
+                        maxClockSkew,
+                        scenario.cluster().maxLogBytes(),
+                        recording.endMicros(),
+                        scenario.load().source() == Scenario.Source.KAFKA)));
         violations.addAll(recording.violations());
         Map<String, RecordedSnapshot> lastSnapshots = new TreeMap<>();
         recording.snapshots().forEach(snapshot -> lastSnapshots.put(snapshot.table(), snapshot));

@@ -9,6 +9,7 @@ import io.epochsink.harness.history.WriterEvent.Align;
 import io.epochsink.harness.history.WriterEvent.Report;
 import io.epochsink.harness.history.WriterEvent.Saved;
 import io.epochsink.harness.history.WriterEvent.Writer;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -35,8 +36,14 @@ final class EpochCheck {
         }
     }
 
-    /** P5: before an epoch was applied, one owner had reported each slice, from where the previous epoch ended. */
-    void checkOwnership() {
+    /**
+     * P5: before an epoch was applied, one owner had reported each slice, from where the previous epoch ended.
+     *
+     * @param discoversSlices whether the job starts with no slice. Each is then required from its first epoch on.
+     */
+    void checkOwnership(boolean discoversSlices) {
+        var requiredSlices = new BitSet();
+        requiredSlices.set(0, discoversSlices ? 0 : job.getLoad().getSliceCount());
         for (CommittedEpoch epoch : job.getEpochs()) {
             Writer[] owners = new Writer[job.getLoad().getSliceCount()];
             long[] previousEndOffsets = job.getEndOffsets(epoch.epoch() - 1);
@@ -46,7 +53,9 @@ final class EpochCheck {
                 }
             }
             for (int slice = 0; slice < owners.length; slice++) {
-                if (owners[slice] == null) {
+                if (owners[slice] != null) {
+                    requiredSlices.set(slice);
+                } else if (requiredSlices.get(slice)) {
                     violations.addViolation(
                             Promise.P5,
                             jobName,

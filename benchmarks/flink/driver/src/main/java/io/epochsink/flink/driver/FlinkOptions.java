@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
 
 /** A picocli mixin for the tuning of Flink. */
 final class FlinkOptions {
-    /** The two sinks that Iceberg provides for Flink. */
+    /** The two sinks that Iceberg provides for Flink. journal/flink-comparison.md compares them. */
     enum SinkClass {
         IcebergSink,
         FlinkSink
@@ -23,7 +23,7 @@ final class FlinkOptions {
     @Option(
             names = "--flink-sink",
             description = "Iceberg's sink class: ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
-    private SinkClass sinkClass = SinkClass.IcebergSink;
+    private SinkClass sinkClass = SinkClass.FlinkSink;
 
     @Option(names = "--flink-config", paramLabel = "KEY=VALUE", description = "Overrides a Flink option.")
     private Map<String, String> flinkOverrides = new LinkedHashMap<>();

@@ -95,12 +95,10 @@ final class FlinkRun {
         cluster.startLoad(createSpecs(plan));
         System.out.println("Every Flink job has completed a checkpoint; starting the load");
 
-        CompletableFuture<ResourceUsage> usage = CompletableFuture.supplyAsync(
+        CompletableFuture<ResourceUsage> usage = Threads.startCall(
+                "resource-sampler",
                 () -> ResourceSampler.measureUsage(
-                        processes::getRunningRoles, plan.getMeasureStartMicros(), plan.getLoadEndMicros()),
-                task -> Threads.createFactory("resource-sampler")
-                        .newThread(task)
-                        .start());
+                        processes::getRunningRoles, plan.getMeasureStartMicros(), plan.getLoadEndMicros()));
         List<InjectedFault> faults = new FlinkFaults(plan, cluster, simulator).injectFaults();
         WallClock.sleepUntil(plan.getLoadEndMicros());
         List<JobLoad> loads = plan.createJobLoads();

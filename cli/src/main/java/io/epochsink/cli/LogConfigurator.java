@@ -43,6 +43,9 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
         root.setLevel(Level.WARN);
         // Ratis warns of every failed append to a node that is down, many times a second.
         loggers.getLogger("org.apache.ratis").setLevel(Level.ERROR);
+        // These print stack traces for a failed start, which the command then reports in one line.
+        loggers.getLogger("org.apache.ratis.util.LifeCycle").setLevel(Level.OFF);
+        loggers.getLogger("org.apache.ratis.grpc.server.GrpcServicesImpl").setLevel(Level.OFF);
         String levels = "info," + Objects.requireNonNullElse(System.getenv("EPOCHSINK_LOG_LEVEL"), "");
         for (String setting : Splitter.on(',').trimResults().omitEmptyStrings().split(levels)) {
             int separatorIndex = setting.indexOf('=');

@@ -14,6 +14,9 @@ import java.util.concurrent.TimeUnit;
 /** Runs rewrite tasks in this process. */
 public final class LocalRewriteExecutor implements RewriteExecutor, AutoCloseable {
     private static final int MAX_QUEUED_TASKS = 4_096;
+    private static final int MAX_DEFAULT_THREAD_COUNT = 8;
+    /** Twice what the merge of a file of 512 MB needs. */
+    private static final long HEAP_BYTES_PER_THREAD = 384 << 20;
 
     private final ManifestRewriter rewriter;
     private final int threadCount;
@@ -22,9 +25,9 @@ public final class LocalRewriteExecutor implements RewriteExecutor, AutoCloseabl
 
     private final ExecutorService higherLevelThreads;
 
-    /** Uses at most about half of the cores, so that commits keep the rest. */
+    /** Uses at most about half of the cores and three quarters of the heap, so that commits keep the rest. */
     public LocalRewriteExecutor(ObjectStorage storage) {
-        this(storage, Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() / 2)));
+        this(storage, computeDefaultThreadCount());
     }
 
     /** {@code threadCount} is for the first level. Higher levels get half as many threads in addition. */
@@ -55,6 +58,12 @@ public final class LocalRewriteExecutor implements RewriteExecutor, AutoCloseabl
         firstLevelThreads.shutdownNow();
         higherLevelThreads.shutdownNow();
         rewriter.close();
+    }
+
+    private static int computeDefaultThreadCount() {
+        Runtime runtime = Runtime.getRuntime();
+        long limit = Math.min(runtime.availableProcessors() / 2, runtime.maxMemory() / HEAP_BYTES_PER_THREAD);
+        return (int) Math.max(1, Math.min(MAX_DEFAULT_THREAD_COUNT, limit));
     }
 
     private static ExecutorService createPool(String nameFormat, int threadCount) {

@@ -4,9 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.MoreExecutors;
+import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.tablesim.api.Fault;
+import io.epochsink.tablesim.api.Target;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.iceberg.ExpireSnapshots;
+import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.common.DynConstructors;
+import org.apache.iceberg.common.DynMethods;
+import org.apache.iceberg.io.FileIO;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -83,6 +97,108 @@ class ExpiryTest extends SimulatedTableTest {
                 .noneMatch(snapshot -> snapshot.summary().containsKey("epochsink.epoch.parcels"));
         committer.commitEpoch(job);
         assertTableHolds(job, other.ids.toArray(Long[]::new));
+    }
+
+    @Test
+    void externalExpiryOfIceberg19KeepsLiveFilesOfSnapshotsBeforeAGap() {
+        TestJob job = startJobWithExpiry();
+        fixture.appendExternalRow(1);
+        committer.commitEpochs(job, 8);
+        fixture.loadTable().rewriteManifests().clusterBy(file -> "all").commit();
+
+        expireSnapshotsAsIceberg19();
+
+        assertTableHolds(job, 1L);
+    }
+
+    @Test
+    void guardTagRetainsNoSnapshot() {
+        TestJob job = startJobWithExpiry();
+        fixture.appendExternalRow(1);
+
+        committer.commitEpochs(job, 12);
+
+        assertThat(fixture.loadTable().refs()).containsOnlyKeys("main", "epochsink-history-guard");
+        assertThat(listSnapshotIds()).hasSize(1 + 3);
+    }
+
+    @Test
+    void catalogThatRefusesTheTagStillGetsEpochsAndExpiry() {
+        TestJob job = startJobWithExpiry();
+        fixture.appendExternalRow(1);
+        committer.commitEpochs(job, 3);
+        // The next request is the first to expire a snapshot after the external one.
+        var refusal = fixture.simulator.addFault(Fault.error(Target.COMMIT, 400).withMaxCount(1));
+
+        for (int index = 0; index < 8; index++) {
+            committer.settleEpoch(job, job.prepareEpoch());
+        }
+
+        refusal.close();
+        assertThat(fixture.loadTable().refs()).containsOnlyKeys("main");
+        assertThat(listSnapshotIds()).hasSize(1 + 3);
+        assertTableHolds(job, 1L);
+    }
+
+    @Test
+    void tableWithoutAGapGetsNoTag() {
+        committer.commitEpochs(startJobWithExpiry(), 8);
+
+        assertThat(fixture.loadTable().refs()).containsOnlyKeys("main");
+    }
+
+    @Test
+    void longHistoryIsExpiredOverSeveralRequests() {
+        TestJob job = startJobWithExpiry();
+        fixture.loadTable()
+                .updateProperties()
+                .set("epochsink.expiry.enabled", "false")
+                .commit();
+        for (int request = 0; request < 5; request++) {
+            committer.commitBatch(job.toBatch(
+                    Stream.generate(job::prepareEmptyEpoch).limit(60).toArray(PreparedEpoch[]::new)));
+        }
+        fixture.loadTable()
+                .updateProperties()
+                .remove("epochsink.expiry.enabled")
+                .commit();
+
+        committer.commitEpoch(job);
+        assertThat(listSnapshotIds()).hasSize(302 - 256);
+        committer.commitEpoch(job);
+        assertThat(listSnapshotIds()).hasSize(3);
+    }
+
+    /** Up to 1.9, {@code expireSnapshots()} chooses its cleanup by the number of references alone. */
+    private void expireSnapshotsAsIceberg19() {
+        Table table = fixture.loadTable();
+        TableOperations operations = ((HasTableOperations) table).operations();
+        TableMetadata before = operations.current();
+        table.expireSnapshots()
+                .expireOlderThan(Long.MAX_VALUE)
+                .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
+                .commit();
+        TableMetadata after = operations.refresh();
+        String strategy = after.refs().size() == 1 ? "IncrementalFileCleanup" : "ReachableFileCleanup";
+        ExecutorService executor = MoreExecutors.newDirectExecutorService();
+        Consumer<String> deleteFile = table.io()::deleteFile;
+        Object cleanup = DynConstructors.builder()
+                .hiddenImpl(
+                        "org.apache.iceberg." + strategy,
+                        FileIO.class,
+                        ExecutorService.class,
+                        ExecutorService.class,
+                        Consumer.class)
+                .build()
+                .newInstance(table.io(), executor, executor, deleteFile);
+        DynMethods.builder("cleanFiles")
+                .hiddenImpl(
+                        cleanup.getClass(),
+                        TableMetadata.class,
+                        TableMetadata.class,
+                        ExpireSnapshots.CleanupLevel.class)
+                .build(cleanup)
+                .invoke(before, after, ExpireSnapshots.CleanupLevel.ALL);
     }
 
     private TestJob startJobWithExpiry(String... overrides) {

@@ -46,7 +46,8 @@ public final class RequestBuilder {
     private final Map<Snapshot, List<ManifestInfo>> snapshots = new LinkedHashMap<>();
     private final Map<String, JobWatermark> watermarks = new TreeMap<>();
     private Set<Long> expiredSnapshotIds = Set.of();
-    private Runnable onRefusal = () -> {};
+    private @Nullable String headTag;
+    private @Nullable Runnable onRefusal;
     private @Nullable Snapshot head;
     private List<ManifestInfo> headManifests;
     private long dataSequenceNumber;
@@ -118,9 +119,19 @@ public final class RequestBuilder {
         expiredSnapshotIds = snapshotIds;
     }
 
-    /** Sets what to call when the catalog answers with an error that may mean that it refuses the request's form. */
-    public void setRefusalListener(Runnable listener) {
-        onRefusal = listener;
+    /** Creates or moves a tag, which never expires, to the last snapshot of the chain. */
+    public void tagHead(String name) {
+        headTag = name;
+    }
+
+    /**
+     * Sets what to call when the catalog answers with an error that may mean that it refuses the request's form. Only
+     * the first listener is called, so that optional forms are given up one at a time.
+     */
+    public void setRefusalListenerIfAbsent(Runnable listener) {
+        if (onRefusal == null) {
+            onRefusal = listener;
+        }
     }
 
     /** Blocks until the manifest lists are stored. */
@@ -147,6 +158,10 @@ public final class RequestBuilder {
                 newMain.minSnapshotsToKeep(),
                 newMain.maxSnapshotAgeMs(),
                 newMain.maxRefAgeMs()));
+        if (headTag != null) {
+            updates.add(new MetadataUpdate.SetSnapshotRef(
+                    headTag, last.snapshotId(), SnapshotRefType.TAG, null, null, Long.MAX_VALUE));
+        }
         updates.add(new MetadataUpdate.SetProperties(createProperties(last)));
         // One id in each update, because older catalogs accept no more.
         expiredSnapshotIds.forEach(id -> updates.add(new MetadataUpdate.RemoveSnapshots(id)));
@@ -154,7 +169,8 @@ public final class RequestBuilder {
                 new UpdateRequirement.AssertTableUUID(base.getMetadata().uuid()),
                 new UpdateRequirement.AssertRefSnapshotID(
                         SnapshotRef.MAIN_BRANCH, main == null ? null : main.snapshotId()));
-        return new PinnedRequest(operationId, new UpdateTableRequest(requirements, updates), onRefusal);
+        return new PinnedRequest(
+                operationId, new UpdateTableRequest(requirements, updates), onRefusal == null ? () -> {} : onRefusal);
     }
 
     private Snapshot createSnapshot(long snapshotId, long sequenceNumber, Map<String, String> summary) {

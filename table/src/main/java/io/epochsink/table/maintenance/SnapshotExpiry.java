@@ -2,6 +2,7 @@ package io.epochsink.table.maintenance;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.definition.MaintenanceSettings.Expiry;
 import io.epochsink.table.format.Summaries;
@@ -29,6 +30,8 @@ final class SnapshotExpiry {
     private static final long BYTES_PER_SUMMARY_ENTRY = 48;
     /** Other clients validate their commits against consecutive snapshots, so the history never displaces these. */
     private static final long MIN_CONSECUTIVE_COUNT = 30;
+    /** A catalog scans all snapshots for each removal, so one request for a long history would time out at every attempt. */
+    private static final int MAX_REMOVALS_PER_REQUEST = 256;
 
     private final LoadedTable table;
     private final Expiry settings;
@@ -41,7 +44,7 @@ final class SnapshotExpiry {
         this.nowMillis = nowMillis;
     }
 
-    /** Never selects another client's snapshot, or one that a tag or a branch retains. */
+    /** Never selects another client's snapshot, or one that a user's tag or a branch retains. */
     static Set<Long> selectExpiredSnapshots(LoadedTable table, Expiry settings, long nowMillis) {
         List<Snapshot> oldestFirst = table.getMetadata().snapshots().stream()
                 .filter(Summaries::isOwnSnapshot)
@@ -49,10 +52,13 @@ final class SnapshotExpiry {
                 .toList();
         SnapshotExpiry expiry = new SnapshotExpiry(table, settings, nowMillis);
         expiry.retainLatest(oldestFirst, expiry.retainHistory(oldestFirst));
-        table.getMetadata().refs().values().forEach(expiry::retainReference);
+        Maps.filterKeys(table.getMetadata().refs(), name -> !name.equals(HistoryGuard.TAG))
+                .values()
+                .forEach(expiry::retainReference);
         return oldestFirst.stream()
                 .map(Snapshot::snapshotId)
                 .filter(id -> !expiry.retainedIds.contains(id))
+                .limit(MAX_REMOVALS_PER_REQUEST)
                 .collect(Collectors.toCollection(LinkedHashSet::new));
     }
 

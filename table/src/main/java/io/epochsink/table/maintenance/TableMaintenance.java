@@ -35,8 +35,6 @@ public final class TableMaintenance implements AutoCloseable {
     /** If no request with epochs was built for this long, rewrites get their own. */
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(3);
 
-    private static final Duration CHAIN_RETRY_DELAY = Duration.ofMinutes(1);
-    private static final int MAX_CHAIN_RETRY_DOUBLINGS = 10;
     private static final int PASSES_PER_GRACE_PERIOD = 4;
     private static final Duration MIN_CLEANUP_INTERVAL = Duration.ofMillis(250);
     private static final Duration MAX_CLEANUP_INTERVAL = Duration.ofMinutes(10);
@@ -47,14 +45,14 @@ public final class TableMaintenance implements AutoCloseable {
     private final RewriteScheduler rewrites;
     private final BackgroundTask planning;
     private final BackgroundTask cleanup;
+    private final Suspension chaining;
+    private final HistoryGuard historyGuard;
     private volatile @Nullable LoadedTable latestView;
     private volatile MaintenanceSettings settings = DISABLED;
     private String settingsError = "";
     private long planningNanos = System.nanoTime() - PLANNING_INTERVAL.toNanos();
     private long cleanupNanos = System.nanoTime();
     private long epochRequestNanos = System.nanoTime();
-    private long chainRetryNanos = System.nanoTime();
-    private int chainRefusalCount;
 
     /** {@code firstNeededLedgerEpoch} gives, for a job name and its watermark, the first entry that must be kept. */
     public TableMaintenance(
@@ -64,6 +62,11 @@ public final class TableMaintenance implements AutoCloseable {
         this.client = client;
         this.firstNeededLedgerEpoch = firstNeededLedgerEpoch;
         storage = resources.storage();
+        chaining = new Suspension(duration -> LOG.info(
+                "Table {}: the catalog refused a request with several snapshots, so rewrites get their own requests for {} min",
+                client.getName(),
+                duration.toMinutes()));
+        historyGuard = new HistoryGuard(client.getName());
         planning = new BackgroundTask(
                 "Rewrite planning for table " + client.getName(), resources.threads(), this::planRewrites);
         cleanup = new BackgroundTask("Cleanup of table " + client.getName(), resources.threads(), this::runCleanup);
@@ -103,7 +106,7 @@ public final class TableMaintenance implements AutoCloseable {
     public synchronized void chainRewrites(RequestBuilder request) {
         epochRequestNanos = System.nanoTime();
         if (canChain() && rewrites.isCommitDue(settings.rewrites()) && addRewrites(request)) {
-            request.setRefusalListener(this::suspendChaining);
+            request.setRefusalListenerIfAbsent(chaining::recordRefusal);
         }
     }
 
@@ -119,7 +122,8 @@ public final class TableMaintenance implements AutoCloseable {
     public void addExpiry(RequestBuilder request) {
         MaintenanceSettings.Expiry expiry = settings.expiry();
         if (expiry.enabled()) {
-            request.expireSnapshots(
+            historyGuard.expireSnapshots(
+                    request,
                     SnapshotExpiry.selectExpiredSnapshots(request.getBase(), expiry, request.getTimestampMillis()));
         }
     }
@@ -132,19 +136,7 @@ public final class TableMaintenance implements AutoCloseable {
     }
 
     private boolean canChain() {
-        return settings.rewrites().chainsSnapshots() && hasElapsed(chainRetryNanos, Duration.ZERO);
-    }
-
-    private synchronized void suspendChaining() {
-        if (canChain()) {
-            Duration delay =
-                    CHAIN_RETRY_DELAY.multipliedBy(1L << Math.min(chainRefusalCount++, MAX_CHAIN_RETRY_DOUBLINGS));
-            chainRetryNanos = System.nanoTime() + delay.toNanos();
-            LOG.info(
-                    "Table {}: the catalog refused a request with several snapshots, so rewrites get their own requests for {} min",
-                    client.getName(),
-                    delay.toMinutes());
-        }
+        return settings.rewrites().chainsSnapshots() && !chaining.isActive();
     }
 
     /** A mistyped setting may have been meant to retain or protect something, so it stops maintenance, not ingestion. */

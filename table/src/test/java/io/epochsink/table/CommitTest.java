@@ -12,6 +12,8 @@ import io.epochsink.table.api.CommitBatch;
 import io.epochsink.table.api.CommitRequest;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.Watermark;
+import io.epochsink.table.format.ManifestLists;
+import io.epochsink.table.v1.ManifestInfo;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -245,5 +247,30 @@ class CommitTest extends SimulatedTableTest {
                 .hasCauseInstanceOf(InvalidJobException.class)
                 .hasMessageContaining("does not descend from the saved epoch 4");
         assertTableHolds(job);
+    }
+
+    @Test
+    void keepsExternalManifestWithoutPartitionSummariesReadable() {
+        TestJob job = startJob();
+        fixture.appendExternalRow(1);
+        // The summaries are optional in a manifest list, and Iceberg's Java writer cannot omit them.
+        Snapshot external = fixture.loadTable().currentSnapshot();
+        ManifestInfo manifest = ManifestLists.readList(fixture.storage, external.manifestListLocation())
+                .get(0);
+        fixture.storage.putObject(
+                external.manifestListLocation(),
+                new ManifestLists(fixture.storage)
+                        .encodeList(
+                                external,
+                                List.of(manifest.toBuilder()
+                                        .clearPartitions()
+                                        .setLacksPartitions(true)
+                                        .build())));
+
+        committer.commitEpoch(job);
+
+        assertThat(TableFixture.readColumn(
+                        IcebergGenerics.read(fixture.loadTable()).where(Expressions.equal("parity", 1)), "id"))
+                .contains(1L);
     }
 }

@@ -84,6 +84,7 @@ public final class EpochManifestEncoder {
         if (files.isEmpty()) {
             return Optional.empty();
         }
+        files.forEach(file -> StagedFileChecks.checkFile(file, spec.schema()));
         String directory = StagedFileNames.getStagingLocation(locations.data(), jobUuid);
         ManifestPartitions partitions = new ManifestPartitions(
                 spec.partitionType(),

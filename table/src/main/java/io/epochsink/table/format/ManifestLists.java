@@ -1,7 +1,6 @@
 package io.epochsink.table.format;
 
 import static io.epochsink.table.format.AvroFiles.NULL_BRANCH;
-import static io.epochsink.table.format.AvroFiles.VALUE_BRANCH;
 import static io.epochsink.table.format.AvroFiles.writePresence;
 import static java.util.Objects.requireNonNull;
 
@@ -124,14 +123,15 @@ public final class ManifestLists {
         out.writeLong(manifest.getAddedRowCount());
         out.writeLong(manifest.getExistingRowCount());
         out.writeLong(manifest.getDeletedRowCount());
-        out.writeIndex(VALUE_BRANCH);
-        out.writeArrayStart();
-        out.setItemCount(manifest.getPartitionsCount());
-        for (PartitionSummary summary : manifest.getPartitionsList()) {
-            out.startItem();
-            writeSummary(summary, out);
+        if (writePresence(!manifest.getLacksPartitions(), out)) {
+            out.writeArrayStart();
+            out.setItemCount(manifest.getPartitionsCount());
+            for (PartitionSummary summary : manifest.getPartitionsList()) {
+                out.startItem();
+                writeSummary(summary, out);
+            }
+            out.writeArrayEnd();
         }
-        out.writeArrayEnd();
         // No key metadata: an encrypted table is refused.
         out.writeIndex(NULL_BRANCH);
     }

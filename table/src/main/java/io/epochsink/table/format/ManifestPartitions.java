@@ -8,7 +8,6 @@ import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.v1.PartitionSummary;
 import java.io.IOException;
-import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -47,7 +46,11 @@ final class ManifestPartitions {
             StructLike partition = decodePartition(file);
             ByteString.Output bytes = ByteString.newOutput();
             BinaryEncoder out = EncoderFactory.get().directBinaryEncoder(bytes, null);
-            writer.write(partition, out);
+            try {
+                writer.write(partition, out);
+            } catch (IllegalArgumentException e) {
+                throw refusePartition(file, e);
+            }
             encoding = bytes.toByteString();
             encodings.put(file.getPartitionList(), encoding);
             partitions.add(partition);
@@ -95,15 +98,25 @@ final class ManifestPartitions {
             for (int index = 0; index < partition.size(); index++) {
                 PartitionValue value = file.getPartition(index);
                 if (value.hasValue()) {
+                    checkArgument(
+                            StagedFileChecks.isValidValue(partition.getType(index), value.getValue()),
+                            "value %s is not a serialized %s",
+                            index,
+                            partition.getType(index));
                     Object decoded = Conversions.fromByteBuffer(
                             partition.getType(index),
                             ByteBuffer.wrap(value.getValue().toByteArray()));
                     partition.set(index, decoded instanceof CharSequence text ? text.toString() : decoded);
                 }
             }
-        } catch (IllegalArgumentException | BufferUnderflowException e) {
-            throw new InvalidJobException("The partition of staged file " + file.getName() + " is invalid: " + e);
+        } catch (IllegalArgumentException e) {
+            throw refusePartition(file, e);
         }
         return partition;
+    }
+
+    private static InvalidJobException refusePartition(StagedFile file, IllegalArgumentException cause) {
+        return new InvalidJobException(
+                "The partition of staged file " + file.getName() + " is invalid: " + cause.getMessage());
     }
 }

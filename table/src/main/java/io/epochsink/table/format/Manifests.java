@@ -88,7 +88,9 @@ public final class Manifests {
         if (manifest.minSequenceNumber() >= 0) {
             info.setMinSequenceNumber(manifest.minSequenceNumber());
         }
-        if (manifest.partitions() != null) {
+        if (manifest.partitions() == null) {
+            info.setLacksPartitions(true);
+        } else {
             manifest.partitions().forEach(field -> info.addPartitions(toSummary(field)));
         }
         return info.build();

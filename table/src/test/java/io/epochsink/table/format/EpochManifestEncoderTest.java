@@ -108,6 +108,29 @@ class EpochManifestEncoderTest {
                 .hasMessageContaining("file-0");
     }
 
+    static Stream<StagedFile> listMalformedFiles() {
+        StagedFile valid = createFile(1, null);
+        ColumnStatistics column = ColumnStatistics.newBuilder().setFieldId(1).build();
+        return Stream.of(
+                        valid.toBuilder().addColumns(column.toBuilder().setLowerBound(ByteString.copyFromUtf8("1"))),
+                        valid.toBuilder().addColumns(column.toBuilder().setUpperBound(ByteString.EMPTY)),
+                        valid.toBuilder().addSplitOffsets(500).addSplitOffsets(4),
+                        valid.toBuilder().addSplitOffsets(4).addSplitOffsets(4),
+                        valid.toBuilder().addSplitOffsets(valid.getSizeBytes()),
+                        createFile(1, ByteBuffer.allocate(5)).toBuilder())
+                .map(StagedFile.Builder::build);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listMalformedFiles")
+    void refusesFileDescriptionThatWouldBreakScans(StagedFile file) {
+        EpochManifestEncoder encoder = new EpochManifestEncoder(LOCATIONS, createSpec(Types.IntegerType.get()));
+
+        assertThatThrownBy(() -> encoder.encodeManifest("job", 1, List.of(file)))
+                .isInstanceOf(InvalidJobException.class)
+                .hasMessageContaining("file-1");
+    }
+
     private static PartitionSpec createSpec(Type type) {
         return PartitionSpec.builderFor(new Schema(Types.NestedField.optional(1, "unit price", type)))
                 .identity("unit price")

@@ -17,10 +17,16 @@ public final class DeadLetterTable {
             required(6, "raw_bytes", Types.BinaryType.get(), "The record; only a prefix if it exceeded the size limit"),
             required(7, "reason", Types.StringType.get()));
 
+    private static final String NAME_SUFFIX = "_dead_letters";
+
     private DeadLetterTable() {}
 
     /** Returns the name of the dead-letter table of {@code table}. */
     public static String getTableName(String table) {
-        return table + "_dead_letters";
+        return table + NAME_SUFFIX;
+    }
+
+    public static boolean isDeadLetterTable(String table) {
+        return table.endsWith(NAME_SUFFIX);
     }
 }

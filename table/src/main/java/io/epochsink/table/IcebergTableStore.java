@@ -20,6 +20,7 @@ import io.epochsink.table.commit.RequestBuilder;
 import io.epochsink.table.commit.StagedFileVerifier;
 import io.epochsink.table.commit.TableClient;
 import io.epochsink.table.deadletter.DeadLetterPublisher;
+import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.ledger.PositionReader;
 import io.epochsink.table.maintenance.SharedResources;
 import io.epochsink.table.maintenance.TableMaintenance;
@@ -40,7 +41,11 @@ final class IcebergTableStore implements TableStore {
         this.calls = calls;
         client = new TableClient(catalog, resources.storage(), table);
         verifier = new StagedFileVerifier(resources.storage(), calls);
-        deadLetters = new DeadLetterPublisher(catalog, client, resources);
+        deadLetters = new DeadLetterPublisher(
+                catalog,
+                client,
+                resources,
+                main -> new TableCreator(catalog).linkDeadLetterTable(TableDefinition.parseIdentifier(table), main));
         maintenance = new TableMaintenance(client, resources, deadLetters::getFirstNeededEpoch);
     }
 

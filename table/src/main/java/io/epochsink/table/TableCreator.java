@@ -44,7 +44,7 @@ final class TableCreator {
     }
 
     /** Records the dead-letter table's locations in the main table, so that one load yields a job's layout. */
-    private void linkDeadLetterTable(TableIdentifier identifier, TableMetadata table) {
+    void linkDeadLetterTable(TableIdentifier identifier, TableMetadata table) {
         TableDefinition definition = TableDefinition.defineDeadLetterTable(identifier.toString());
         TableMetadata deadLetters = loadOrCreateTable(definition);
         TableChecks.checkDeadLetterTable(definition.identifier().toString(), deadLetters);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.storage.DeadLetterTable;
+import io.epochsink.table.format.TableLocations;
 import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.Target;
 import java.util.Collections;
@@ -79,6 +80,26 @@ class DeadLetterTest extends SimulatedTableTest {
         assertThat(job.getState().getLayout().getDeadLetterDataLocation()).isEmpty();
         assertThat(fixture.externalCatalog.tableExists(TableIdentifier.parse(DEAD_LETTER_TABLE)))
                 .isFalse();
+    }
+
+    @Test
+    void droppedDeadLetterTableIsCreatedAgainFromTheLedger() {
+        TestJob job = startJob();
+        committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
+        waitForDeadLetters(1);
+        TableIdentifier identifier = TableIdentifier.parse(DEAD_LETTER_TABLE);
+        fixture.externalCatalog.dropTable(identifier, false);
+
+        committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
+
+        TableFixture.repeatUntil(
+                "the table exists", committer::loadTable, () -> fixture.externalCatalog.tableExists(identifier));
+        waitForDeadLetters(1, 2);
+        job.updateLayout(committer.loadTable());
+        assertThat(job.getState().getLayout().getWritePropertiesOrThrow(TableLocations.DEAD_LETTER_PROPERTY))
+                .contains(fixture.loadDeadLetterTable().uuid().toString());
+        committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
+        waitForDeadLetters(1, 2, 3);
     }
 
     /** Each of {@code epochs} has one dead letter from each writer. */

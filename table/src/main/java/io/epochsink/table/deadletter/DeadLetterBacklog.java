@@ -33,11 +33,8 @@ final class DeadLetterBacklog {
         this.storage = storage;
     }
 
-    /**
-     * Returns, oldest first, the epochs after {@code publishedEpoch} and up to {@code committed} whose dead letters were
-     * written for the table {@code tableUuid}. Those for a table that was dropped are gone with it.
-     */
-    List<Epoch> readEpochs(JobWatermark committed, long publishedEpoch, String tableUuid) {
+    /** Returns, oldest first, the epochs after {@code publishedEpoch} and up to {@code committed} that have any. */
+    List<Epoch> readEpochs(JobWatermark committed, long publishedEpoch) {
         Ledger ledger = Ledger.openAt(storage, committed.ledger());
         LedgerEntry head = ledger.readEntry(Ledger.createReference(committed.epoch(), committed.decodeDigest()));
         EntryReference next =
@@ -56,9 +53,7 @@ final class DeadLetterBacklog {
                         entry.getPreviousState().getLastDeadLetters());
                 epochs.put(next, epoch);
             }
-            if (!epoch.manifest().getTableUuid().equals(tableUuid)) {
-                break;
-            }
+
             newestFirst.add(epoch);
             next = epoch.previous();
         }

@@ -8,12 +8,12 @@ import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.catalog.CatalogClient;
 import io.epochsink.table.commit.LoadedTable;
-import io.epochsink.table.commit.MissingTable;
 import io.epochsink.table.commit.RequestBuilder;
 import io.epochsink.table.commit.SnapshotChange;
 import io.epochsink.table.commit.StagedFileVerifier;
 import io.epochsink.table.commit.TableClient;
 import io.epochsink.table.format.JobWatermark;
+import io.epochsink.table.format.TableLocations;
 import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.maintenance.BackgroundTask;
 import io.epochsink.table.maintenance.SharedResources;
@@ -26,7 +26,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +46,7 @@ public final class DeadLetterPublisher implements AutoCloseable {
     private final TableClient mainTable;
     private final TableClient client;
     private final SharedResources resources;
+    private final Consumer<TableMetadata> linkTable;
     private final DeadLetterBacklog backlog;
     private final StagedFileVerifier verifier;
     private final TableMaintenance maintenance;
@@ -54,7 +57,13 @@ public final class DeadLetterPublisher implements AutoCloseable {
     private volatile Map<String, JobWatermark> published = Map.of();
     private volatile long lastRunNanos = System.nanoTime();
 
-    public DeadLetterPublisher(CatalogClient catalog, TableClient mainTable, SharedResources resources) {
+    /** {@code linkTable} creates the dead-letter table if it is missing, and records it in the given main table. */
+    public DeadLetterPublisher(
+            CatalogClient catalog,
+            TableClient mainTable,
+            SharedResources resources,
+            Consumer<TableMetadata> linkTable) {
+        this.linkTable = linkTable;
         this.mainTable = mainTable;
         this.resources = resources;
         client = new TableClient(catalog, resources.storage(), DeadLetterTable.getTableName(mainTable.getName()));
@@ -70,7 +79,7 @@ public final class DeadLetterPublisher implements AutoCloseable {
     public void observeMainTable(LoadedTable view) {
         boolean isMaintenanceDue = !published.isEmpty()
                 && (maintenance.needsOwnRequest() || System.nanoTime() - lastRunNanos > IDLE_INTERVAL.toNanos());
-        if (isMaintenanceDue || !view.getWatermarks().values().stream().allMatch(this::isSettled)) {
+        if (isMaintenanceDue || hasBacklog(view)) {
             task.requestRun();
         }
     }
@@ -92,15 +101,34 @@ public final class DeadLetterPublisher implements AutoCloseable {
         maintenance.close();
     }
 
+    private boolean hasBacklog(LoadedTable main) {
+        return !main.getWatermarks().values().stream().allMatch(this::isSettled);
+    }
+
+    private static boolean isLinked(LoadedTable main, LoadedTable deadLetters) {
+        return deadLetters
+                .getLocations()
+                .toJson()
+                .equals(main.getMetadata().properties().get(TableLocations.DEAD_LETTER_PROPERTY));
+    }
+
     private boolean isSettled(JobWatermark committed) {
         return committed.deadLetterCount() <= settledCounts.getOrDefault(committed.jobUuid(), 0L);
     }
 
     private void publishBacklog() {
         lastRunNanos = System.nanoTime();
-        LoadedTable base = loadTable();
+        TableView view = loadTable();
         // After the base, so that the main table is never older than what the base was published from.
         if (!(mainTable.loadTable() instanceof LoadedTable main)) {
+            return;
+        }
+        if (!(view instanceof LoadedTable base) || !isLinked(main, base)) {
+            // A dropped table stays away until there is a new dead letter. Its successor is filled from the ledger.
+            if (hasBacklog(main)) {
+                linkTable.accept(main.getMetadata());
+                task.requestRun();
+            }
             return;
         }
         RequestBuilder request = client.startRequest(base);
@@ -123,14 +151,15 @@ public final class DeadLetterPublisher implements AutoCloseable {
         task.requestRun();
     }
 
-    private LoadedTable loadTable() {
+    private TableView loadTable() {
         TableView view = client.loadTable();
-        if (!(view instanceof LoadedTable table)) {
-            throw ((MissingTable) view).createException();
+        if (view instanceof LoadedTable table) {
+            published = table.getWatermarks();
+            maintenance.observeView(table);
+        } else {
+            published = Map.of();
         }
-        published = table.getWatermarks();
-        maintenance.observeView(table);
-        return table;
+        return view;
     }
 
     private Map<String, List<DeadLetterBacklog.Epoch>> readBacklog(LoadedTable base, LoadedTable main) {
@@ -143,9 +172,7 @@ public final class DeadLetterPublisher implements AutoCloseable {
                             <= last.map(JobWatermark::deadLetterCount).orElse(0L)
                     ? List.of()
                     : backlog.readEpochs(
-                            committed,
-                            last.map(JobWatermark::epoch).orElse(0L),
-                            base.getMetadata().uuid());
+                            committed, last.map(JobWatermark::epoch).orElse(0L));
             if (epochs.isEmpty()) {
                 settledCounts.put(committed.jobUuid(), committed.deadLetterCount());
             } else {
@@ -196,10 +223,14 @@ public final class DeadLetterPublisher implements AutoCloseable {
 
     /** A missing file would make the whole table unreadable. The audit reports the dead letters that are skipped. */
     private boolean hasAllFiles(LoadedTable base, String job, DeadLetterBacklog.Epoch epoch) {
-        Optional<String> missing = StagedFileVerifier.isRecent(epoch.closedAtUnixMillis())
-                ? Optional.empty()
-                : verifier.findMissingFile(
-                        epoch.manifest().getManifest(), base.getMetadata().specsById());
+        // The files of a dropped table may have been purged with it, whatever their age.
+        Optional<String> missing =
+                epoch.manifest().getTableUuid().equals(base.getMetadata().uuid())
+                                && StagedFileVerifier.isRecent(epoch.closedAtUnixMillis())
+                        ? Optional.empty()
+                        : verifier.findMissingFile(
+                                epoch.manifest().getManifest(),
+                                base.getMetadata().specsById());
         missing.ifPresent(location -> LOG.error(
                 "Job {}: the dead letters of epoch {} are lost, because another client deleted {}",
                 job,

@@ -3,6 +3,7 @@ package io.epochsink.table.maintenance;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.StoredObject;
 import io.epochsink.table.commit.LoadedTable;
@@ -35,6 +36,9 @@ import org.slf4j.LoggerFactory;
 public final class OrphanRemover {
     private static final Logger LOG = LoggerFactory.getLogger(OrphanRemover.class);
     private static final int DELETE_BATCH_SIZE = 1_000;
+    /** S3 refuses the requests of a client whose clock differs by more. */
+    private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(15);
+
     private static final Pattern METADATA_FILE =
             Pattern.compile(".*/([0-9]{5,18})-[0-9a-f-]{36}(\\.gz)?\\.metadata\\.json");
 
@@ -116,7 +120,7 @@ public final class OrphanRemover {
             deletedCount += deleteObjects(
                     directory,
                     file -> file.modifiedAt().isBefore(storedMarker.modifiedAt())
-                            && isSettled(file.location(), marker)
+                            && isSettled(file, marker)
                             && !referenced.mayContain(file.location()));
         }
         if (table.getMetadata().propertyAsBoolean(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED, true)) {
@@ -128,14 +132,24 @@ public final class OrphanRemover {
         LOG.info("Table {}: deleted {} unreferenced files", table.getName(), deletedCount);
     }
 
-    private boolean isSettled(String location, CollectionMarker marker) {
+    private boolean isSettled(StoredObject object, CollectionMarker marker) {
         TableLocations.FileName name =
-                table.getLocations().parseFileName(location).orElse(null);
+                table.getLocations().parseFileName(object.location()).orElse(null);
         if (name instanceof TableLocations.EpochFile file) {
-            return file.epoch() <= marker.getCommittedEpochsOrDefault(file.jobUuid(), -1);
+            return file.epoch() <= marker.getCommittedEpochsOrDefault(file.jobUuid(), -1)
+                    && !mayBelongToPredecessor(object);
         }
         return name instanceof TableLocations.RequestFile file
                 && file.maxBaseSequenceNumber() < marker.getLastSequenceNumber();
+    }
+
+    /**
+     * A dead-letter table that replaces a renamed one can have its location and its jobs' UUIDs, and so its file names.
+     */
+    private boolean mayBelongToPredecessor(StoredObject object) {
+        return DeadLetterTable.isDeadLetterTable(table.getName())
+                && object.modifiedAt().minus(MAX_CLOCK_SKEW).toEpochMilli()
+                        < table.getLineage().firstCommitUnixMs();
     }
 
     /** Only the versions since our first commit, of which we cause one a second, and that have left the log. */

@@ -1,5 +1,4 @@
-# The programs that tests with the tag "external" need. Install them with:
-#   micromamba create -y -p "$PWD/.tools/env" -f .ci/environment.yml
+# The conda-forge programs that .ci/install puts into .tools/env, for the linters and the tests with the tag "external".
 channels:
   - conda-forge
 dependencies:
@@ -16,3 +15,4 @@ dependencies:
   - pytest-xdist
   - mypy
   - ruff
+  - biome=2.4

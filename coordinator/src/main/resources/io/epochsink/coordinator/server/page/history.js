@@ -15,8 +15,8 @@ export class JobHistory {
       this.#epochs.clear();
       this.#rounds.clear();
     }
-    job.recent_epochs.forEach((epoch) => this.#epochs.set(epoch.epoch, epoch));
-    job.recent_rounds.forEach((round) => this.#rounds.set(`${round.round.term}/${round.round.number}`, round));
+    for (const epoch of job.recent_epochs) this.#epochs.set(epoch.epoch, epoch);
+    for (const round of job.recent_rounds) this.#rounds.set(`${round.round.term}/${round.round.number}`, round);
     removeOldest(this.#epochs, MAX_EPOCHS);
     removeOldest(this.#rounds, MAX_ROUNDS);
   }
@@ -33,5 +33,5 @@ export class JobHistory {
 }
 
 function removeOldest(map, maxSize) {
-  [...map.keys()].slice(0, -maxSize).forEach((key) => map.delete(key));
+  for (const key of [...map.keys()].slice(0, -maxSize)) map.delete(key);
 }

@@ -45,8 +45,8 @@ final class CallPolicy {
         this.loop = loop;
         this.settings = settings;
         // Where calls overlap, about 40% of hedges overtake, which earns 2.4 units for each one spent.
-        hedgeCredit = new Credit(loop, /* initialBalance= */ 8, /* reward= */ 6, /* limit= */ 32);
-        pollCredit = new Credit(loop, /* initialBalance= */ 64, /* reward= */ 32, /* limit= */ 256);
+        hedgeCredit = new Credit(loop, () -> hedgeDelay, /* initialBalance= */ 8, /* reward= */ 6, /* limit= */ 32);
+        pollCredit = new Credit(loop, () -> hedgeDelay, /* initialBalance= */ 64, /* reward= */ 32, /* limit= */ 256);
     }
 
     long getCallCount() {

@@ -2,6 +2,7 @@ package io.epochsink.coordinator.commit;
 
 import io.epochsink.protocol.runtime.EventLoop;
 import java.time.Duration;
+import java.util.function.Supplier;
 
 /**
  * Pays for optional calls with the evidence that they help.
@@ -10,18 +11,22 @@ import java.time.Duration;
  * its limit. Where they do not, it runs out, and only probes with a growing interval remain to notice a change.
  */
 final class Credit {
-    private static final Duration MIN_PROBE_INTERVAL = Duration.ofSeconds(2);
-    private static final Duration MAX_PROBE_INTERVAL = Duration.ofSeconds(32);
+    /** In call latencies, because a probe that is queued in the catalog delays the next commit by one of those. */
+    private static final int MIN_PROBE_INTERVAL = 8;
+
+    private static final int MAX_PROBE_INTERVAL = 128;
 
     private final EventLoop loop;
+    private final Supplier<Duration> callLatency;
     private final int reward;
     private final int limit;
     private int balance;
-    private Duration probeInterval = MIN_PROBE_INTERVAL;
+    private int probeInterval = MIN_PROBE_INTERVAL;
     private long lastSpentNanos;
 
-    Credit(EventLoop loop, int initialBalance, int reward, int limit) {
+    Credit(EventLoop loop, Supplier<Duration> callLatency, int initialBalance, int reward, int limit) {
         this.loop = loop;
+        this.callLatency = callLatency;
         this.reward = reward;
         this.limit = limit;
         balance = initialBalance;
@@ -31,7 +36,10 @@ final class Credit {
     /** Returns whether a call may be made that leaves at least {@code reserve}. Only a call without one can probe. */
     boolean isAvailable(int reserve) {
         return balance > reserve
-                || (reserve == 0 && loop.getElapsed(lastSpentNanos).compareTo(probeInterval) >= 0);
+                || (reserve == 0
+                        && loop.getElapsed(lastSpentNanos)
+                                        .compareTo(callLatency.get().multipliedBy(probeInterval))
+                                >= 0);
     }
 
     boolean isExhausted() {
@@ -42,8 +50,8 @@ final class Credit {
         lastSpentNanos = loop.getNanoTime();
         if (balance > 0) {
             balance--;
-        } else if (probeInterval.compareTo(MAX_PROBE_INTERVAL) < 0) {
-            probeInterval = probeInterval.multipliedBy(2);
+        } else if (probeInterval < MAX_PROBE_INTERVAL) {
+            probeInterval *= 2;
         }
     }
 

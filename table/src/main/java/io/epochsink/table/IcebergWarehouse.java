@@ -52,13 +52,16 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
         return new IcebergWarehouse(catalogProperties, selectExecutor);
     }
 
-    /** Reads {@code table} and its manifest list, so that the first commit does not wait for the clients' set-up. */
-    public void openConnections(String table) {
-        TableClient client = new TableClient(catalog, storage, table);
-        if (client.loadTable() instanceof LoadedTable view) {
-            storage.warmUp(view.getLocations().data());
-            client.readManifests(view);
-        }
+    @Override
+    public CompletableFuture<Void> probeTable(String table) {
+        return calls.submitCall(() -> {
+            // A new client, because one that has cached the manifest list would not reach object storage.
+            TableClient client = new TableClient(catalog, storage, table);
+            if (client.loadTable() instanceof LoadedTable view) {
+                client.readManifests(view);
+            }
+            return null;
+        });
     }
 
     @Override

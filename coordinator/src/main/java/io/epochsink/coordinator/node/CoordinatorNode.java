@@ -32,6 +32,7 @@ public final class CoordinatorNode {
     private final String incarnation;
     private final NodeEnvironment environment;
     private final Alarm heartbeatAlarm;
+    private final StoreProbe storeProbe;
     private final Set<NodeStream> streams = new LinkedHashSet<>();
     private final SortedMap<String, JobCoordinator> coordinators = new TreeMap<>();
     private final SortedMap<String, TableCommitter> committers = new TreeMap<>();
@@ -45,6 +46,7 @@ public final class CoordinatorNode {
         this.incarnation = incarnation;
         this.environment = environment;
         heartbeatAlarm = new Alarm(environment.loop(), this::tickStreams);
+        storeProbe = new StoreProbe(nodeId, incarnation, environment);
     }
 
     /** Takes the replicated state after one or more records. States arrive in the order of the log. */
@@ -72,6 +74,7 @@ public final class CoordinatorNode {
             updateCommitter(table, state.getTablesOrDefault(table, Ownership.getDefaultInstance()), jobs);
             jobs.forEach(job -> updateCoordinator(state.getClusterUuid(), job, jobs.size() > 1));
         });
+        storeProbe.onClusterState(state);
         Routing previous = routing;
         routing = new Routing(state);
         routing.announceChanges(previous, streams);
@@ -118,6 +121,7 @@ public final class CoordinatorNode {
     public void close() {
         closed = true;
         heartbeatAlarm.close();
+        storeProbe.close();
         List.copyOf(coordinators.keySet()).forEach(this::closeCoordinator);
         List.copyOf(committers.keySet()).forEach(this::closeCommitter);
         List.copyOf(streams).forEach(stream -> stream.close("The node is stopping"));

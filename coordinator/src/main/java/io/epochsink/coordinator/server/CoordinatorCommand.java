@@ -1,13 +1,9 @@
 package io.epochsink.coordinator.server;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochsink.compaction.CompactionService;
-import io.epochsink.protocol.v1.JobState;
 import io.epochsink.storage.CatalogOptions;
 import io.epochsink.table.IcebergWarehouse;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,27 +37,13 @@ public final class CoordinatorCommand implements Callable<Integer> {
         IcebergWarehouse warehouse = IcebergWarehouse.open(catalog.loadProperties(), compaction::startDispatcher);
         CoordinatorServer server = CoordinatorServer.start(config, warehouse, compaction);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server), "shutdown"));
-        Thread warmUp = new Thread(() -> warmUp(server, warehouse), "warm-up");
+        Thread warmUp = new Thread(WarmUp::runEpochs, "warm-up");
         warmUp.setDaemon(true);
         warmUp.start();
         command.commandLine()
                 .getOut()
                 .printf("coordinator %s listening on %s%n", config.cluster().nodeId(), config.listenAddress());
         throw server.getFailure().join();
-    }
-
-    /** Prepares this node to take over a job: its code first, then its connections, once any job has a table. */
-    private static void warmUp(CoordinatorServer server, IcebergWarehouse warehouse) {
-        WarmUp.runEpochs();
-        Optional<JobState> job = server.findAdoptedJob();
-        for (; job.isEmpty(); job = server.findAdoptedJob()) {
-            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
-        }
-        try {
-            warehouse.openConnections(job.get().getSpec().getTable());
-        } catch (RuntimeException error) {
-            LOG.info("Cannot connect to the catalog ahead of its use: {}", error.toString());
-        }
     }
 
     /** The warehouse stays open: the process is exiting, and calls in flight are settled by the next committer. */

@@ -7,14 +7,12 @@ import io.epochsink.coordinator.node.CoordinatorNode;
 import io.epochsink.coordinator.node.NodeEnvironment;
 import io.epochsink.monitoring.MonitoringServer;
 import io.epochsink.protocol.security.TransportSecurity;
-import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.NodeState;
 import io.epochsink.table.api.Warehouse;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,12 +53,6 @@ final class CoordinatorServer implements AutoCloseable {
     /** Returns a future whose value is the error after which the process must exit. */
     CompletableFuture<IOException> getFailure() {
         return member.getFailure();
-    }
-
-    Optional<JobState> findAdoptedJob() {
-        return member.getState().getJobsMap().values().stream()
-                .filter(JobState::getAdopted)
-                .findAny();
     }
 
     /** Moves this node's jobs, committers and Raft leadership to other nodes, so that closing it costs no timeout. */

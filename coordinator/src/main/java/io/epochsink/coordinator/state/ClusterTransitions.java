@@ -16,6 +16,7 @@ import io.epochsink.protocol.v1.LogRecord;
 import io.epochsink.protocol.v1.NodeState;
 import io.epochsink.protocol.v1.Ownership;
 import io.epochsink.protocol.v1.RegisterNode;
+import io.epochsink.protocol.v1.SetStoreAccess;
 import io.epochsink.protocol.v1.SubmitJob;
 
 /** Applies log records to the cluster state. Terms are compared here, once, before a record reaches its job. */
@@ -65,6 +66,7 @@ public final class ClusterTransitions {
             case REGISTER_NODE -> Placement.assignOwners(registerNode(state, record.getRegisterNode()));
             case EXPIRE_NODE -> Placement.assignOwners(expireNode(state, record.getExpireNode()));
             case DRAIN_NODE -> Placement.assignOwners(drainNode(state, record.getDrainNode()));
+            case SET_STORE_ACCESS -> Placement.assignOwners(setStoreAccess(state, record.getSetStoreAccess()));
             case REBALANCE -> Placement.rebalance(state);
             case SUBMIT_JOB -> Placement.assignOwners(submitJob(state, record.getSubmitJob()));
             case ALTER_JOB -> Placement.assignOwners(alterJob(state, record.getAlterJob()));
@@ -93,7 +95,7 @@ public final class ClusterTransitions {
                 : state;
     }
 
-    static boolean isLive(ClusterState state, String nodeId, String incarnation) {
+    public static boolean isLive(ClusterState state, String nodeId, String incarnation) {
         return state.containsNodes(nodeId)
                 && state.getNodesOrThrow(nodeId).getIncarnation().equals(incarnation);
     }
@@ -102,6 +104,15 @@ public final class ClusterTransitions {
         require(state.containsNodes(record.getNodeId()), "No live node has the id '" + record.getNodeId() + "'");
         NodeState node = state.getNodesOrThrow(record.getNodeId()).toBuilder()
                 .setDraining(record.getDraining())
+                .build();
+        return state.toBuilder().putNodes(node.getId(), node).build();
+    }
+
+    private static ClusterState setStoreAccess(ClusterState state, SetStoreAccess record)
+            throws RejectedRecordException {
+        require(isLive(state, record.getNodeId(), record.getIncarnation()), "The node is not live");
+        NodeState node = state.getNodesOrThrow(record.getNodeId()).toBuilder()
+                .setStoreAccess(record.getStoreAccess())
                 .build();
         return state.toBuilder().putNodes(node.getId(), node).build();
     }

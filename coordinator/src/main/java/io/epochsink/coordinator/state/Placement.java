@@ -4,6 +4,7 @@ import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.NodeState;
 import io.epochsink.protocol.v1.Ownership;
+import io.epochsink.protocol.v1.StoreAccess;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -31,9 +32,9 @@ final class Placement {
     private Placement(ClusterState state) {
         this.state = state;
         next = state.toBuilder();
-        boolean allDraining = state.getNodesMap().values().stream().allMatch(NodeState::getDraining);
+        boolean allAvoided = state.getNodesMap().values().stream().allMatch(Placement::isAvoided);
         for (NodeState node : state.getNodesMap().values()) {
-            if (allDraining || !node.getDraining()) {
+            if (allAvoided || !isAvoided(node)) {
                 loadByNode.put(node.getId(), 0);
             }
         }
@@ -46,7 +47,7 @@ final class Placement {
         jobsByTable.forEach((table, jobs) -> addLoad(getTableOwner(table), JOB_LOAD * jobs.size()));
     }
 
-    /** Replaces every owner that is missing, expired or draining, and removes the committers of unused tables. */
+    /** Replaces every owner that is missing, expired or avoided, and removes the committers of unused tables. */
     static ClusterState assignOwners(ClusterState state) {
         Placement placement = new Placement(state);
         for (String table : state.getTablesMap().keySet()) {
@@ -135,6 +136,10 @@ final class Placement {
         if (isEligible(owner)) {
             loadByNode.merge(owner.getNodeId(), load, Integer::sum);
         }
+    }
+
+    private static boolean isAvoided(NodeState node) {
+        return node.getDraining() || node.getStoreAccess() == StoreAccess.STORE_ACCESS_ISOLATED;
     }
 
     private static int getJobLoad(JobState job) {

@@ -147,6 +147,11 @@ final class TestJob implements Warehouse {
     }
 
     @Override
+    public CompletableFuture<Void> probeTable(String table) {
+        throw new AssertionError("A job coordinator does not probe tables");
+    }
+
+    @Override
     public TableStore openTable(String table) {
         throw new AssertionError("A job coordinator does not open tables");
     }

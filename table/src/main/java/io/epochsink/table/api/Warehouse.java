@@ -20,6 +20,9 @@ public interface Warehouse {
     /** Stores the epoch's manifest and ledger entry, and returns the epoch with its digest and store state set. */
     CompletableFuture<PreparedEpoch> writeEpoch(CompletedEpoch epoch);
 
+    /** Reads {@code table} from the catalog, and a file of it from object storage. A missing table is no failure. */
+    CompletableFuture<Void> probeTable(String table);
+
     /** Returns the store for one term of a table's committer. It performs no I/O. */
     TableStore openTable(String table);
 }

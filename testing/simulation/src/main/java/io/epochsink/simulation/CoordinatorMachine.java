@@ -79,7 +79,7 @@ final class CoordinatorMachine extends Machine implements NodeObserver {
     private void sendHeartbeat(SimulatedProcess process, ReplicatedLog client, NodeState identity) {
         if (!world.network.isBlocked(name, Network.LOG) && !world.network.isBlocked(Network.LOG, name)) {
             lastHeartbeatNanos = world.scheduler.getNowNanos();
-            if (!world.getLog().getState().getNodesMap().containsValue(identity)) {
+            if (!ClusterTransitions.isLive(world.getLog().getState(), name, identity.getIncarnation())) {
                 RegisterNode.Builder registration =
                         RegisterNode.newBuilder().setNode(identity).setProposedClusterUuid(world.createUuid());
                 var unused = client.append(ClusterTransitions.newRecord()

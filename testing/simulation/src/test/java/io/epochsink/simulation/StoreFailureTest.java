@@ -87,14 +87,43 @@ class StoreFailureTest {
     void epochIsStagedAgainWhenAnotherProgramDeletesItsFilesDuringAStall() {
         Simulation.Result result = cluster.run(scenario -> {
             scenario.waitForSavedEpochs(1);
-            String owner = scenario.getOwner().name;
-            scenario.world.network.block(owner, Network.STORE);
+            scenario.world.coordinators.forEach(machine -> scenario.world.network.block(machine.name, Network.STORE));
             scenario.runSeconds(20);
             scenario.world.objects.deleteUnrequestedFiles();
-            scenario.world.network.unblock(owner, Network.STORE);
+            scenario.world.coordinators.forEach(machine -> scenario.world.network.unblock(machine.name, Network.STORE));
         });
 
         assertThat(result.branchCounts().keySet()).anyMatch(branch -> branch.contains("is staged again"));
+    }
+
+    @Test
+    void jobLeavesANodeThatAloneCannotReachTheStore() {
+        cluster.run(scenario -> {
+            CoordinatorMachine isolated = scenario.getOwner();
+            scenario.world.network.block(isolated.name, Network.STORE);
+
+            scenario.runSeconds(15);
+            long savedEpoch = scenario.getSavedEpoch();
+            scenario.runSeconds(60);
+
+            assertThat(scenario.getOwner()).isNotSameAs(isolated);
+            assertThat(scenario.getSavedEpoch()).isGreaterThan(savedEpoch + 55);
+        });
+    }
+
+    @Test
+    void outageOfTheStoreForAllNodesMovesNoJob() {
+        cluster.jobCount = 3;
+        cluster.runEachStep(20, (scenario, step) -> {
+            long lastTerm = scenario.world.getLog().getState().getLastTerm();
+            scenario.world.coordinators.forEach(machine -> scenario.world.network.block(machine.name, Network.STORE));
+            scenario.runSeconds(40 + step / 7.0);
+            scenario.world.coordinators.forEach(machine -> scenario.world.network.unblock(machine.name, Network.STORE));
+
+            scenario.waitForSavedEpochs(20);
+
+            assertThat(scenario.world.getLog().getState().getLastTerm()).isEqualTo(lastTerm);
+        });
     }
 
     @Test

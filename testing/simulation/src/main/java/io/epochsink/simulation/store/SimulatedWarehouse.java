@@ -47,6 +47,11 @@ public record SimulatedWarehouse(
     }
 
     @Override
+    public CompletableFuture<Void> probeTable(String table) {
+        return callStore(() -> table).thenAccept(ignored -> {});
+    }
+
+    @Override
     public TableStore openTable(String table) {
         return new Store(Objects.requireNonNull(tables.get(table), table));
     }

@@ -1,0 +1,135 @@
+package io.epochsink.coordinator.node;
+
+import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.coordinator.state.Proposer;
+import io.epochsink.protocol.runtime.Alarm;
+import io.epochsink.protocol.runtime.EventLoop;
+import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.SetStoreAccess;
+import io.epochsink.protocol.v1.StoreAccess;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a node give up its jobs when it alone cannot reach the store, which Raft's liveness detection does not notice.
+ * The probes also keep a node's connections open for a failover.
+ *
+ * <p>A node first only announces that it is failing. It counts as isolated once the others have had time to announce
+ * the same and have not, so that neither the start nor the end of a general outage moves any job.
+ */
+final class StoreProbe {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreProbe.class);
+    private static final Duration PROBE_INTERVAL = Duration.ofSeconds(2);
+    /** How long a probe may go without a success. */
+    private static final Duration FAILURE_TIMEOUT = Duration.ofSeconds(3);
+    /** Longer than the probes of different nodes are apart. */
+    private static final Duration ISOLATION_DELAY = Duration.ofSeconds(5);
+
+    private final String nodeId;
+    private final String incarnation;
+    private final NodeEnvironment environment;
+    private final EventLoop loop;
+    private final Alarm alarm;
+    private final Proposer proposer;
+    private ClusterState state = ClusterTransitions.INITIAL_STATE;
+    private long nextProbeNanos;
+    private int probeCount;
+    private boolean awaitingSuccess;
+    /** When the first probe since the last success started. */
+    private long unansweredSinceNanos;
+
+    private boolean failingAlone;
+    private long failingAloneSinceNanos;
+
+    StoreProbe(String nodeId, String incarnation, NodeEnvironment environment) {
+        this.nodeId = nodeId;
+        this.incarnation = incarnation;
+        this.environment = environment;
+        loop = environment.loop();
+        alarm = new Alarm(loop, this::advance);
+        proposer = new Proposer(environment.log(), loop, alarm);
+        nextProbeNanos = loop.getNanoTime();
+    }
+
+    void onClusterState(ClusterState next) {
+        boolean changed = next.getTablesCount() != state.getTablesCount()
+                || !next.getNodesMap().equals(state.getNodesMap());
+        state = next;
+        if (changed) {
+            alarm.wakeNow();
+        }
+    }
+
+    void close() {
+        alarm.close();
+    }
+
+    private void advance() {
+        // With no other node there is nobody to take over from or to hand over to.
+        if (state.getTablesCount() == 0
+                || state.getNodesCount() < 2
+                || !ClusterTransitions.isLive(state, nodeId, incarnation)) {
+            awaitingSuccess = false;
+            return;
+        }
+        if (alarm.checkDeadline(nextProbeNanos)) {
+            startProbe();
+        }
+        StoreAccess recorded = state.getNodesOrThrow(nodeId).getStoreAccess();
+        StoreAccess access = decideAccess(recorded);
+        if (access != recorded) {
+            LOG.info("Node {} records {}", nodeId, access);
+            proposer.propose(ClusterTransitions.newRecord()
+                    .setSetStoreAccess(SetStoreAccess.newBuilder()
+                            .setNodeId(nodeId)
+                            .setIncarnation(incarnation)
+                            .setStoreAccess(access))
+                    .build());
+        }
+    }
+
+    /** Tables take turns, so that one broken table cannot fail every probe. */
+    private void startProbe() {
+        List<String> tables = state.getTablesMap().keySet().stream().sorted().toList();
+        String table = tables.get(Math.floorMod(probeCount++, tables.size()));
+        if (!awaitingSuccess) {
+            awaitingSuccess = true;
+            unansweredSinceNanos = loop.getNanoTime();
+        }
+        nextProbeNanos = loop.getNanoTime() + PROBE_INTERVAL.toNanos();
+        alarm.wakeAt(nextProbeNanos);
+        loop.whenComplete(
+                environment.warehouse().probeTable(table),
+                ignored -> {
+                    awaitingSuccess = false;
+                    alarm.wakeNow();
+                },
+                error -> LOG.debug("Cannot read table {}: {}", table, error.toString()));
+    }
+
+    private StoreAccess decideAccess(StoreAccess recorded) {
+        boolean failing = awaitingSuccess && alarm.checkTimeout(unansweredSinceNanos, FAILURE_TIMEOUT);
+        boolean wasFailingAlone = failingAlone;
+        failingAlone = failing && areMostOthersWorking();
+        if (!failing) {
+            return StoreAccess.STORE_ACCESS_WORKING;
+        }
+        if (!wasFailingAlone) {
+            failingAloneSinceNanos = loop.getNanoTime();
+        }
+        return recorded == StoreAccess.STORE_ACCESS_ISOLATED
+                        || (failingAlone && alarm.checkTimeout(failingAloneSinceNanos, ISOLATION_DELAY))
+                ? StoreAccess.STORE_ACCESS_ISOLATED
+                : StoreAccess.STORE_ACCESS_FAILING;
+    }
+
+    private boolean areMostOthersWorking() {
+        long workingCount = state.getNodesMap().values().stream()
+                .filter(node ->
+                        !node.getId().equals(nodeId) && node.getStoreAccess() == StoreAccess.STORE_ACCESS_WORKING)
+                .count();
+        return 2 * workingCount > state.getNodesCount() - 1;
+    }
+}

@@ -104,6 +104,9 @@ final class EpochPipeline {
 
     /** Returns what delays the oldest unsaved epoch once it is complete; empty if that is less than an interval. */
     String describeDelay() {
+        if (Jobs.getSliceCount(alignedJob) == 0) {
+            return "The writers have found no file or partition in the source";
+        }
         PendingEpoch oldest = unsavedEpochs.peekFirst();
         if (oldest == null || !oldest.isComplete() || !isOverdue(oldest)) {
             return "";
@@ -185,7 +188,9 @@ final class EpochPipeline {
     }
 
     private boolean closeEpochIfDue() {
-        if (hasUnpreparedEpoch()
+        // Until its source is discovered a job has no slices, and an epoch would cover none of those that exist.
+        if (Jobs.getSliceCount(alignedJob) == 0
+                || hasUnpreparedEpoch()
                 || unsavedEpochs.size() >= getWindow()
                 || !context.alarm.checkDeadline(context.schedule.getDueNanos())) {
             return false;

@@ -50,7 +50,7 @@ The first, single comparison of the `hour` change showed no gain under C1; three
 **Floor.** zstd builds its entropy tables once per page, so ten small pages cost 110-125 us whatever the Java code does.
 That is the floor for a compressed file, and C2 is within 1.5 times of it. A table with
 `write.parquet.compression-codec=uncompressed` avoids it, at 12.5 KB per file instead of 6.8 KB. On large files zstd
-takes 0.4-0.7 us of each row.
+takes 0.4-0.7 us of each row. Small pages have since moved to a level without Huffman tables (epoch-close.md).
 
 From a cold start under C1, with uploads to the simulator (`StagingBenchmark paced`, JSON, 40 s):
 

@@ -12,18 +12,21 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Locale;
 import java.util.Map;
-import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.util.PropertyUtil;
 import org.apache.parquet.format.CompressionCodec;
 
-/** Compresses and decompresses pages. Creating a zstd context costs more than a small page, so threads keep theirs. */
-record PageCodec(CompressionCodec thriftCodec, int level) {
+/** Compresses and decompresses pages; the levels apply to zstd. Creating a zstd context costs more than a small page, so threads keep theirs. */
+record PageCodec(CompressionCodec thriftCodec, int level, int smallPageLevel) {
     /** On plain-encoded pages, level 3 is slower and no smaller; see journal/parquet-encoding.md. */
     private static final int DEFAULT_ZSTD_LEVEL = 1;
 
+    /** A negative level builds no Huffman table, which is most of the cost of a small page; see journal/epoch-close.md. */
+    private static final int DEFAULT_SMALL_PAGE_LEVEL = -1;
+
+    private static final int SMALL_PAGE_BYTES = 8 << 10;
     private static final ThreadLocal<ZstdCompressCtx> ZSTD_COMPRESSOR = ThreadLocal.withInitial(ZstdCompressCtx::new);
     private static final ThreadLocal<ZstdDecompressCtx> ZSTD_DECOMPRESSOR =
             ThreadLocal.withInitial(ZstdDecompressCtx::new);
@@ -37,10 +40,12 @@ record PageCodec(CompressionCodec thriftCodec, int level) {
         return switch (name.toLowerCase(Locale.ROOT)) {
             case "zstd" ->
                 new PageCodec(
-                        CompressionCodec.ZSTD, PropertyUtil.propertyAsInt(properties, levelKey, DEFAULT_ZSTD_LEVEL));
-            case "gzip" -> new PageCodec(CompressionCodec.GZIP, Deflater.DEFAULT_COMPRESSION);
-            case "snappy" -> new PageCodec(CompressionCodec.SNAPPY, 0);
-            case "uncompressed" -> new PageCodec(CompressionCodec.UNCOMPRESSED, 0);
+                        CompressionCodec.ZSTD,
+                        PropertyUtil.propertyAsInt(properties, levelKey, DEFAULT_ZSTD_LEVEL),
+                        PropertyUtil.propertyAsInt(properties, levelKey, DEFAULT_SMALL_PAGE_LEVEL));
+            case "gzip" -> new PageCodec(CompressionCodec.GZIP, 0, 0);
+            case "snappy" -> new PageCodec(CompressionCodec.SNAPPY, 0, 0);
+            case "uncompressed" -> new PageCodec(CompressionCodec.UNCOMPRESSED, 0, 0);
             default ->
                 throw new IllegalArgumentException(TableProperties.PARQUET_COMPRESSION
                         + " must be zstd, gzip, snappy or uncompressed, but is " + name);
@@ -58,7 +63,7 @@ record PageCodec(CompressionCodec thriftCodec, int level) {
                 target.allocate(capacity);
                 target.truncate(ZSTD_COMPRESSOR
                         .get()
-                        .setLevel(level)
+                        .setLevel(length < SMALL_PAGE_BYTES ? smallPageLevel : level)
                         .compressByteArray(target.getArray(), 0, capacity, source, 0, length));
             }
             case SNAPPY -> {

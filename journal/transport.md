@@ -64,3 +64,14 @@ process already has a stream to every node; only a restarted node does, and it o
 In a second run the logs gave the parts: the handover took 0.21 to 0.50 s, and the writers had joined the new owner within
 72 ms. The new owner then needed 0.42 to 0.80 s to align them, against 0.12 s at the job's start on the node that had just
 adopted it. It is a JVM that has never loaded a table or written a manifest, which points to class loading as the cause.
+
+Coordinators now warm the commit path up at their start (`WarmUp`). All runs with seed 1, none with a violation:
+
+| Run | Load average | Stalls of 6 coordinator restarts, in seconds |
+|---|---|---|
+| The second run, without the warm-up | 30 to 105 | 1.96, 1.60, 1.64, 2.35, 2.35, 2.15 |
+| With it; no class archives yet, and a second cluster on the machine | about 80 | 8.68, 8.68, 2.06, 1.36, 2.79, 8.07; writers' restarts 2.07 to 5.88 |
+| With it | 60 to 67 | 1.28, 1.58, 1.24, 1.21, 1.34, 1.12 |
+
+The last run meets the target. The one before misses it widely; overload is the likely cause, but it was not traced. The
+comparison should be repeated on an idle machine.

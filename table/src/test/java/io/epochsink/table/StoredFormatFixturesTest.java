@@ -1,0 +1,88 @@
+package io.epochsink.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.TextFormat;
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.table.api.Watermark;
+import io.epochsink.table.format.JobWatermark;
+import io.epochsink.table.format.Lineage;
+import io.epochsink.table.ledger.Ledger;
+import io.epochsink.table.ledger.PositionReader;
+import io.epochsink.table.v1.EntryReference;
+import io.epochsink.table.v1.LedgerEntry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Later releases must read the checked-in table properties and ledger of each format version. Those of version 1 are
+ * of a job with three epochs of six rows each, two dead letters in epoch 2, and a ledger that is trimmed before that.
+ */
+class StoredFormatFixturesTest {
+    private static final Path VERSION_1 =
+            Path.of("src/test/resources/io/epochsink/table/version-1").toAbsolutePath();
+    private static final String JOB_UUID = "ca0e7e0a-cfa9-48a4-9cec-bbbeb3dd17db";
+    private static final long SNAPSHOT_ID = 2730433229589674971L;
+    private static final String HEAD_DIGEST = "e5e685c3b60188a82d0a2aca5c427fd29348f44d0b67ae48f1bbb222b213c658";
+    private static final EntryReference HEAD = Ledger.createReference(3, ByteString.fromHex(HEAD_DIGEST));
+
+    @AutoClose
+    private final ObjectStorage storage = ObjectStorage.create(Map.of());
+
+    private final Ledger ledger = new Ledger(storage, "file:" + VERSION_1.resolve("ledger") + "/");
+
+    @Test
+    void version1WatermarkIsRead() throws IOException {
+        String headLocation = "s3://warehouse/analytics/_epochsink/43d181bf-21a1-4b22-9f11-172ae9886210/" + JOB_UUID
+                + "/000000000003-e5e685c3b60188a82d0a2aca.pb.gz";
+
+        assertThat(JobWatermark.parseJson("parcels", readFixture("watermark.json")))
+                .isEqualTo(new JobWatermark(
+                        JOB_UUID, 3, HEAD_DIGEST, SNAPSHOT_ID, 4, 1, headLocation, 18, 2, "1970-01-01T00:00:03Z"));
+    }
+
+    @Test
+    void version1LineageIsRead() throws IOException {
+        Map<String, String> properties = Map.of("epochsink.lineage", readFixture("lineage.json"));
+        TableMetadata metadata =
+                TableMetadata.newTableMetadata(new Schema(), PartitionSpec.unpartitioned(), "file:/table", properties);
+
+        assertThat(Lineage.readFrom(metadata))
+                .isEqualTo(new Lineage(SNAPSHOT_ID, 4, 4, 18, 18, 0, 1799329355188L, List.of()));
+    }
+
+    @Test
+    void version1LedgerIsRead() throws IOException {
+        assertThat(ledger.readFloor()).isEqualTo(2);
+        assertThat(ledger.readEntry(ledger.findAncestor(HEAD, 2)))
+                .isEqualTo(TextFormat.parse(readFixture("epoch-2.txtpb"), LedgerEntry.class));
+    }
+
+    @Test
+    void jobResumesFromAVersion1Ledger() {
+        Watermark watermark = new Watermark(JOB_UUID, 3, HEAD.getDigest(), ledger.getEntryLocation(HEAD), 3);
+
+        Checkpoint checkpoint = PositionReader.readPosition(storage, watermark, Checkpoint.getDefaultInstance())
+                .checkpoint();
+
+        assertThat(checkpoint.getEndOffsetsList()).containsExactly(10L, 10L);
+        assertThat(checkpoint.getTotalRowCount()).isEqualTo(18);
+        assertThat(checkpoint.getTotalDeadLetterCount()).isEqualTo(2);
+        assertThat(checkpoint.getSourceTimeMicros()).isEqualTo(3_000_000);
+        assertThat(Ledger.parseState(checkpoint).getLastDeadLetters()).isEqualTo(ledger.findAncestor(HEAD, 2));
+    }
+
+    private static String readFixture(String name) throws IOException {
+        return Files.readString(VERSION_1.resolve(name));
+    }
+}

@@ -46,6 +46,8 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
         // These print stack traces for a failed start, which the command then reports in one line.
         loggers.getLogger("org.apache.ratis.util.LifeCycle").setLevel(Level.OFF);
         loggers.getLogger("org.apache.ratis.grpc.server.GrpcServicesImpl").setLevel(Level.OFF);
+        // With a JDBC catalog, each hedged request that loses its race would log a stack trace.
+        loggers.getLogger("org.apache.iceberg.util.Tasks").setLevel(Level.ERROR);
         String levels = "info," + Objects.requireNonNullElse(System.getenv("EPOCHSINK_LOG_LEVEL"), "");
         for (String setting : Splitter.on(',').trimResults().omitEmptyStrings().split(levels)) {
             int separatorIndex = setting.indexOf('=');

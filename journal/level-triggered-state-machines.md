@@ -32,3 +32,12 @@ The first 1,000 seeds found one fault, and the first 3,000 one more:
 
 A related trap was avoided by design, and `SafetyMechanismTest` shows that the simulation would catch it: `Saved` must
 compare digests, not epoch numbers, because an adopted watermark can have the same number as an epoch in progress.
+
+## What the black-box check found, and the simulation had allowed
+
+When every node restarted from a disk that was 1.6 s old, the job aligned from the stale state before the committer had
+read the table, and writers that had been told "epoch 66 is saved" were asked to resume at 66. No row was lost or doubled,
+since the stale epoch cannot be committed, but an application may have dropped those records by then. The simulation
+reached this often and accepted it: its check compared the resume epoch with the current state, which was the stale one.
+It now compares with the highest epoch ever recorded. The first alignment of each term waits until the committer has
+recorded a read of the table, which adds one read and one record to a failover, in parallel with the Joins.

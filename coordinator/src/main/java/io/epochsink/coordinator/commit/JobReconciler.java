@@ -38,6 +38,10 @@ final class JobReconciler {
     private @Nullable Adoption adoption;
     private @Nullable Suspicion suspicion;
     private @Nullable String failure;
+    /** The job's latest unverified term, and the first load that started in it. */
+    private long unverifiedTerm;
+
+    private long verifyingLoadNumber;
 
     JobReconciler(CommitContext context, JobState job) {
         this.context = context;
@@ -60,6 +64,10 @@ final class JobReconciler {
             failure = null;
         }
         job = next;
+        if (!Jobs.isVerified(job) && unverifiedTerm != job.getOwner().getTerm()) {
+            unverifiedTerm = job.getOwner().getTerm();
+            verifyingLoadNumber = context.loader.requestLoad();
+        }
         if (adoption != null && adoption.isFinished(job)) {
             adoption = null;
         }
@@ -132,6 +140,7 @@ final class JobReconciler {
 
     private void planProgress(TableView view, Comparison comparison, CommitPlan plan) {
         if (adoption == null && comparison instanceof Comparison.Consistent consistent) {
+            verifyTerm(plan);
             planEpochs(view, consistent.remaining(), plan);
             return;
         }
@@ -144,6 +153,12 @@ final class JobReconciler {
             if (view.findWatermark(getName()).isEmpty()) {
                 plan.addNewJob(getName(), job.getUuid());
             }
+        }
+    }
+
+    private void verifyTerm(CommitPlan plan) {
+        if (!Jobs.isVerified(job) && context.loader.hasLoaded(verifyingLoadNumber)) {
+            addUpdate(plan, JobUpdate.newBuilder().setVerifyTerm(unverifiedTerm));
         }
     }
 

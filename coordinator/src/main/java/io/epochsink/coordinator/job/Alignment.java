@@ -82,7 +82,7 @@ final class Alignment implements Phase {
             return new OpenNewRound("the job changed during alignment");
         }
         // No epoch can be prepared after the opening, so the committed epoch is final once this list is empty.
-        if (decision == null && job.getPreparedCount() == 0) {
+        if (decision == null && job.getPreparedCount() == 0 && Jobs.isVerified(job)) {
             decision = decideMembers();
         }
         if (decision == null) {
@@ -110,6 +110,9 @@ final class Alignment implements Phase {
                     .formatted(joinedCount, job.getSpec().getMinWriterCount()));
         } else if (job.getPreparedCount() > 0) {
             status.setBlockedBy(RunningRound.describeUncommittedEpoch(job));
+        } else if (!Jobs.isVerified(job)) {
+            status.setBlockedBy(
+                    "Table " + job.getSpec().getTable() + " has not been read since this node took the job");
         } else if (decision == null && Jobs.isInRound(job, round, RoundStatus.ROUND_STATUS_OPEN)) {
             status.setBlockedBy("%d of %d writers have joined"
                     .formatted(joinedCount, job.getSpec().getWriterCount()));

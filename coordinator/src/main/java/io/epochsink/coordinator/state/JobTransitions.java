@@ -68,6 +68,10 @@ final class JobTransitions {
             case ADOPT_WATERMARK -> adoptWatermark(job, update.getAdoptWatermark());
             case CHANGE_LAYOUT -> changeLayout(job, update.getChangeLayout());
             case FAIL_JOB -> fail(job, update.getFailJob());
+            case VERIFY_TERM ->
+                job.toBuilder()
+                        .setVerifiedTerm(Math.max(job.getVerifiedTerm(), update.getVerifyTerm()))
+                        .build();
             case ACTION_NOT_SET -> job;
         };
     }

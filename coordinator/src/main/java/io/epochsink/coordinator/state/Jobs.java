@@ -40,6 +40,11 @@ public final class Jobs {
         return job.getAdopted() && !job.getPaused() && !isFailed(job);
     }
 
+    /** Returns whether the table has been compared with this state since the job's current term began. */
+    public static boolean isVerified(JobState job) {
+        return job.getVerifiedTerm() == job.getOwner().getTerm();
+    }
+
     public static boolean isInRound(JobState job, RoundId round, RoundStatus status) {
         return job.getRoundStatus() == status && job.getRound().equals(round);
     }

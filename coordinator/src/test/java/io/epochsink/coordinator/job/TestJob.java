@@ -109,6 +109,7 @@ final class TestJob implements Warehouse {
                     "job",
                     JobState.newBuilder()
                             .setAdopted(true)
+                            .setVerifiedTerm(1)
                             .setOwner(Ownership.newBuilder().setTerm(1))
                             .setSpec(JobSpec.newBuilder()
                                     .setName("job")

@@ -152,10 +152,10 @@ final class JobChecker {
                 job.getRound().equals(align.getRound()) && job.getRoundStatus() == RoundStatus.ROUND_STATUS_ASSIGNED;
         check(
                 isCurrent
-                        ? previousEpoch == job.getCommitted().getEpoch() && job.getPreparedCount() == 0
+                        ? previousEpoch == highestRecordedEpoch && previousEpoch == job.getCommitted().getEpoch() && job.getPreparedCount() == 0
                         : previousEpoch <= highestRecordedEpoch,
                 () -> "P6: writers resume at epoch " + align.getResumeEpoch() + ", with epoch "
-                        + job.getCommitted().getEpoch() + " committed and " + job.getPreparedCount() + " prepared");
+                        + highestRecordedEpoch + " committed and " + job.getPreparedCount() + " prepared");
         for (WriterAssignment assignment : align.getAssignmentsList()) {
             check(
                     recordedMembers.containsEntry(align.getRound(), assignment.getWriterId()),

@@ -52,6 +52,12 @@ class SafetyMechanismTest {
                         "decision == null",
                         "P6"),
                 new Mutation(
+                        "alignment in a new term waits for a read of the table",
+                        "job/Alignment.java",
+                        "&& Jobs.isVerified(job)",
+                        "",
+                        "P6"),
+                new Mutation(
                         "Align waits for the recorded assignment",
                         "job/Alignment.java",
                         "            return new Stay();\n        }\n        return new Run(",

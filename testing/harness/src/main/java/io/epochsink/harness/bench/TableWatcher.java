@@ -53,10 +53,12 @@ final class TableWatcher {
         requestStop();
         tasks.forEach(CompletableFuture::join);
         snapshots.addAll(recorder.pollSnapshots());
-        scanNewSnapshots();
+        // The final scan has few and large files, which alone would leave threads idle.
+        CompletableFuture<Void> incrementalScan = Threads.startTask("incremental-reader", this::scanNewSnapshots);
         if (!snapshots.isEmpty()) {
             observations.addAll(reader.scanFinalState(snapshots.get(snapshots.size() - 1)));
         }
+        incrementalScan.join();
     }
 
     List<RecordedSnapshot> getSnapshots() {

@@ -14,7 +14,7 @@
   <properties>
     <repository.directory>${project.basedir}/../..</repository.directory>
     <spark.jars.directory>${project.build.directory}/spark-jars</spark.jars.directory>
-    <maven.jar.skipIfEmpty>true</maven.jar.skipIfEmpty>
+    <jar.skipIfEmpty>true</jar.skipIfEmpty>
   </properties>
 
   <dependencies>

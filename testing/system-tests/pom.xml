@@ -12,7 +12,7 @@
   <description>Tests of real processes under faults, through the built launcher</description>
 
   <properties>
-    <maven.jar.skipIfEmpty>true</maven.jar.skipIfEmpty>
+    <jar.skipIfEmpty>true</jar.skipIfEmpty>
   </properties>
 
   <dependencies>

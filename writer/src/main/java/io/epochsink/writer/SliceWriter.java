@@ -81,7 +81,7 @@ public interface SliceWriter {
 
     /**
      * States that everything that the source now has for this slice was appended. Call it after each read that reaches
-     * the end of the source, and at least every few seconds while the slice has no new records.
+     * the end of the source, and at least every 5 seconds while the slice has no new records.
      *
      * <p>The source-time watermark ignores a slice that has been caught up, without an append, for the job's idle
      * timeout. The first call also lets the first epoch after a round close without further delay.

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class SliceAppender {
     private static final byte[] NO_BYTES = {};
     // A source that has stopped confirming the end of a slice may be disconnected, so the slice is no longer idle.
-    private static final Duration MIN_CAUGHT_UP_VALIDITY = Duration.ofSeconds(10);
+    private static final Duration CAUGHT_UP_VALIDITY = Duration.ofSeconds(10);
 
     long nextOffset;
     long logBytes;
@@ -148,7 +148,7 @@ public final class SliceAppender {
         long nowNanos = log.getNanoTime();
         return isCaughtUp
                 && nowNanos - firstCaughtUpNanos >= timeout.toNanos()
-                && nowNanos - lastCaughtUpNanos <= Math.max(timeout.toNanos(), MIN_CAUGHT_UP_VALIDITY.toNanos());
+                && nowNanos - lastCaughtUpNanos <= CAUGHT_UP_VALIDITY.toNanos();
     }
 
     void markSaved(long offset) {

@@ -225,6 +225,25 @@ class WriterLogTest {
                 .isEmpty();
     }
 
+    @Test
+    void sliceWhoseSourceBecomesUnreachableNeverCountsAsIdle() throws IOException {
+        Duration timeout = Duration.ofMinutes(5);
+        Rewind rewind = fixture.rewind(Map.of(0, 0L));
+        rewind.appenders().get(0).markCaughtUp();
+        fixture.loop.advance(Duration.ofSeconds(8));
+        rewind.appenders().get(0).markCaughtUp();
+
+        for (int second = 0; second < 600; second++) {
+            fixture.loop.advance(Duration.ofSeconds(1));
+            assertThat(rewind.cutter()
+                            .cutEpoch(LogFixture.NO_LIMITS, timeout)
+                            .getSummary()
+                            .idleSlices())
+                    .as("idle slices %d s after the last confirmation", second)
+                    .isEmpty();
+        }
+    }
+
     private FutureTask<AppendStatus> startBlockedAppend(SliceAppender appender) {
         appendUntil(appender, Long.MAX_VALUE);
         long offset = appender.getNextOffset();

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +23,9 @@ import org.slf4j.LoggerFactory;
 final class ListenerAdapter implements SessionListener {
     private static final Logger LOG = LoggerFactory.getLogger(ListenerAdapter.class);
 
+    private static final int MAX_QUEUED_CALL_COUNT = 1_024;
+
+    private final AtomicInteger queuedCallCount = new AtomicInteger();
     private final String writerName;
     private final WriterListener listener;
     private final Executor callbackExecutor;
@@ -74,7 +78,14 @@ final class ListenerAdapter implements SessionListener {
 
     @Override
     public void onRefused(Refusal refusal) {
-        enqueueCall(() -> listener.onRefused(refusal));
+        if (!isQueueFull()) {
+            enqueueCall(() -> listener.onRefused(refusal));
+        }
+    }
+
+    @Override
+    public boolean isQueueFull() {
+        return queuedCallCount.get() >= MAX_QUEUED_CALL_COUNT;
     }
 
     @Override
@@ -109,7 +120,11 @@ final class ListenerAdapter implements SessionListener {
     }
 
     private void enqueueCall(Runnable call) {
-        callbackExecutor.execute(() -> callListener(call));
+        queuedCallCount.incrementAndGet();
+        callbackExecutor.execute(() -> {
+            queuedCallCount.decrementAndGet();
+            callListener(call);
+        });
     }
 
     private void callListener(Runnable call) {

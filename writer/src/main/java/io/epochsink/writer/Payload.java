@@ -26,9 +26,12 @@ public final class Payload {
         this.length = length;
     }
 
-    /** Returns a payload of one JSON object. */
+    /** Returns a payload of one JSON object. Text that UTF-8 cannot represent is a bad record. */
     public static Payload ofJson(String json) {
-        return ofJson(json.getBytes(UTF_8));
+        byte[] bytes = json.getBytes(UTF_8);
+        return RecordLimits.isExactUtf8(json, bytes)
+                ? ofJson(bytes)
+                : ofRejected("The record has an unpaired UTF-16 surrogate", bytes, 0, bytes.length);
     }
 
     /** Returns a payload of one JSON object in UTF-8. */

@@ -50,6 +50,10 @@ final class ClientFixture implements WriterListener {
     JobSpec spec = JobSpec.newBuilder().setName(JOB_NAME).setFixedSliceCount(4).build();
     /** Added to the client's clock; raising it is a pause of the process, during which no task runs. */
     Duration pausedTime = Duration.ZERO;
+    /** While it is set, callbacks wait in {@link #blockedCallbacks}, as they do behind a listener that blocks. */
+    boolean isListenerBlocked;
+
+    final List<Runnable> blockedCallbacks = new ArrayList<>();
 
     ClientFixture() {
         this(new MemoryLogDisk(), WriterClientConfig.DEFAULT_MAX_LOG_BYTES);
@@ -63,7 +67,8 @@ final class ClientFixture implements WriterListener {
                 request -> stager.stageEpoch(request),
                 loop,
                 new Random(1));
-        WriterEnvironment environment = new WriterEnvironment(context, (job, id) -> disk, loop, loop, () -> {});
+        WriterEnvironment environment =
+                new WriterEnvironment(context, (job, id) -> disk, this::runCallback, loop, () -> {});
         client = WriterClient.create(environment, List.of(owner.address), maxLogBytes, "test");
         writer = client.startWriter(JOB_NAME, WRITER_ID, this);
         owner.sendWelcome();
@@ -176,6 +181,14 @@ final class ClientFixture implements WriterListener {
     @Override
     public void onRefused(Refusal refusal) {
         refusals.add(refusal);
+    }
+
+    private void runCallback(Runnable callback) {
+        if (isListenerBlocked) {
+            blockedCallbacks.add(callback);
+        } else {
+            loop.execute(callback);
+        }
     }
 
     private ScriptedNode getNode(String address) {

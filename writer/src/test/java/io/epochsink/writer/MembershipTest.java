@@ -217,6 +217,26 @@ class MembershipTest {
         assertThat(owner.getLastJoin().getSequence()).isEqualTo(2);
     }
 
+    @Test
+    void writerWhoseListenerBlocksQueuesBoundedCallbacksAndRejoinsAfterwards() {
+        fixture.completeRound(1, 1, Map.of(0, 0L));
+        int joinCount = owner.getJoins().size();
+        fixture.isListenerBlocked = true;
+
+        for (long epoch = 1; epoch <= 3_000; epoch++) {
+            fixture.sendProgress(1, epoch, epoch - 1);
+            fixture.sendRefusal(ClientFixture.createRefusal(RefusalCode.REFUSAL_CODE_LATE_JOIN));
+        }
+        fixture.loop.advance(Duration.ofMinutes(1));
+
+        assertThat(fixture.blockedCallbacks).hasSizeLessThan(1_100);
+        assertThat(owner.getJoins()).hasSize(joinCount);
+        fixture.isListenerBlocked = false;
+        fixture.blockedCallbacks.forEach(Runnable::run);
+        fixture.loop.advance(Duration.ofSeconds(30));
+        assertThat(owner.getJoins()).hasSizeGreaterThan(joinCount);
+    }
+
     private void reconnectAndRefuse(long expectedSequence) {
         owner.resetStream();
         fixture.loop.advance(Duration.ofSeconds(1));

@@ -24,6 +24,9 @@ public interface SessionListener {
 
     void onRefused(Refusal refusal);
 
+    /** Returns whether the application is so far behind with its calls that it must get no more. Any thread may ask. */
+    boolean isQueueFull();
+
     void beforeEpochClose();
 
     String describeRecord(int slice, long offset);

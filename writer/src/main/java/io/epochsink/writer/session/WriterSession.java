@@ -190,6 +190,13 @@ public final class WriterSession {
         if (pipeline != null && isCurrentRound(progress.getRound())) {
             pipeline.onProgress(progress);
         }
+        if (state == State.MEMBER && listener.isQueueFull()) {
+            LOG.error(
+                    "Writer {} of job {} gives up its round until its listener, which is blocked, has caught up",
+                    writerId,
+                    jobName);
+            rejoinAfter(failureBackoff.nextDelay());
+        }
     }
 
     void onRefusal(Refusal refusal) {
@@ -274,9 +281,11 @@ public final class WriterSession {
 
     /** Repeats an unanswered Join unchanged, so that a slow coordinator still sees one session. */
     private void sendJoin(Join join) {
-        counters.joinCount.incrementAndGet();
-        listener.onJoin(sequence);
-        send(WriterMessage.newBuilder().setJoin(join));
+        if (!listener.isQueueFull()) {
+            counters.joinCount.incrementAndGet();
+            listener.onJoin(sequence);
+            send(WriterMessage.newBuilder().setJoin(join));
+        }
         joinTimer = context.loop().schedule(joinBackoff.nextDelay(), () -> sendJoin(join));
     }
 

@@ -2,7 +2,6 @@ package io.epochsink.writer.staging;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.util.Arrays;
@@ -73,16 +72,10 @@ final class ExactValues {
         return value;
     }
 
-    /** {@link String#getBytes} would replace an unpaired surrogate with a question mark. */
     static byte[] convertToUtf8(Field field, String text) throws InvalidValueException {
         byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-        for (byte next : bytes) {
-            if (next == '?') {
-                if (!StandardCharsets.UTF_8.newEncoder().canEncode(CharBuffer.wrap(text))) {
-                    throw new InvalidValueException(field, "the text has an unpaired UTF-16 surrogate");
-                }
-                break;
-            }
+        if (!RecordLimits.isExactUtf8(text, bytes)) {
+            throw new InvalidValueException(field, "the text has an unpaired UTF-16 surrogate");
         }
         return bytes;
     }

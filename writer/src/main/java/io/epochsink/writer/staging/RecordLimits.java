@@ -1,5 +1,6 @@
 package io.epochsink.writer.staging;
 
+import com.google.common.primitives.Bytes;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 
@@ -20,6 +21,12 @@ public final class RecordLimits {
         if (sizeBytes > MAX_RECORD_BYTES) {
             throw new InvalidValueException("the record has " + sizeBytes + " bytes; the limit is " + MAX_RECORD_BYTES);
         }
+    }
+
+    /** Returns false if {@code bytes}, from {@link String#getBytes}, has a question mark for an unpaired surrogate. */
+    public static boolean isExactUtf8(String text, byte[] bytes) {
+        return !Bytes.contains(bytes, (byte) '?')
+                || StandardCharsets.UTF_8.newEncoder().canEncode(text);
     }
 
     /** Returns the {@link RecordEncoding#REJECTED} payload for the remaining bytes of {@code record}. */

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -54,7 +55,9 @@ final class DirectoryScanner {
         }
         List<Slice> newSlices = new ArrayList<>();
         for (Map.Entry<String, Path> entry : pathsByName.entrySet()) {
-            if (!knownNames.contains(entry.getKey()) && Files.isRegularFile(entry.getValue())) {
+            if (!knownNames.contains(entry.getKey())
+                    && Files.isRegularFile(entry.getValue())
+                    && !isAlias(entry.getValue(), pathsByName)) {
                 try (FileChannel file = FileChannel.open(entry.getValue())) {
                     FileIdentity.computeIdentity(file)
                             .ifPresent(identity -> newSlices.add(Slice.newBuilder()
@@ -64,7 +67,30 @@ final class DirectoryScanner {
                 }
             }
         }
-        return newSlices;
+        return newSlices.isEmpty() || haveTheirIdentities(jobSlices, pathsByName) ? newSlices : List.of();
+    }
+
+    /** A link such as {@code latest.jsonl} to another file of the directory would have that file read twice. */
+    private boolean isAlias(Path path, Map<String, Path> pathsByName) throws IOException {
+        if (!Files.isSymbolicLink(path)) {
+            return false;
+        }
+        Path target = path.toRealPath();
+        return directory.toRealPath().equals(target.getParent())
+                && pathsByName.containsKey(String.valueOf(target.getFileName()));
+    }
+
+    /** After a log rotation, a new name holds the lines of a slice, whose own name holds a new file. */
+    private static boolean haveTheirIdentities(List<Slice> jobSlices, Map<String, Path> pathsByName)
+            throws IOException {
+        for (Slice slice : jobSlices) {
+            try (FileChannel file = FileChannel.open(Objects.requireNonNull(pathsByName.get(slice.getName())))) {
+                if (!FileIdentity.hasIdentity(file, slice.getIdentity())) {
+                    return false;
+                }
+            }
+        }
+        return true;
     }
 
     private Map<String, Path> listFiles() throws IOException {

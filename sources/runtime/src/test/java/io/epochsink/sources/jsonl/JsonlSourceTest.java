@@ -201,6 +201,36 @@ class JsonlSourceTest {
                 .hasMessageContaining("is not a file in the directory");
     }
 
+    @Test
+    void readsAFileOnceAlthoughALinkInTheDirectoryNamesItToo(@TempDir Path otherDirectory) throws IOException {
+        Files.writeString(file, FIRST + "\n");
+        Files.createSymbolicLink(directory.resolve("latest.jsonl"), file.getFileName());
+        Files.createSymbolicLink(
+                directory.resolve("linked.jsonl"), Files.writeString(otherDirectory.resolve("b.jsonl"), SECOND + "\n"));
+
+        assertThat(new DirectoryScanner(directory, Duration.ZERO).findNewSlices(List.of()))
+                .extracting(Slice::getName)
+                .containsExactly("a.jsonl", "linked.jsonl");
+    }
+
+    @Test
+    void addsNoSliceForARotatedFileButAddsOneForACopy() throws IOException {
+        DirectoryScanner scanner = new DirectoryScanner(directory, Duration.ZERO);
+        Files.writeString(file, FIRST + "\n");
+        List<Slice> slices = scanner.findNewSlices(List.of());
+        Files.copy(file, directory.resolve("a.1.jsonl"));
+        assertThat(scanner.findNewSlices(slices)).hasSize(1);
+
+        replaceFile(SECOND + "\n");
+
+        assertThat(scanner.findNewSlices(slices)).isEmpty();
+    }
+
+    @Test
+    void readsALastLineWithNaNAndWithoutATerminator() throws IOException {
+        assertThat(followFile("{\"distance\":NaN}").getTexts()).containsExactly("{\"distance\":NaN}");
+    }
+
     private FakeSliceWriter followFile(String content) throws IOException {
         Files.writeString(file, content, CREATE);
         FakeSliceWriter slice = writer.discoverSlices(source, 1).get(0);

@@ -59,6 +59,11 @@
     </dependency>
     <dependency>
       <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-writer</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.epochsink</groupId>
       <artifactId>epochsink-admin</artifactId>
       <scope>test</scope>
     </dependency>

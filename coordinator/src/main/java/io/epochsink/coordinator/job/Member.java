@@ -25,6 +25,7 @@ final class Member {
     final int index;
     private final int[] slices;
     private final long[] nextOffsets;
+    private final boolean hasDeadLetterTable;
     private long reportedEpoch;
     private long logBytes;
     private long maxLogBytes;
@@ -32,6 +33,7 @@ final class Member {
     Member(WriterSession session, int index, List<Integer> slices, JobState job) {
         this.session = session;
         this.index = index;
+        hasDeadLetterTable = !job.getLayout().getDeadLetterDataLocation().isEmpty();
         this.slices = slices.stream().mapToInt(Integer::intValue).toArray();
         nextOffsets = slices.stream()
                 .mapToLong(slice -> Jobs.getResumeOffset(job, slice))
@@ -112,6 +114,9 @@ final class Member {
         if (fileCount > Limits.MAX_FILES_PER_REPORT) {
             return Optional.of("The report has %d files, more than the limit of %d"
                     .formatted(fileCount, Limits.MAX_FILES_PER_REPORT));
+        }
+        if (report.getDeadLetterFilesCount() > 0 && !hasDeadLetterTable) {
+            return Optional.of("The report has dead_letter_files, but the job has no dead-letter table");
         }
         StagedFileNames validNames = new StagedFileNames(report.getRound(), report.getEpoch(), index);
         Set<String> names = new HashSet<>();

@@ -148,6 +148,20 @@ class JobCoordinatorTest {
         assertThat(refusedCount).isGreaterThan(500);
     }
 
+    @Test
+    void deadLettersAreRefusedIfTheJobHasNoTableForThem() {
+        Report.Builder report = job.first.createReport();
+        report.addDeadLetterFiles(report.getFiles(0)).clearFiles();
+
+        job.first.sendReport(report);
+
+        assertThat(job.first.listRefusals())
+                .singleElement()
+                .extracting(Refusal::getReason)
+                .asString()
+                .contains("no dead-letter table");
+    }
+
     private static Arguments createDefect(String expectedReason, Consumer<Report.Builder> defect) {
         return arguments(expectedReason, defect);
     }

@@ -31,7 +31,7 @@ final class CallScheduler {
 
     private static final Duration SLOW_ATTEMPT = Duration.ofSeconds(1);
 
-    private record BuiltRequest(CommitBatch batch, CommitRequest request, long builtNanos) {}
+    private record BuiltRequest(TableView base, CommitBatch batch, CommitRequest request, long builtNanos) {}
 
     /** The calls on one base. */
     private static final class Attempt {
@@ -107,7 +107,9 @@ final class CallScheduler {
             return false;
         }
         BuiltRequest last = current.lastRequest;
+        // A commit to another branch takes the request's sequence number without moving the head.
         if (last != null
+                && last.base().equals(view)
                 && last.batch().equals(batch)
                 && context.loop.getElapsed(last.builtNanos()).compareTo(MAX_REQUEST_AGE) < 0) {
             sendRequest(current, last.request());
@@ -165,7 +167,8 @@ final class CallScheduler {
                     if (!(result instanceof BuildResult.Built built)) {
                         onUnbuilt.accept(result);
                     } else if (attempt == current) {
-                        current.lastRequest = new BuiltRequest(batch, built.request(), context.loop.getNanoTime());
+                        current.lastRequest =
+                                new BuiltRequest(view, batch, built.request(), context.loop.getNanoTime());
                         sendRequest(current, built.request());
                     }
                     context.alarm.wakeNow();
@@ -215,7 +218,9 @@ final class CallScheduler {
         retryAfterLoad(current);
     }
 
+    /** A retry is built again, so that the store can leave out what the catalog has refused. */
     private void retryAfterLoad(Attempt current) {
+        current.lastRequest = null;
         Duration backoff = MIN_RETRY_DELAY.multipliedBy(1L << Math.min(current.endedCount++, Byte.SIZE));
         current.retryNanos = context.loop.getNanoTime()
                 + Comparators.min(backoff, MAX_RETRY_DELAY).toNanos();

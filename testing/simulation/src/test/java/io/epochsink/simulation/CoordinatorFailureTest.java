@@ -7,8 +7,10 @@ import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobStatus;
 import io.epochsink.simulation.runtime.Network;
+import io.epochsink.writer.WriterStatistics;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
 
 /** Failures of coordinators that users of comparable systems have reported, or that follow from the design. */
@@ -80,27 +82,23 @@ class CoordinatorFailureTest {
     /** apache/iceberg 17551. */
     @Test
     void pausedOwnerIsReplacedAndWokenAndItsSuccessorDies() {
-        List<Simulation.Result> results = cluster.runEachStep(150, (scenario, step) -> {
-            scenario.runEvents(step);
-            CoordinatorMachine first = scenario.getOwner();
-            first.getProcess().pause();
-            // It wakes before it learns of its successor.
-            scenario.world.network.block(Network.LOG, first.name);
-            scenario.waitForSavedEpochs(4);
-            CoordinatorMachine successor = scenario.getOwner();
-            assertThat(successor).isNotSameAs(first);
-
-            first.getProcess().resume();
-            scenario.runEvents(step);
-            successor.kill(true);
-            scenario.runSeconds(1);
-            scenario.world.network.unblock(Network.LOG, first.name);
-
-            scenario.waitForSavedEpochs(2);
-            successor.startIfStopped();
-        });
+        List<Simulation.Result> results = cluster.runEachStep(150, CoordinatorFailureTest::replaceAndWakeOwner);
 
         assertThat(countBranch(results, "record rejected: The job coordinator's term has ended"))
+                .isPositive();
+    }
+
+    /** apache/iceberg 17551, with an owner that still commits after it has woken. */
+    @Test
+    void ownerThatIsPausedWithAPreparedEpochSendsItAfterItWasReplaced() {
+        LongAdder deposedCallCount = new LongAdder();
+        cluster.runEachStep(150, (scenario, step) -> {
+            scenario.waitUntil(() -> scenario.getJob().getPreparedCount() > 0);
+            deposedCallCount.add(replaceAndWakeOwner(scenario, step));
+        });
+
+        assertThat(deposedCallCount.sum())
+                .as("commit calls of the deposed owner")
                 .isPositive();
     }
 
@@ -118,6 +116,31 @@ class CoordinatorFailureTest {
             scenario.waitForSavedEpochs(3);
             assertThat(scenario.getStatus().getWritersCount()).isEqualTo(6);
         });
+    }
+
+    /** risingwavelabs/risingwave 27084, with a new owner that stays alive and sees no further record. */
+    @Test
+    void joinsThatAreRepeatedDuringAPausedRecoveryLeaveOneSessionEach() {
+        LongAdder repeatedJoinCount = new LongAdder();
+        cluster.runEachStep(150, (scenario, step) -> {
+            long term = scenario.getJob().getOwner().getTerm();
+            scenario.getOwner().kill(true);
+            scenario.waitUntil(() -> scenario.getJob().getOwner().getTerm() > term);
+            scenario.runEvents(step);
+            String owner = scenario.getOwner().name;
+            scenario.world.network.block(Network.LOG, owner);
+            scenario.runSeconds(1);
+            long joinCount = countJoins(scenario);
+            scenario.runSeconds(9);
+            repeatedJoinCount.add(countJoins(scenario) - joinCount);
+            scenario.world.network.unblock(Network.LOG, owner);
+            scenario.world.coordinators.forEach(Machine::startIfStopped);
+
+            scenario.waitForSavedEpochs(3);
+            assertThat(scenario.getStatus().getWritersCount()).isEqualTo(6);
+        });
+
+        assertThat(repeatedJoinCount.sum()).as("Joins while recovery is paused").isPositive();
     }
 
     /** risingwavelabs/risingwave 26641. A Join is first repeated after at most 2 s. */
@@ -163,11 +186,32 @@ class CoordinatorFailureTest {
         assertThat(countBranch(results, "record rejected: The round has ended")).isPositive();
     }
 
+    /** Returns how many commit calls the owner makes between its waking and its learning of its successor. */
+    private static int replaceAndWakeOwner(Scenario scenario, int step) {
+        scenario.runEvents(step);
+        CoordinatorMachine first = scenario.getOwner();
+        first.getProcess().pause();
+        scenario.world.network.block(Network.LOG, first.name);
+        scenario.waitForSavedEpochs(4);
+        CoordinatorMachine successor = scenario.getOwner();
+        assertThat(successor).isNotSameAs(first);
+
+        int earlierCallCount = scenario.getTable().getCallCount(first.name);
+        first.getProcess().resume();
+        scenario.runEvents(step);
+        successor.kill(true);
+        scenario.runSeconds(1);
+        int callCount = scenario.getTable().getCallCount(first.name) - earlierCallCount;
+        scenario.world.network.unblock(Network.LOG, first.name);
+
+        scenario.waitForSavedEpochs(2);
+        successor.startIfStopped();
+        return callCount;
+    }
+
     private static long countJoins(Scenario scenario) {
-        return scenario.world.writers.stream()
-                .flatMap(machine -> machine.getApplications().stream())
-                .mapToLong(
-                        application -> application.getWriter().getStatistics().joinCount())
+        return scenario.listWriterStatistics().stream()
+                .mapToLong(WriterStatistics::joinCount)
                 .sum();
     }
 }

@@ -9,6 +9,7 @@ import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobStatus;
 import io.epochsink.simulation.store.SimulatedTable;
 import io.epochsink.simulation.store.StoreProfile;
+import io.epochsink.writer.WriterStatistics;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -143,13 +144,31 @@ final class Scenario {
         return getOwner().getNode().getJobStatus(JOB).orElseThrow();
     }
 
-    long getLargestLogBytes() {
+    List<WriterStatistics> listWriterStatistics() {
         return world.writers.stream()
                 .flatMap(machine -> machine.getApplications().stream())
-                .mapToLong(
-                        application -> application.getWriter().getStatistics().logBytes())
+                .map(application -> application.getWriter().getStatistics())
+                .toList();
+    }
+
+    long getLargestLogBytes() {
+        return listWriterStatistics().stream()
+                .mapToLong(WriterStatistics::logBytes)
                 .max()
                 .orElseThrow();
+    }
+
+    /** Asserts that each log has refused a record, is within its limit, and accepts none for {@code seconds}. */
+    void assertEveryLogStaysFull(double seconds) {
+        List<WriterStatistics> before = listWriterStatistics();
+        runSeconds(seconds);
+        assertThat(listWriterStatistics()).zipSatisfy(before, (current, earlier) -> {
+            assertThat(earlier.logFullCount()).isPositive();
+            assertThat(current.appendedRecordCount()).isEqualTo(earlier.appendedRecordCount());
+            assertThat(current.logBytes())
+                    .isEqualTo(earlier.logBytes())
+                    .isBetween(current.maxLogBytes() / 2, current.maxLogBytes());
+        });
     }
 
     static long countBranch(List<Simulation.Result> results, String branch) {

@@ -67,9 +67,7 @@ class StoreFailureTest {
         cluster.run(scenario -> {
             scenario.getTable().setHolding(true);
             scenario.runSeconds(450);
-            long fullLogBytes = scenario.getLargestLogBytes();
-            scenario.runSeconds(150);
-            assertThat(scenario.getLargestLogBytes()).isEqualTo(fullLogBytes).isBetween(8L << 10, 16L << 10);
+            scenario.assertEveryLogStaysFull(150);
             long savedEpoch = scenario.getSavedEpoch();
             long recordCount =
                     scenario.world.getChecker(Scenario.JOB).getSource().getRecordCount();
@@ -148,6 +146,20 @@ class StoreFailureTest {
             assertThat(measureCallsPerEpoch(scenario, false)).isBetween(1.2, 2.0);
             assertThat(measureCallsPerEpoch(scenario, true)).isBetween(1.0, 1.1);
             assertThat(measureCallsPerEpoch(scenario, false)).isBetween(1.2, 2.0);
+        });
+    }
+
+    /** The times are simulated, so they are exact. */
+    @Test
+    void commitsGoOnWhileAnotherClientCommitsToABranchEverySecond() {
+        cluster.run(scenario -> {
+            long savedEpoch = scenario.getSavedEpoch();
+            for (int commit = 0; commit < 100; commit++) {
+                scenario.getTable().commitToAnotherBranch();
+                scenario.runSeconds(1.1);
+            }
+
+            assertThat(scenario.getSavedEpoch() - savedEpoch).isGreaterThan(75);
         });
     }
 

@@ -3,6 +3,7 @@ package io.epochsink.simulation;
 import static io.epochsink.simulation.Scenario.countBranch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.simulation.runtime.Network;
 import io.epochsink.simulation.writer.SimulatedDisk;
 import java.util.List;
@@ -127,15 +128,19 @@ class WriterFailureTest {
         cluster.run(scenario -> {
             scenario.getTable().setHolding(true);
             scenario.runSeconds(30);
-            long fullLogBytes = scenario.getLargestLogBytes();
-            scenario.runSeconds(5);
-            assertThat(scenario.getLargestLogBytes()).isEqualTo(fullLogBytes).isBetween(2L << 10, 4L << 10);
+            scenario.assertEveryLogStaysFull(5);
+            List<Long> preparedOffsets = Jobs.getLastPrepared(scenario.getJob()).getEndOffsetsList();
             scenario.rescale(2);
             scenario.getTable().setHolding(false);
             scenario.getTable().releaseHeldCalls();
 
             scenario.waitForSavedEpochs(3);
             assertThat(scenario.getStatus().getWriterCount()).isEqualTo(2);
+            assertThat(scenario.getJob().getCommitted().getEndOffsetsList())
+                    .as("the offsets of kept and gained slices")
+                    .zipSatisfy(
+                            preparedOffsets,
+                            (saved, prepared) -> assertThat(saved).isGreaterThan(prepared));
         });
     }
 

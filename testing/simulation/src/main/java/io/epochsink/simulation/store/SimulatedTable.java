@@ -1,5 +1,7 @@
 package io.epochsink.simulation.store;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.PreparedEpoch;
@@ -24,7 +26,8 @@ import java.util.random.RandomGenerator;
  */
 public final class SimulatedTable {
     /** A request, with the process that built it. */
-    record Request(long baseSnapshotId, CommitBatch batch, SimulatedProcess sender) implements CommitRequest {
+    record Request(long baseSnapshotId, long baseBranchCommitCount, CommitBatch batch, SimulatedProcess sender)
+            implements CommitRequest {
         @Override
         public String getOperationId() {
             return Long.toString(baseSnapshotId);
@@ -40,6 +43,7 @@ public final class SimulatedTable {
     private final RandomGenerator latencyRandom;
     private final BiConsumer<String, Checkpoint> onEpochAdded;
     private final List<Runnable> heldCalls = new ArrayList<>();
+    private final Multiset<String> callsByMachine = HashMultiset.create();
     private StoreProfile profile;
     private TableState state;
     private double faultProbability;
@@ -58,7 +62,7 @@ public final class SimulatedTable {
         this.profile = profile;
         this.onEpochAdded = onEpochAdded;
         latencyRandom = scheduler.splitRandom();
-        state = new TableState(name, -1, false, 0, Map.of());
+        state = new TableState(name, -1, false, 0, 0, Map.of());
     }
 
     TableState load() {
@@ -68,6 +72,10 @@ public final class SimulatedTable {
 
     public long getCallCount() {
         return callCount;
+    }
+
+    public int getCallCount(String machine) {
+        return callsByMachine.count(machine);
     }
 
     public long getLoadCount() {
@@ -109,7 +117,23 @@ public final class SimulatedTable {
 
     public void changeSchema() {
         state = new TableState(
-                state.name(), state.headSnapshotId(), state.headExternal(), state.schemaId() + 1, state.watermarks());
+                state.name(),
+                state.headSnapshotId(),
+                state.headExternal(),
+                state.schemaId() + 1,
+                state.branchCommitCount(),
+                state.watermarks());
+    }
+
+    /** Takes the sequence number of every request that was built before, and leaves the head where it is. */
+    public void commitToAnotherBranch() {
+        state = new TableState(
+                state.name(),
+                state.headSnapshotId(),
+                state.headExternal(),
+                state.schemaId(),
+                state.branchCommitCount() + 1,
+                state.watermarks());
     }
 
     /** Makes one commit call as another client would, on the current head, and passes on whether it was applied. */
@@ -140,6 +164,7 @@ public final class SimulatedTable {
 
     void receiveCall(Request request, Consumer<CallOutcome> reply) {
         callCount++;
+        callsByMachine.add(request.sender().getMachine());
         if (holding) {
             heldCalls.add(() -> reply.accept(createOutcome(applyRequest(request))));
             return;
@@ -180,7 +205,8 @@ public final class SimulatedTable {
     }
 
     private boolean applyRequest(Request request) {
-        if (request.baseSnapshotId() != state.headSnapshotId()) {
+        if (request.baseSnapshotId() != state.headSnapshotId()
+                || request.baseBranchCommitCount() != state.branchCommitCount()) {
             scheduler.countBranch("request lost the compare-and-swap");
             return false;
         }
@@ -216,6 +242,12 @@ public final class SimulatedTable {
     }
 
     private void addSnapshot(boolean external, Map<String, Watermark> watermarks) {
-        state = new TableState(state.name(), nextSnapshotId++, external, state.schemaId(), Map.copyOf(watermarks));
+        state = new TableState(
+                state.name(),
+                nextSnapshotId++,
+                external,
+                state.schemaId(),
+                state.branchCommitCount(),
+                Map.copyOf(watermarks));
     }
 }

@@ -104,7 +104,8 @@ public record SimulatedWarehouse(
                     }
                 }
                 jobs.forEach(job -> listFileLocations(job).forEach(objects::markRequested));
-                return new BuildResult.Built(new SimulatedTable.Request(base.getHeadSnapshotId(), batch, process));
+                return new BuildResult.Built(new SimulatedTable.Request(
+                        base.getHeadSnapshotId(), ((TableState) base).branchCommitCount(), batch, process));
             });
         }
 

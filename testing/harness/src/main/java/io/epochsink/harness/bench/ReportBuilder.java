@@ -59,12 +59,7 @@ public final class ReportBuilder {
 
     public Report buildReport(Duration maxClockSkew) {
         List<Violation> violations = new ArrayList<>(Checker.checkHistory(
-                history,
-                new Checker.Parameters(
-                        maxClockSkew,
-                        scenario.cluster().maxLogBytes(),
-                        recording.endMicros(),
-                        scenario.load().source() == Scenario.Source.KAFKA)));
+                history, new Checker.Limits(maxClockSkew, scenario.cluster().maxLogBytes(), recording.endMicros())));
         violations.addAll(recording.violations());
         Map<String, RecordedSnapshot> lastSnapshots = new TreeMap<>();
         recording.snapshots().forEach(snapshot -> lastSnapshots.put(snapshot.table(), snapshot));

@@ -9,30 +9,29 @@ import java.util.List;
 /** Checks a run's history against every promise. */
 public final class Checker {
     /**
-     * What a check knows of the run besides its history.
+     * The limits of a check.
      *
      * @param maxClockSkew between the machines that recorded the histories; zero on one machine
      * @param maxLogBytes of one writer
      * @param endMicros when the catalog's history ends; what writers were told later cannot be compared with it
-     * @param discoversSlices whether jobs learn their slices from their source, as with Kafka
      */
-    public record Parameters(Duration maxClockSkew, long maxLogBytes, long endMicros, boolean discoversSlices) {}
+    public record Limits(Duration maxClockSkew, long maxLogBytes, long endMicros) {}
 
     private Checker() {}
 
-    public static List<Violation> checkHistory(RunHistory history, Parameters parameters) {
+    public static List<Violation> checkHistory(RunHistory history, Limits limits) {
         var violations = new Violations();
-        long skewMicros = WallClock.toMicros(parameters.maxClockSkew());
+        long skewMicros = WallClock.toMicros(limits.maxClockSkew());
         history.callsByTable().keySet().parallelStream().forEach(table -> {
             CommitOrderCheck.checkTable(history, table, violations);
             new ContentCheck(history, table, violations).checkObservations();
         });
         history.jobs().parallelStream().forEach(job -> {
-            var epochCheck = new EpochCheck(job, skewMicros, parameters.endMicros(), violations);
+            var epochCheck = new EpochCheck(job, skewMicros, limits.endMicros(), violations);
             epochCheck.checkAcknowledgements();
-            epochCheck.checkOwnership(parameters.discoversSlices());
+            epochCheck.checkOwnership();
             epochCheck.checkResumption();
-            epochCheck.checkLogSizes(parameters.maxLogBytes());
+            epochCheck.checkLogSizes(limits.maxLogBytes());
             epochCheck.checkCompletion();
             new AdmissionCheck(job, skewMicros, violations).checkAdmissions();
         });

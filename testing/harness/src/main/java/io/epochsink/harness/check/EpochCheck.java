@@ -9,7 +9,6 @@ import io.epochsink.harness.history.WriterEvent.Align;
 import io.epochsink.harness.history.WriterEvent.Report;
 import io.epochsink.harness.history.WriterEvent.Saved;
 import io.epochsink.harness.history.WriterEvent.Writer;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -36,14 +35,8 @@ final class EpochCheck {
         }
     }
 
-    /**
-     * P5: before an epoch was applied, one owner had reported each slice, from where the previous epoch ended.
-     *
-     * @param discoversSlices whether the job starts with no slice. Each is then required from its first epoch on.
-     */
-    void checkOwnership(boolean discoversSlices) {
-        var requiredSlices = new BitSet();
-        requiredSlices.set(0, discoversSlices ? 0 : job.getLoad().getSliceCount());
+    /** P5: before an epoch was applied, one owner had reported each slice, from where the previous epoch ended. */
+    void checkOwnership() {
         for (CommittedEpoch epoch : job.getEpochs()) {
             Writer[] owners = new Writer[job.getLoad().getSliceCount()];
             long[] previousEndOffsets = job.getEndOffsets(epoch.epoch() - 1);
@@ -53,9 +46,7 @@ final class EpochCheck {
                 }
             }
             for (int slice = 0; slice < owners.length; slice++) {
-                if (owners[slice] != null) {
-                    requiredSlices.set(slice);
-                } else if (requiredSlices.get(slice)) {
+                if (owners[slice] == null) {
                     violations.addViolation(
                             Promise.P5,
                             jobName,

@@ -29,7 +29,7 @@ class CheckerTest {
     private static final Writer THIRD_WRITER = new Writer("x-0", "x");
 
     private HistoryFixture run = new HistoryFixture();
-    private Checker.Parameters parameters = new Checker.Parameters(Duration.ZERO, 1_000, toMicros(10_000), false);
+    private Checker.Limits limits = new Checker.Limits(Duration.ZERO, 1_000, toMicros(10_000));
 
     @Test
     void acceptsACorrectHistory() {
@@ -83,7 +83,7 @@ class CheckerTest {
     @Test
     void allowsForTheStatedClockSkew() {
         run.events.add(run.createSaved(0, 2, 2_199));
-        parameters = new Checker.Parameters(Duration.ofMillis(1), 1_000, toMicros(10_000), false);
+        limits = new Checker.Limits(Duration.ofMillis(1), 1_000, toMicros(10_000));
         assertThat(checkHistory()).isEmpty();
     }
 
@@ -188,18 +188,6 @@ class CheckerTest {
     }
 
     @Test
-    void requiresADiscoveredSliceFromItsFirstEpochOn() {
-        run.events.removeIf(event -> event instanceof Report report && report.epoch() != 2 && report.slices()[0] == 1);
-        assertViolation(Promise.P5, "epoch 1 was committed without a report for slice 1");
-
-        parameters = new Checker.Parameters(Duration.ZERO, 1_000, toMicros(10_000), true);
-        assertThat(checkHistory())
-                .noneMatch(violation -> violation.message().contains("epoch 1 was committed without"));
-        assertViolation(Promise.P5, "slice 1 of epoch 2 starts at offset");
-        assertViolation(Promise.P5, "epoch 3 was committed without a report for slice 1");
-    }
-
-    @Test
     void findsARoundThatReplaysACommittedEpoch() {
         run.addAdmission(WRITERS.get(0), 0, "cluster/2/2", 3, 3_500);
         assertViolation(Promise.P6, "resumes at epoch 3, which was already committed");
@@ -213,7 +201,7 @@ class CheckerTest {
 
     @Test
     void findsALogBeyondItsLimit() {
-        parameters = new Checker.Parameters(Duration.ZERO, 999, toMicros(10_000), false);
+        limits = new Checker.Limits(Duration.ZERO, 999, toMicros(10_000));
         assertOnlyViolation(Promise.P7, "held 1000 bytes");
     }
 
@@ -254,7 +242,7 @@ class CheckerTest {
     }
 
     private List<Violation> checkHistory() {
-        return Checker.checkHistory(run.buildHistory(), parameters);
+        return Checker.checkHistory(run.buildHistory(), limits);
     }
 
     private void assertOnlyViolation(Promise promise, String messagePart) {

@@ -13,6 +13,8 @@ import io.epochsink.harness.cluster.Role;
 import io.epochsink.harness.util.DurationFormat;
 import io.epochsink.protocol.security.TransportSecurity;
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.sources.options.JsonlOptions;
+import io.epochsink.sources.options.SourceSpecs;
 import io.epochsink.storage.CatalogOptions;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -108,6 +110,13 @@ public final class ClusterUpCommand implements Callable<Integer> {
             JobSpec spec = file.buildSpec(Instant.now());
             Preconditions.checkArgument(
                     !hostedWriters.containsKey(spec.getName()), "Two job files have the name %s", spec.getName());
+            if (SourceSpecs.parseOptions(spec.getSource()) instanceof JsonlOptions jsonl) {
+                Preconditions.checkArgument(
+                        Files.isDirectory(jsonl.directory()),
+                        "Job %s: source.path %s is not a directory",
+                        spec.getName(),
+                        jsonl.directory());
+            }
             // The application brings the writers of such a job.
             boolean embedded = spec.getSource().getType().equals("application");
             hostedWriters.put(spec.getName(), embedded ? 0 : spec.getWriterCount() + standbyWriterCount);

@@ -152,10 +152,12 @@ final class JobChecker {
                 job.getRound().equals(align.getRound()) && job.getRoundStatus() == RoundStatus.ROUND_STATUS_ASSIGNED;
         check(
                 isCurrent
-                        ? previousEpoch == highestRecordedEpoch && previousEpoch == job.getCommitted().getEpoch() && job.getPreparedCount() == 0
+                        ? previousEpoch == highestRecordedEpoch
+                                && previousEpoch == job.getCommitted().getEpoch()
+                                && job.getPreparedCount() == 0
                         : previousEpoch <= highestRecordedEpoch,
-                () -> "P6: writers resume at epoch " + align.getResumeEpoch() + ", with epoch "
-                        + highestRecordedEpoch + " committed and " + job.getPreparedCount() + " prepared");
+                () -> "P6: writers resume at epoch " + align.getResumeEpoch() + ", with epoch " + highestRecordedEpoch
+                        + " committed and " + job.getPreparedCount() + " prepared");
         for (WriterAssignment assignment : align.getAssignmentsList()) {
             check(
                     recordedMembers.containsEntry(align.getRound(), assignment.getWriterId()),

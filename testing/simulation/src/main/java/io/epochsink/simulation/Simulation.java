@@ -4,10 +4,14 @@ import com.google.common.base.Throwables;
 import io.epochsink.simulation.runtime.LogCapture;
 import io.epochsink.simulation.runtime.Scheduler;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.SortedMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,14 +48,25 @@ public final class Simulation {
         });
     }
 
-    /** Returns the description of a violation among the seeds from 0 to {@code seedCount - 1}, if there is one. */
+    /**
+     * Returns the description of the violation with the lowest seed below {@code seedCount}, if there is one. Threads
+     * take the seeds in order, so the result does not depend on their number, and they stop at the first violation.
+     */
     public static Optional<String> findViolation(long seedCount) {
-        return LongStream.range(0, seedCount)
+        AtomicLong nextSeed = new AtomicLong();
+        Queue<Result> failures = new ConcurrentLinkedQueue<>();
+        IntStream.range(0, Runtime.getRuntime().availableProcessors())
                 .parallel()
-                .mapToObj(seed -> runSeed(seed, false))
-                .filter(result -> result.violation().isPresent())
-                .findAny()
-                .map(Result::describeViolation);
+                .forEach(thread -> {
+                    long seed;
+                    while (failures.isEmpty() && (seed = nextSeed.getAndIncrement()) < seedCount) {
+                        Result result = runSeed(seed, false);
+                        if (result.violation().isPresent()) {
+                            failures.add(result);
+                        }
+                    }
+                });
+        return failures.stream().min(Comparator.comparingLong(Result::seed)).map(Result::describeViolation);
     }
 
     static Result runScript(long seed, boolean verbose, Consumer<Scheduler> script) {

@@ -40,9 +40,9 @@ heals, as TCP does, which also produces very late messages.
 
 | Run | Finding | Outcome |
 |---|---|---|
-| `chaos-maintenance`, seed 16 | P6. All three coordinators restarted from disks 1.6 s old. Writers that had been told that epoch 66 was saved were aligned at epoch 66, in four rounds, until the committer had read the table. No row was lost or doubled, but a source may have discarded those records. | Fixed: the first `Align` of a term waits for a read of the table. |
+| `chaos-maintenance`, seed 16 | P6. All three coordinators restarted from disks 1.6 s old. After epoch 66 had been reported saved, writers were aligned at epoch 66, in four rounds, until the committer had read the table. No row was lost or doubled, but a source may have discarded those records. | Fixed: the first `Align` of a term waits for a read of the table. Seed 16 then passed. `restore-from-backup` aims at this: three violations in three restores before the fix, none after. Its first version passed on the faulty code, because a writer that remembers a later saved epoch rejects such an `Align`; it now wipes the writers too. |
 | `chaos-kafka`, seed 30; `steady-kafka` | P5. A Kafka job committed empty epochs before it knew its partitions. | The check was relaxed for 20 minutes. Then the product was fixed, and the strict check restored. |
-| `chaos-kafka`, seed 30 | An outside committer twice lost five conflicts in a row on the shared table. In nine other runs, 49 of 55 appends landed within five attempts, and the other six met an injected error. | Not a promise. Tables that a job creates allow other engines 20 retries. |
+| `chaos-kafka`, seed 30 | An outside committer twice lost five conflicts in a row on the shared table. In `chaos-maintenance` seeds 10 to 18, 60 of 68 appends were acknowledged within five attempts, and the other eight ended in an error other than a conflict. | Not a promise. Tables that a job creates allow other engines 20 retries. |
 | `reconnect-storm` with 3 s of delay each way for 45 s | Rounds completed with part of the writers, and only one epoch was saved until the delay ended. | Correct, but with almost no progress at a 6 s round trip. |
 
 The harness had faults of its own. It chose ports inside one machine's ephemeral range, so that a restarted coordinator

@@ -10,3 +10,5 @@ store:
 faults:
   - {type: disk_rollback, target: all_coordinators, at: 3s, every: 20300ms, duration: 3s}
   - {type: catalog_outage, at: 6s, every: 20300ms, duration: 10s}
+  # A writer that remembers a later saved epoch would reject the stale alignment by itself.
+  - {type: disk_loss, target: all_writers, at: 6s, every: 20300ms}

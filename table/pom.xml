@@ -119,6 +119,12 @@
         <groupId>io.github.ascopes</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>
       </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>0.125C</forkCount>
+        </configuration>
+      </plugin>
     </plugins>
   </build>
 </project>

@@ -49,6 +49,7 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
+          <forkCount>0.125C</forkCount>
           <systemPropertyVariables>
             <repository.directory>${repository.directory}</repository.directory>
             <package.archive>${repository.directory}/dist/target/epochsink-${project.version}.tar.gz</package.archive>

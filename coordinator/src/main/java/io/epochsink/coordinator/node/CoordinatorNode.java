@@ -75,6 +75,7 @@ public final class CoordinatorNode {
             jobs.forEach(job -> updateCoordinator(state.getClusterUuid(), job, jobs.size() > 1));
         });
         storeProbe.onClusterState(state);
+        environment.observer().onClusterState(state);
         Routing previous = routing;
         routing = new Routing(state);
         routing.announceChanges(previous, streams);

@@ -1,6 +1,8 @@
 package io.epochsink.coordinator.server;
 
+import com.google.common.collect.Sets;
 import io.epochsink.coordinator.node.NodeObserver;
+import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.EpochTimeline;
 import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.RoundSummary;
@@ -10,6 +12,7 @@ import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** Counters and histograms of the events on this node. A job's series continue on its next owner. */
 final class EventMetrics implements NodeObserver {
@@ -28,6 +31,7 @@ final class EventMetrics implements NodeObserver {
     private final Histogram freshness;
     private final Histogram closeToSaved;
     private final Histogram commitCallDuration;
+    private ClusterState previousState = ClusterState.getDefaultInstance();
 
     EventMetrics(PrometheusRegistry registry) {
         this.registry = registry;
@@ -79,6 +83,21 @@ final class EventMetrics implements NodeObserver {
     @Override
     public void onSessionTimeout() {
         sessionTimeouts.inc();
+    }
+
+    /** Removes the series of deleted jobs, and of tables that have no job left. */
+    @Override
+    public void onClusterState(ClusterState state) {
+        for (String job : Sets.difference(
+                previousState.getJobsMap().keySet(), state.getJobsMap().keySet())) {
+            Stream.of(rounds, refusals, savedRows, savedFiles, roundDuration, freshness, closeToSaved)
+                    .forEach(metric -> metric.removeIf(labels -> labels.get(0).equals(job)));
+        }
+        for (String table : Sets.difference(
+                previousState.getTablesMap().keySet(), state.getTablesMap().keySet())) {
+            commitCallDuration.removeIf(labels -> labels.get(0).equals(table));
+        }
+        previousState = state;
     }
 
     private Counter addCounter(String name, String help, String... labelNames) {

@@ -98,6 +98,18 @@ class MonitoringTest {
     }
 
     @Test
+    void removesTheSeriesOfADeletedJob() throws Exception {
+        AdminClient client = servers.openClient(LOOPBACK_PLAINTEXT);
+        client.submitJob(createJobFile("temporary"));
+        waitUntil(() -> fetchBody("/metrics").contains("epochsink_rounds_total{job_name=\"temporary\"}"));
+
+        client.deleteJob("temporary");
+
+        waitUntil(() -> !fetchBody("/metrics").contains("temporary"));
+        assertThat(fetchBody("/metrics")).contains("epochsink_rounds_total{job_name=\"parcels\"}");
+    }
+
+    @Test
     void exportsEveryCoordinatorMetricThatAnAlertUses() throws Exception {
         // Writers export the first kind, and nodes with TLS the second.
         List<String> names = findInRules("epochsink_(?!writer_|certificate_)\\w+");

@@ -1,6 +1,7 @@
 package io.epochsink.table;
 
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.CompletedEpoch;
@@ -9,6 +10,7 @@ import io.epochsink.table.api.Warehouse;
 import io.epochsink.table.catalog.CatalogClient;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.TableClient;
+import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.format.MetadataUploader;
 import io.epochsink.table.ledger.EpochWriter;
 import io.epochsink.table.maintenance.SharedResources;
@@ -17,6 +19,7 @@ import io.epochsink.table.rewrite.RewriteExecutor;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import org.apache.iceberg.SchemaParser;
 
 /** An Iceberg catalog and its object storage. */
 public final class IcebergWarehouse implements Warehouse, AutoCloseable {
@@ -74,7 +77,21 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
 
     @Override
     public CompletableFuture<PreparedEpoch> writeEpoch(CompletedEpoch epoch) {
-        return calls.submitCall(() -> epochWriter.writeEpoch(epoch));
+        return calls.submitCall(() -> {
+            // The load starts after the records were read, so it shows every column that was added before them.
+            if (epoch.reports().stream().anyMatch(report -> report.getDeadLetterFilesCount() > 0)
+                    && isSchemaOutdated(epoch.job())) {
+                throw new IllegalStateException(
+                        "It has dead letters, and the schema of table %s has changed; the next round stages it again"
+                                .formatted(epoch.job().getSpec().getTable()));
+            }
+            return epochWriter.writeEpoch(epoch);
+        });
+    }
+
+    @Override
+    public CompletableFuture<Boolean> hasSchemaChanged(JobState job) {
+        return calls.submitCall(() -> isSchemaOutdated(job));
     }
 
     @Override
@@ -89,5 +106,12 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
         resources.uploader().close();
         catalog.close();
         storage.close();
+    }
+
+    private boolean isSchemaOutdated(JobState job) {
+        return catalog.loadTable(TableDefinition.parseIdentifier(job.getSpec().getTable()), null)
+                .map(table -> SchemaParser.toJson(table.metadata().schema()))
+                .filter(schemaJson -> !schemaJson.equals(job.getLayout().getSchemaJson()))
+                .isPresent();
     }
 }

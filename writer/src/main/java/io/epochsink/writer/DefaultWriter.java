@@ -56,6 +56,11 @@ final class DefaultWriter implements Writer {
     }
 
     @Override
+    public void setSourceError(String message) {
+        loop.execute(() -> session.setSourceError(message));
+    }
+
+    @Override
     public WriterStatistics getStatistics() {
         LogStatistics logStatistics = log.getStatistics();
         SessionCounters counters = session.getCounters();

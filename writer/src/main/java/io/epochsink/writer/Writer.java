@@ -25,6 +25,12 @@ public interface Writer {
      */
     void failJob(String reason);
 
+    /**
+     * Shows in the job's status why the source delivers no records, without stopping the job. An empty {@code message}
+     * or the next assignment clears it.
+     */
+    void setSourceError(String message);
+
     /** Returns the writer's current counters. */
     WriterStatistics getStatistics();
 

@@ -56,6 +56,21 @@ class EpochTest {
     }
 
     @Test
+    void reportsCarryTheSourceErrorUntilItIsCleared() {
+        fixture.completeRound(1, 1, Map.of(0, 0L));
+        fixture.writer.setSourceError("the broker is down");
+        fixture.sendProgress(1, 1, 0);
+        fixture.sendProgress(1, 2, 1);
+
+        fixture.writer.setSourceError("");
+        fixture.sendProgress(1, 3, 2);
+
+        assertThat(owner.getReports())
+                .extracting(Report::getSourceError)
+                .containsExactly("the broker is down", "the broker is down", "");
+    }
+
+    @Test
     void idleWriterReportsWithoutStaging() {
         fixture.completeRound(1, 1, Map.of(0, 0L));
         fixture.sendProgress(1, 20, 0);

@@ -117,8 +117,11 @@ final class EpochPipeline {
         if (oldest.getWritten() != null) {
             return "The replicated log has not recorded epoch " + oldest.number + " as prepared";
         }
+        if (writeError != null) {
+            return "Epoch " + oldest.number + " cannot be prepared: " + writeError.getMessage();
+        }
         return "Object storage has not stored the manifest of epoch " + oldest.number
-                + (writeError == null ? "" : ": " + writeError.getMessage());
+                + (oldest.hasDeadLetters() ? ", or the catalog has not returned the table's schema" : "");
     }
 
     boolean isOverdue(PendingEpoch epoch) {

@@ -48,7 +48,7 @@ public final class JobCoordinator {
     /** The epochs of the last running round, some of which may be saved after it has ended. */
     private @Nullable EpochPipeline endedPipeline;
 
-    private @Nullable String requestedFailure;
+    private @Nullable FailureRequest requestedFailure;
 
     public JobCoordinator(JobEnvironment environment, String clusterUuid, JobState job) {
         context = new JobContext(environment, job, this::advance);
@@ -151,8 +151,11 @@ public final class JobCoordinator {
     }
 
     private void onFailJob(WriterStream stream, FailJob message) {
-        if (findMember(stream, message.getWriterId(), message.getRound()) != null && requestedFailure == null) {
-            requestedFailure = Ascii.truncate(message.getReason(), Limits.MAX_TEXT_LENGTH, "...");
+        if (findMember(stream, message.getWriterId(), message.getRound()) != null
+                && requestedFailure == null
+                && phase instanceof RunningRound running) {
+            requestedFailure = new FailureRequest(
+                    context, running.alignedJob, Ascii.truncate(message.getReason(), Limits.MAX_TEXT_LENGTH, "..."));
             context.alarm.wakeNow();
         }
     }
@@ -199,8 +202,13 @@ public final class JobCoordinator {
 
     /** Returns whether a failure or new slices wait for their record. Either ends the round, so the phase waits too. */
     private boolean proposeJobChange() {
+        if (requestedFailure != null && requestedFailure.isObsolete()) {
+            requestedFailure = null;
+        }
         if (requestedFailure != null) {
-            context.propose(round, CoordinatorRecord.newBuilder().setFailJob(requestedFailure));
+            if (requestedFailure.isDue()) {
+                context.propose(round, CoordinatorRecord.newBuilder().setFailJob(requestedFailure.reason));
+            }
             return true;
         }
         if (!newSlices.isEmpty()) {

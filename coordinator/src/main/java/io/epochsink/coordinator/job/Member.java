@@ -1,5 +1,6 @@
 package io.epochsink.coordinator.job;
 
+import com.google.common.base.Ascii;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.StagedFileNames;
@@ -29,6 +30,7 @@ final class Member {
     private long reportedEpoch;
     private long logBytes;
     private long maxLogBytes;
+    private String sourceError = "";
 
     Member(WriterSession session, int index, List<Integer> slices, JobState job) {
         this.session = session;
@@ -96,6 +98,11 @@ final class Member {
         reportedEpoch = report.getEpoch();
         logBytes = report.getLogBytes();
         maxLogBytes = report.getMaxLogBytes();
+        sourceError = Ascii.truncate(report.getSourceError(), Limits.MAX_TEXT_LENGTH, "...");
+    }
+
+    String getSourceError() {
+        return sourceError;
     }
 
     int[] getSlices() {

@@ -29,6 +29,7 @@ final class PendingEpoch {
     private final EpochTimeline.Builder timeline = EpochTimeline.newBuilder();
     private int reportCount;
     private boolean hasBacklog;
+    private boolean hasDeadLetters;
     private @Nullable PreparedEpoch written;
     private boolean prepared;
 
@@ -53,6 +54,7 @@ final class PendingEpoch {
         reportsByMember.put(member.index, report);
         reportCount++;
         hasBacklog |= report.getHasBacklog();
+        hasDeadLetters |= report.getDeadLetterFilesCount() > 0;
         timeline.setReportedMicros(getElapsedMicros())
                 .setFileCount(timeline.getFileCount() + report.getFilesCount())
                 .setRowCount(timeline.getRowCount() + sumRows(report.getFilesList()));
@@ -60,6 +62,10 @@ final class PendingEpoch {
 
     boolean isComplete() {
         return reportCount == memberCount;
+    }
+
+    boolean hasDeadLetters() {
+        return hasDeadLetters;
     }
 
     boolean hasBacklog() {

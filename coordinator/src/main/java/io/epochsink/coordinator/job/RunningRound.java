@@ -29,9 +29,9 @@ final class RunningRound implements Phase {
     private static final int MAX_NAMED_WRITERS = 5;
 
     final EpochPipeline pipeline;
+    final JobState alignedJob;
     private final JobContext context;
     private final RoundId round;
-    private final JobState alignedJob;
     private final long alignedNanos;
     private final Map<String, Member> membersByWriterId = new LinkedHashMap<>();
     private @Nullable String lossReason;
@@ -141,6 +141,10 @@ final class RunningRound implements Phase {
             Member member = membersByWriterId.get(writer.getWriterId());
             if (member != null) {
                 member.describe(writer);
+                if (status.getBlockedBy().isEmpty() && !member.getSourceError().isEmpty()) {
+                    status.setBlockedBy("Writer %s cannot read its source: %s"
+                            .formatted(writer.getWriterId(), member.getSourceError()));
+                }
             }
         }
         PendingEpoch incomplete = pipeline.findIncompleteEpoch();

@@ -10,6 +10,7 @@ import io.epochsink.protocol.v1.Refusal;
 import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.WriterMessage;
+import java.time.Duration;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -77,6 +78,46 @@ class JobCoordinatorTest {
                 .extracting(Refusal::getCode)
                 .containsExactly(RefusalCode.REFUSAL_CODE_WRONG_ROUND);
         assertThat(job.getJob().getPreparedList()).isEmpty();
+    }
+
+    @Test
+    void failureStopsTheJobOnceTheSchemaIsKnownToBeCurrent() {
+        job.first.sendFailJob("bad record");
+        assertThat(job.getJob().getFailure()).isEmpty();
+
+        job.schemaCheck.complete(false);
+        job.loop.runDueTasks();
+
+        assertThat(job.getJob().getFailure()).isEqualTo("bad record");
+    }
+
+    @Test
+    void failureUnderAnOutdatedSchemaOpensARoundInstead() {
+        job.schemaCheck.complete(true);
+        job.first.sendFailJob("bad record");
+
+        job.changeSchema("new schema");
+        job.loop.advance(Duration.ofMinutes(1));
+
+        assertThat(job.getJob().getFailure()).isEmpty();
+        assertThat(job.getJob().getRound().getNumber()).isGreaterThan(1);
+    }
+
+    @Test
+    void failureStopsTheJobIfTheCatalogDoesNotAnswer() {
+        job.first.sendFailJob("bad record");
+
+        job.loop.advance(Duration.ofMinutes(1));
+
+        assertThat(job.getJob().getFailure()).isEqualTo("bad record");
+    }
+
+    @Test
+    void statusShowsTheSourceErrorOfAReport() {
+        job.first.sendReport(job.first.createReport().setSourceError("the broker is down"));
+
+        assertThat(job.coordinator.getStatus().getBlockedBy())
+                .isEqualTo("Writer a cannot read its source: the broker is down");
     }
 
     static Stream<Arguments> listDefects() {

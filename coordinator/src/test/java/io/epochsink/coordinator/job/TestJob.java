@@ -8,6 +8,7 @@ import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.ApplyResult;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.CoordinatorMessage;
+import io.epochsink.protocol.v1.FailJob;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.Join;
@@ -16,6 +17,7 @@ import io.epochsink.protocol.v1.Ownership;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.Refusal;
 import io.epochsink.protocol.v1.Report;
+import io.epochsink.protocol.v1.RoundStatus;
 import io.epochsink.protocol.v1.SliceRange;
 import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.protocol.v1.WriterAssignment;
@@ -69,6 +71,15 @@ final class TestJob implements Warehouse {
             sendMessage(WriterMessage.newBuilder().setReport(report).build());
         }
 
+        void sendFailJob(String reason) {
+            sendMessage(WriterMessage.newBuilder()
+                    .setFailJob(FailJob.newBuilder()
+                            .setWriterId(writerId)
+                            .setRound(getJob().getRound())
+                            .setReason(reason))
+                    .build());
+        }
+
         /** Returns a valid report of epoch 1, with ten records of each slice in one file. */
         Report.Builder createReport() {
             Align align = received.stream()
@@ -102,6 +113,7 @@ final class TestJob implements Warehouse {
     }
 
     final ManualEventLoop loop = new ManualEventLoop();
+    final CompletableFuture<Boolean> schemaCheck = new CompletableFuture<>();
     final WriterProcess first = new WriterProcess("a");
     final WriterProcess second = new WriterProcess("b");
     private ClusterState state = ClusterTransitions.INITIAL_STATE.toBuilder()
@@ -140,6 +152,20 @@ final class TestJob implements Warehouse {
                 .setCheckpoint(epoch.checkpoint().toBuilder().setDigest(ByteString.copyFromUtf8("digest")))
                 .setPreviousDigest(epoch.previous().getDigest())
                 .build());
+    }
+
+    @Override
+    public CompletableFuture<Boolean> hasSchemaChanged(JobState job) {
+        return schemaCheck;
+    }
+
+    /** Records a new schema, as the table's committer does. */
+    void changeSchema(String schemaJson) {
+        JobState.Builder job = getJob().toBuilder().setRoundStatus(RoundStatus.ROUND_STATUS_ENDED);
+        job.getLayoutBuilder().setSchemaJson(schemaJson);
+        state = state.toBuilder().putJobs("job", job.build()).build();
+        coordinator.onJobState(getJob(), false);
+        loop.runDueTasks();
     }
 
     @Override

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 public final class FakeWriter implements Writer {
     private final CopyOnWriteArrayList<Slice> addedSlices = new CopyOnWriteArrayList<>();
     private final List<String> failures = new CopyOnWriteArrayList<>();
+    private volatile String sourceError = "";
 
     public static void waitUntil(Callable<Boolean> condition) {
         await().atMost(Duration.ofMinutes(2)).pollInterval(Duration.ofMillis(5)).until(condition);
@@ -99,6 +100,15 @@ public final class FakeWriter implements Writer {
     @Override
     public void failJob(String reason) {
         failures.add(reason);
+    }
+
+    @Override
+    public void setSourceError(String message) {
+        sourceError = message;
+    }
+
+    public String getSourceError() {
+        return sourceError;
     }
 
     @Override

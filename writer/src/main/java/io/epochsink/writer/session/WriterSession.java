@@ -1,5 +1,6 @@
 package io.epochsink.writer.session;
 
+import com.google.common.base.Ascii;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.runtime.EventLoop;
 import io.epochsink.protocol.v1.AddSlices;
@@ -65,6 +66,7 @@ public final class WriterSession {
     private String jobUuid = "";
     private long savedEpoch = -1;
     private @Nullable String jobFailure;
+    private String sourceError = "";
     private @Nullable RefusalCode lastRefusalCode;
 
     public WriterSession(
@@ -104,6 +106,10 @@ public final class WriterSession {
             jobFailure = reason;
             sendFailJob(reason);
         }
+    }
+
+    public void setSourceError(String message) {
+        sourceError = Ascii.truncate(message, Limits.MAX_TEXT_LENGTH, "...");
     }
 
     /** Closes the log after the operations that are queued. The session must have left its job. */
@@ -176,6 +182,7 @@ public final class WriterSession {
         setState(State.MEMBER);
         cancelStandbyTimer();
         lastRefusalCode = null;
+        sourceError = "";
         counters.roundCount.incrementAndGet();
         LOG.debug("Writer {} of job {} resumes at epoch {}", writerId, jobName, align.getResumeEpoch());
         pipeline = new EpochPipeline(context, logWorker, align, assignment, savedTimes, new PipelineObserver());
@@ -331,7 +338,13 @@ public final class WriterSession {
         public void onReportReady(Report report, Instant scheduledCloseTime) {
             counters.countReport(report);
             listener.onReport(report, scheduledCloseTime);
-            send(WriterMessage.newBuilder().setReport(report));
+            send(WriterMessage.newBuilder()
+                    .setReport(
+                            sourceError.isEmpty()
+                                    ? report
+                                    : report.toBuilder()
+                                            .setSourceError(sourceError)
+                                            .build()));
         }
 
         @Override

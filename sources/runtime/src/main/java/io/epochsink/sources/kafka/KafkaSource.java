@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.slf4j.Logger;
@@ -94,12 +95,23 @@ final class KafkaSource implements Source {
     private void monitorTopic() {
         isMonitorRequested.set(false);
         try {
+            publishSourceErrors();
             markCaughtUpSlices();
             mirror.sendOffsetsIfIdle();
         } catch (RuntimeException e) {
             LOG.warn("Cannot request the offsets of Kafka topic {}: {}", options.topic(), e.toString());
         }
         discovery.discoverSlices(scanner::findNewSlices);
+    }
+
+    private void publishSourceErrors() {
+        slicesByIndex.values().stream()
+                .filter(PartitionSlice::isActive)
+                .collect(Collectors.toMap(
+                        PartitionSlice::getWriter,
+                        PartitionSlice::describeRequestError,
+                        (first, second) -> first.isEmpty() ? second : first))
+                .forEach(Writer::setSourceError);
     }
 
     /**
@@ -117,6 +129,7 @@ final class KafkaSource implements Source {
                         slices.stream().map(PartitionSlice::getPartition).toList(), OffsetSpec.latest());
         for (PartitionSlice slice : slices) {
             var unused = endOffsets.partitionResult(slice.getPartition()).whenComplete((end, error) -> {
+                slice.setRequestError(error);
                 if (error == null && slice.getSlice().getNextOffset() >= end.offset()) {
                     slice.getSlice().markCaughtUp();
                 }

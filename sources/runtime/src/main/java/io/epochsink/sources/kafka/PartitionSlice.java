@@ -23,6 +23,7 @@ final class PartitionSlice {
     private final TopicPartition partition;
     private final boolean skipsTombstones;
     private volatile boolean isStopped;
+    private volatile @Nullable Throwable requestError;
 
     PartitionSlice(Writer writer, SliceWriter slice, KafkaOptions options) {
         this.writer = writer;
@@ -41,6 +42,21 @@ final class PartitionSlice {
             throw new SourceException("The job's slice " + name + " is not a partition of the topic " + topic);
         }
         return new TopicPartition(topic, Integer.parseInt(number));
+    }
+
+    Writer getWriter() {
+        return writer;
+    }
+
+    /** Takes the outcome of a request to the partition's broker; {@code error} is null on success. */
+    void setRequestError(@Nullable Throwable error) {
+        requestError = error;
+    }
+
+    /** Returns why the latest request failed; empty if it succeeded. */
+    String describeRequestError() {
+        Throwable error = requestError;
+        return error == null ? "" : "Kafka partition " + partition + " is unavailable: " + error.getMessage();
     }
 
     SliceWriter getSlice() {

@@ -264,9 +264,15 @@ class KafkaSourceTest {
         kafka.produceValues(0, createValues(0, 100));
         FakeSliceWriter slice = readTopic(kafka.openSource(), 1).get(0);
         waitForValues(slice, createValues(0, 100));
-        broker.restart();
+        broker.kill();
+        try {
+            waitUntil(() -> writer.getSourceError().contains(kafka.topic + "-0 is unavailable"));
+        } finally {
+            broker.restart();
+        }
         kafka.produceValues(0, createValues(100, 200));
         waitForValues(slice, createValues(0, 200));
+        waitUntil(() -> writer.getSourceError().isEmpty());
     }
 
     private List<FakeSliceWriter> readTopic(Source source, int partitionCount) {

@@ -2,6 +2,7 @@ package io.epochsink.simulation.store;
 
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.simulation.runtime.Network;
 import io.epochsink.simulation.runtime.Scheduler;
@@ -44,6 +45,12 @@ public record SimulatedWarehouse(
     @Override
     public CompletableFuture<PreparedEpoch> writeEpoch(CompletedEpoch epoch) {
         return callStore(() -> objects.writeEpoch(epoch));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> hasSchemaChanged(JobState job) {
+        // Simulated layouts have no schema.
+        return callStore(() -> false);
     }
 
     @Override

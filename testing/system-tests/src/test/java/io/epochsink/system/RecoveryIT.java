@@ -4,7 +4,6 @@ import static io.epochsink.system.TestCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.epochsink.harness.fault.Disks;
 import io.epochsink.tablesim.api.CommitCall;
 import io.epochsink.tablesim.api.CommitCondition;
@@ -18,7 +17,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
-import org.apache.iceberg.exceptions.CommitFailedException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -71,7 +69,7 @@ class RecoveryIT {
     void refusesAWriterThatJoinsOutsideARound() throws Exception {
         cluster.startJobs(1, JOB);
         Path historyFile = Files.createFile(directory.resolve("late.jsonl"));
-        Process lateWriter = cluster.startExtraWriter(JOB, historyFile);
+        Process lateWriter = cluster.startExtraWriter(JOB, "--history-file=" + historyFile);
         try {
             await().atMost(TIMEOUT)
                     .untilAsserted(() -> assertThat(historyFile).content().contains("NO_OPEN_ROUND"));
@@ -132,13 +130,9 @@ class RecoveryIT {
         List<String> valuesAtSnapshot = cluster.readValues("rolled_back");
         cluster.appendRows("rolled_back", 0, "undone", 50);
         cluster.waitForExactRows("rolled_back");
-        await().atMost(TIMEOUT)
-                .ignoreException(CommitFailedException.class)
-                .untilAsserted(() -> cluster.getTables()
-                        .loadTable("test.rolled_back")
-                        .manageSnapshots()
-                        .rollbackTo(snapshotId)
-                        .commit());
+        cluster.changeTable(
+                "rolled_back",
+                table -> table.manageSnapshots().rollbackTo(snapshotId).commit());
         Table replaced = cluster.getTables().loadTable("test.replaced");
         cluster.getTables().getCatalog().dropTable(TableIdentifier.parse("test.replaced"), false);
         cluster.getTables().getCatalog().createTable(TableIdentifier.parse("test.replaced"), replaced.schema());
@@ -146,20 +140,12 @@ class RecoveryIT {
         for (String job : List.of("rolled_back", "replaced", "intact")) {
             cluster.appendRows(job, 0, "later", 50);
         }
-        assertThat(waitForFailure("rolled_back"))
+        assertThat(cluster.waitForFailure("rolled_back"))
                 .containsIgnoringCase("rolled back")
                 .containsIgnoringCase("epoch");
-        assertThat(waitForFailure("replaced")).containsPattern("recreated|dropped");
+        assertThat(cluster.waitForFailure("replaced")).containsPattern("recreated|dropped");
         cluster.waitForExactRows("intact");
         assertThat(cluster.readValues("rolled_back")).containsExactlyInAnyOrderElementsOf(valuesAtSnapshot);
         assertThat(cluster.readValues("replaced")).isEmpty();
-    }
-
-    private String waitForFailure(String job) {
-        JsonNode status = await().atMost(TIMEOUT)
-                .until(
-                        () -> cluster.getJobStatus(job),
-                        current -> current.get("phase").asText().equals("failed"));
-        return status.get("blocked_by").asText();
     }
 }

@@ -21,7 +21,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.data.IcebergGenerics;
+import org.apache.iceberg.exceptions.CommitFailedException;
 
 /** A cluster of JSON Lines jobs, used as a user would: through the commands and cluster.json. */
 final class TestCluster implements AutoCloseable {
@@ -30,11 +33,17 @@ final class TestCluster implements AutoCloseable {
     private final Path directory;
     private final Map<String, List<String>> appendedValues = new HashMap<>();
     private final Map<String, ProcessHandle> restartedProcesses = new HashMap<>();
+    private final Map<String, String> jobSettings = new HashMap<>();
     private JsonNode description;
     private TableAccess tables;
 
     TestCluster(Path directory) {
         this.directory = directory;
+    }
+
+    /** Adds a line to the job file that {@link #startJobs} writes for {@code job}. */
+    void addJobSetting(String job, String yamlLine) {
+        jobSettings.merge(job, yamlLine + "\n", String::concat);
     }
 
     /** Starts jobs that write to the tables "test.JOB", each with {@code writerCount} writers and files. */
@@ -45,14 +54,15 @@ final class TestCluster implements AutoCloseable {
             for (int slice = 0; slice < writerCount; slice++) {
                 appendRows(job, slice, "first", 200);
             }
-            Files.writeString(getJobFile(job), """
+            Files.writeString(
+                    getJobFile(job), """
                     name: %s
                     table: test.%s
                     columns: {value: string}
                     writers: %d
                     epoch_interval: 200ms
                     source: {type: jsonl, path: %s}
-                    """.formatted(job, job, writerCount, job));
+                    """.formatted(job, job, writerCount, job) + jobSettings.getOrDefault(job, ""));
             arguments.add("--job=" + getJobFile(job));
         }
         runClusterUp(arguments);
@@ -84,17 +94,35 @@ final class TestCluster implements AutoCloseable {
         runLauncher("job", "submit", getJobFile(job).toString(), getCoordinatorsArgument());
     }
 
+    /** Throws {@link IOException} if the audit finds a discrepancy. */
+    void auditTable(String job) throws IOException {
+        runLauncher("audit", "test." + job, getCatalogArgument());
+    }
+
+    void resumeJob(String job) throws IOException {
+        runLauncher("job", "resume", job, getCoordinatorsArgument());
+    }
+
     JsonNode getJobStatus(String job) throws IOException {
         return Json.MAPPER.readTree(runLauncher("job", "status", job, "--json", getCoordinatorsArgument()));
     }
 
     /** Appends, in one write, rows with the values "PREFIX-SLICE-INDEX". */
     void appendRows(String job, int slice, String prefix, int rowCount) throws IOException {
+        appendRows(job, slice, prefix, rowCount, "");
+    }
+
+    /** {@code extraFields} is JSON text that follows the field "value" in each row. */
+    void appendRows(String job, int slice, String prefix, int rowCount, String extraFields) throws IOException {
         var text = new StringBuilder();
         for (int index = 0; index < rowCount; index++) {
             String value = prefix + "-" + slice + "-" + index;
             appendedValues.computeIfAbsent(job, unused -> new ArrayList<>()).add(value);
-            text.append("{\"value\": \"").append(value).append("\"}\n");
+            text.append("{\"value\": \"")
+                    .append(value)
+                    .append('"')
+                    .append(extraFields)
+                    .append("}\n");
         }
         Files.writeString(getSourceFile(job, slice), text, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
     }
@@ -107,6 +135,21 @@ final class TestCluster implements AutoCloseable {
             assertThat(status.get("saved_row_count").asLong()).as("%s", status).isGreaterThanOrEqualTo(expected.size());
         });
         assertThat(readValues(job)).containsExactlyInAnyOrderElementsOf(expected);
+    }
+
+    String waitForFailure(String job) {
+        JsonNode status = await().atMost(TIMEOUT)
+                .until(
+                        () -> getJobStatus(job),
+                        current -> current.get("phase").asText().equals("failed"));
+        return status.get("blocked_by").asText();
+    }
+
+    /** Commits a change as another Iceberg client, and repeats it after a conflict. */
+    void changeTable(String job, Consumer<Table> change) {
+        await().atMost(TIMEOUT)
+                .ignoreException(CommitFailedException.class)
+                .untilAsserted(() -> change.accept(tables.loadTable("test." + job)));
     }
 
     List<String> readValues(String job) throws IOException {
@@ -137,15 +180,15 @@ final class TestCluster implements AutoCloseable {
         restartedProcesses.put(id, process.toHandle());
     }
 
-    Process startExtraWriter(String job, Path historyFile) throws IOException {
+    Process startExtraWriter(String job, String extraArgument) throws IOException {
         return new ProcessBuilder(createLauncherCommand(
                         "writer",
                         "--id=extra",
                         "--job=" + job + "=1",
                         getCoordinatorsArgument(),
                         "--data-directory=" + directory.resolve("extra"),
-                        "--catalog-properties=" + getClusterDirectory().resolve("catalog.properties"),
-                        "--history-file=" + historyFile))
+                        getCatalogArgument(),
+                        extraArgument))
                 .redirectErrorStream(true)
                 .redirectOutput(directory.resolve("extra.log").toFile())
                 .start();
@@ -189,6 +232,10 @@ final class TestCluster implements AutoCloseable {
 
     private String getCoordinatorsArgument() {
         return "--coordinators=" + description.get("coordinators").get(0).asText();
+    }
+
+    private String getCatalogArgument() {
+        return "--catalog-properties=" + getClusterDirectory().resolve("catalog.properties");
     }
 
     private Path getJobFile(String job) {

@@ -1,0 +1,89 @@
+package io.epochsink.system;
+
+import static io.epochsink.harness.cluster.Processes.createLauncherCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The script bin/epochsink. */
+class LauncherIT {
+    private static final Path LAUNCHER = Path.of(createLauncherCommand().get(0));
+
+    private record Result(int exitCode, String output) {}
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void runsThroughASymbolicLinkAndKeepsSpacesInArguments() throws Exception {
+        Path link = Files.createSymbolicLink(directory.resolve("linked launcher"), LAUNCHER);
+        Files.writeString(directory.resolve("my job.yaml"), """
+                name: parcels
+                table: test.events
+                writers: 1
+                source: {type: generator, events_per_second: 1}
+                """);
+
+        Result result = runLauncher(link, Map.of(), "job", "validate", "my job.yaml");
+
+        assertThat(result.exitCode()).as(result.output()).isZero();
+    }
+
+    @Test
+    void exitsWithTwoForInvalidArgumentsAndWithOneForAFailure() throws Exception {
+        assertThat(runLauncher(LAUNCHER, Map.of(), "writer", "--unknown").exitCode())
+                .isEqualTo(2);
+
+        Result failure = runLauncher(LAUNCHER, Map.of(), "job", "validate", "missing.yaml");
+
+        assertThat(failure.exitCode()).isEqualTo(1);
+        assertThat(failure.output()).contains("missing.yaml").hasLineCount(1);
+    }
+
+    @Test
+    void javaOptionsOverrideTheLaunchersFlags() throws Exception {
+        Result result = runLauncher(
+                LAUNCHER, Map.of("EPOCHSINK_JAVA_OPTS", "-Xmx256m -XX:+PrintCommandLineFlags"), "--version");
+
+        assertThat(result.output()).contains("-XX:MaxHeapSize=" + (256 << 20));
+    }
+
+    @Test
+    void refusesAMissingJdkAndAnOldOne() throws Exception {
+        Map<String, String> environment = Map.of("JAVA_HOME", directory.toString());
+        Result missing = runLauncher(LAUNCHER, environment, "--version");
+        Files.createFile(
+                Files.createDirectory(directory.resolve("bin")).resolve("java"),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        Files.writeString(directory.resolve("release"), "JAVA_VERSION=\"11.0.2\"\n");
+        Result old = runLauncher(LAUNCHER, environment, "--version");
+
+        assertThat(missing.output()).contains("no java found");
+        assertThat(old.output()).contains("older than JDK 17");
+        assertThat(List.of(missing, old)).extracting(Result::exitCode).containsOnly(1);
+    }
+
+    private Result runLauncher(Path launcher, Map<String, String> environment, String... arguments)
+            throws IOException, InterruptedException {
+        List<String> command = new ArrayList<>(List.of(launcher.toString()));
+        command.addAll(List.of(arguments));
+        ProcessBuilder builder =
+                new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true);
+        // The JVM prints a line for each of these variables.
+        builder.environment().keySet().removeAll(List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS"));
+        builder.environment().put("EPOCHSINK_CDS", "off");
+        builder.environment().putAll(environment);
+        Process process = builder.start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        return new Result(process.waitFor(), output);
+    }
+}

@@ -67,8 +67,16 @@ public final class JobCommand {
                     int writerCount,
             @Mixin ConnectionOptions connection) {
         try (AdminClient client = connection.openForChange()) {
+            JobStatus before = client.getJobStatus(job);
             client.rescaleJob(job, writerCount);
             getOut().printf("Job %s now has a target of %d writers.%n", job, writerCount);
+            int connectedCount = before.getSessionCount() + before.getStandbyCount();
+            if (before.getPhase().equals("running") && connectedCount < writerCount) {
+                getOut().printf(
+                                "Only %d are connected. Start more writer processes; in a local cluster, repeat 'cluster up'"
+                                        + " with --job and --standby-writers.%n",
+                                connectedCount);
+            }
         }
     }
 

@@ -7,12 +7,14 @@ import io.epochsink.harness.cluster.ClusterFile;
 import io.epochsink.harness.cluster.ClusterOptions;
 import io.epochsink.harness.cluster.ClusterProcess;
 import io.epochsink.harness.cluster.ClusterStartup;
+import io.epochsink.harness.cluster.JobFailedException;
 import io.epochsink.harness.cluster.LocalCluster;
 import io.epochsink.harness.cluster.PortAllocator;
 import io.epochsink.harness.cluster.Role;
 import io.epochsink.harness.util.DurationFormat;
 import io.epochsink.protocol.security.TransportSecurity;
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.JobStatus;
 import io.epochsink.sources.options.JsonlOptions;
 import io.epochsink.sources.options.SourceSpecs;
 import io.epochsink.storage.CatalogOptions;
@@ -95,10 +97,8 @@ public final class ClusterUpCommand implements Callable<Integer> {
         previous.ifPresent(previousCluster -> stopReplacedProcesses(previousCluster, cluster));
         startCluster(cluster, jobFiles);
         System.out.printf(
-                "Jobs %s are aligned. Coordinators: %s%nDetails: %s%n",
-                hostedWriters.keySet(),
-                String.join(",", cluster.getFile().coordinators()),
-                ClusterFile.getPath(realDirectory));
+                "Coordinators: %s%nDetails: %s%n",
+                String.join(",", cluster.getFile().coordinators()), ClusterFile.getPath(realDirectory));
         return 0;
     }
 
@@ -168,10 +168,25 @@ public final class ClusterUpCommand implements Callable<Integer> {
             startup.startProcesses();
             startup.submitJobs(jobFiles);
             startup.waitForAlignment();
+            admin.withTimeout(timeout).listJobs().forEach(job -> printJob(job.getStatus()));
+        } catch (JobFailedException e) {
+            // The failure outlives a restart, and only a running cluster can resume or delete the job.
+            throw new IllegalStateException(
+                    "%s. The cluster keeps running, so that you can resume or delete the job with --coordinators %s"
+                            .formatted(
+                                    e.getMessage(),
+                                    String.join(",", cluster.getFile().coordinators())),
+                    e);
         } catch (RuntimeException e) {
             LocalCluster.stopProcesses(stoppedProcesses);
             throw e;
         }
+    }
+
+    private static void printJob(JobStatus job) {
+        System.out.printf(
+                "Job %s is %s, with %d of %d writers.%n",
+                job.getName(), job.getPhase(), job.getSessionCount(), job.getTargetWriterCount());
     }
 
     private static int countProcesses(Optional<LocalCluster> cluster, Role role, int defaultCount) {

@@ -2,6 +2,7 @@ package io.epochsink.system;
 
 import static io.epochsink.system.TestCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.epochsink.harness.cluster.PortAllocator;
@@ -64,6 +65,9 @@ class OperationsIT {
 
         cluster.appendRows("strict", 0, "unknown", 1, ", \"weight\": 7");
         assertThat(cluster.waitForFailure("strict")).contains("0.jsonl", "231", "weight");
+        cluster.runClusterDown();
+        assertThatThrownBy(() -> cluster.runClusterUp(List.of()))
+                .hasMessageContainingAll("strict has failed", "keeps running");
         cluster.changeTable(
                 "strict",
                 table -> table.updateSchema()

@@ -76,7 +76,7 @@ public final class ClusterStartup {
                 JobStatus status = job.getStatus();
                 String name = job.getSpec().getName();
                 if (!job.getFailure().isEmpty()) {
-                    throw new IllegalStateException("Job " + name + " has failed: " + job.getFailure());
+                    throw new JobFailedException(name, job.getFailure());
                 }
                 int hostedCount = hostedWriters.getOrDefault(name, 0);
                 int expectedCount =

@@ -1,5 +1,6 @@
 package io.epochsink.table.definition;
 
+import com.google.common.primitives.Longs;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.table.api.InvalidJobException;
@@ -29,6 +30,14 @@ public final class TableChecks {
             Type.TypeID.GEOMETRY,
             Type.TypeID.GEOGRAPHY,
             Type.TypeID.UNKNOWN);
+
+    /** A writer that cannot parse one of these would fail every epoch, and the job's status would not name the cause. */
+    private static final List<String> INTEGER_PROPERTIES = List.of(
+            TableProperties.PARQUET_COMPRESSION_LEVEL,
+            TableProperties.PARQUET_PAGE_ROW_LIMIT,
+            TableProperties.PARQUET_PAGE_SIZE_BYTES,
+            TableProperties.PARQUET_ROW_GROUP_SIZE_BYTES,
+            TableProperties.WRITE_TARGET_FILE_SIZE_BYTES);
 
     private TableChecks() {}
 
@@ -87,6 +96,11 @@ public final class TableChecks {
                     "the event time column '%s' must be a timestamp or timestamptz, but is %s"
                             .formatted(job.getEventTimeColumn(), type == null ? "missing" : type));
         }
+        if (schema.accessorForField(schema.findField(job.getEventTimeColumn()).fieldId()) == null) {
+            throw refuseTable(
+                    job.getTable(),
+                    "the event time column '" + job.getEventTimeColumn() + "' is inside a list or a map");
+        }
     }
 
     static void checkFormatVersion(String table, String version) {
@@ -97,6 +111,12 @@ public final class TableChecks {
 
     static void checkProperties(String table, Map<String, String> properties) {
         checkEncryption(table, properties);
+        for (String key : INTEGER_PROPERTIES) {
+            String value = properties.get(key);
+            if (value != null && Longs.tryParse(value) == null) {
+                throw refuseTable(table, key + " is '" + value + "', expected an integer");
+            }
+        }
         String codec = properties.getOrDefault(TableProperties.PARQUET_COMPRESSION, CODECS.get(0));
         if (!CODECS.contains(codec.toLowerCase(Locale.ROOT))) {
             throw refuseTable(

@@ -91,6 +91,8 @@ class TableDefinitionTest {
     @CsvSource({
         "format-version, 3",
         "write.parquet.compression-codec, brotli",
+        "write.parquet.page-size-bytes, 1MB",
+        "write.parquet.compression-level, high",
         "epochsink.compaction.enabled, no",
         "epochsink.watermark.parcels, {}"
     })
@@ -102,6 +104,15 @@ class TableDefinitionTest {
     void refusesTableWithoutNamespaceAndEventTimeOfWrongType() {
         assertRefused(JOB.toBuilder().setTable("events").build(), "NAMESPACE.NAME");
         assertRefused(JOB.toBuilder().setEventTimeColumn("id").build(), "must be a timestamp");
+    }
+
+    @Test
+    void refusesEventTimeColumnInsideAList() {
+        assertRefused(
+                withColumn("scans", "list<timestamptz>").toBuilder()
+                        .setEventTimeColumn("scans.element")
+                        .build(),
+                "inside a list or a map");
     }
 
     private static JobSpec withColumn(String name, String type) {

@@ -6,15 +6,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.storage.DeadLetterTable;
+import io.epochsink.table.catalog.CatalogClient;
+import io.epochsink.table.commit.LoadedTable;
+import io.epochsink.table.commit.TableClient;
 import io.epochsink.table.format.TableLocations;
+import io.epochsink.table.maintenance.OrphanRemover;
 import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.Target;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.apache.iceberg.ExpireSnapshots;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
 
 class DeadLetterTest extends SimulatedTableTest {
@@ -120,6 +128,42 @@ class DeadLetterTest extends SimulatedTableTest {
                 .contains(fixture.loadDeadLetterTable().uuid().toString());
         committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
         waitForDeadLetters(1, 2, 3);
+    }
+
+    @Test
+    void successorOfARenamedDeadLetterTableDeletesNoneOfItsFiles() {
+        TestJob job = startJob();
+        committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
+        waitForDeadLetters(1);
+        TableIdentifier identifier = TableIdentifier.parse(DEAD_LETTER_TABLE);
+        TableIdentifier archive = TableIdentifier.parse("analytics.archive");
+        fixture.externalCatalog.renameTable(identifier, archive);
+        committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
+        TableFixture.repeatUntil(
+                "the table exists", committer::loadTable, () -> fixture.externalCatalog.tableExists(identifier));
+        waitForDeadLetters(1, 2);
+        Table successor = fixture.loadDeadLetterTable();
+        assertThat(successor.location())
+                .isEqualTo(fixture.externalCatalog.loadTable(archive).location());
+        String expiredList = successor.currentSnapshot().manifestListLocation();
+
+        successor.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+        successor
+                .expireSnapshots()
+                .expireOlderThan(Long.MAX_VALUE)
+                .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
+                .commit();
+        try (CatalogClient catalog = new CatalogClient(fixture.properties)) {
+            TableClient client = new TableClient(catalog, fixture.storage, DEAD_LETTER_TABLE);
+            TableFixture.repeatUntil(
+                    "orphans are removed",
+                    () -> new OrphanRemover(fixture.storage, (LoadedTable) client.loadTable(), () -> {})
+                            .runPass(Duration.ZERO, Duration.ZERO),
+                    () -> !fixture.hasObject(expiredList));
+        }
+
+        assertThat(TableFixture.readColumn(IcebergGenerics.read(fixture.externalCatalog.loadTable(archive)), "epoch"))
+                .containsExactly(1L, 1L);
     }
 
     /** Each of {@code epochs} has one dead letter from each writer. */

@@ -1,10 +1,10 @@
 package io.epochsink.compaction;
 
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.epochsink.compaction.v1.CompactionGrpc;
 import io.epochsink.compaction.v1.PollRequest;
 import io.epochsink.compaction.v1.PollResponse;
 import io.epochsink.protocol.Limits;
+import io.epochsink.protocol.runtime.DaemonThreads;
 import io.epochsink.table.rewrite.RewriteExecutor;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
@@ -21,10 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class CompactionService implements AutoCloseable {
     static final int PROTOCOL_VERSION = 1;
 
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
-            .setNameFormat("compaction-expiry")
-            .setDaemon(true)
-            .build());
+    private final ScheduledExecutorService timer =
+            Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("compaction-expiry"));
     private volatile @Nullable TaskDispatcher dispatcher;
 
     /** Returns the executor that uses workers, and {@code localExecutor} while there are none. Call it once. */

@@ -5,13 +5,13 @@ import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsExchange;
 import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
+import io.epochsink.protocol.runtime.DaemonThreads;
 import io.epochsink.protocol.security.Addresses;
 import io.epochsink.protocol.security.Peer;
 import io.epochsink.protocol.security.Role;
@@ -65,12 +65,7 @@ public final class MonitoringServer implements AutoCloseable {
     private final Monitored monitored;
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final ExecutorService executor = new ThreadPoolExecutor(
-            0,
-            MAX_THREAD_COUNT,
-            1,
-            TimeUnit.MINUTES,
-            new SynchronousQueue<>(),
-            new ThreadFactoryBuilder().setNameFormat("http-%d").setDaemon(true).build());
+            0, MAX_THREAD_COUNT, 1, TimeUnit.MINUTES, new SynchronousQueue<>(), DaemonThreads.createFactory("http"));
 
     private MonitoringServer(HttpServer server, Monitored monitored) {
         this.server = server;

@@ -1,5 +1,6 @@
 package io.epochsink.storage;
 
+import io.epochsink.protocol.runtime.ExponentialBackoff;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -10,9 +11,8 @@ final class S3Timeouts {
     static final int MAX_ATTEMPTS = 4;
 
     private static final int MIN_UPLOAD_BYTES_PER_SECOND = 256 << 10;
-    private static final Duration FIRST_BACKOFF = Duration.ofMillis(100);
-    private static final Duration MAX_BACKOFF = Duration.ofSeconds(2);
-    private static final int MAX_DOUBLINGS = 10;
+    private static final ExponentialBackoff BACKOFF =
+            new ExponentialBackoff(Duration.ofMillis(100), Duration.ofSeconds(2));
 
     private S3Timeouts() {}
 
@@ -23,7 +23,7 @@ final class S3Timeouts {
 
     /** Exponential backoff with full jitter. {@code retryIndex} is 0 for the first retry. */
     static long drawBackoffNanos(int retryIndex) {
-        long limitNanos = FIRST_BACKOFF.toNanos() << Math.min(retryIndex, MAX_DOUBLINGS);
-        return ThreadLocalRandom.current().nextLong(Math.min(limitNanos, MAX_BACKOFF.toNanos()));
+
+        return ThreadLocalRandom.current().nextLong(BACKOFF.getDelay(retryIndex).toNanos());
     }
 }

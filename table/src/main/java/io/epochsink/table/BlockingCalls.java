@@ -1,6 +1,6 @@
 package io.epochsink.table;
 
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.epochsink.protocol.runtime.DaemonThreads;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -20,15 +20,7 @@ final class BlockingCalls implements Executor, AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     private final ExecutorService threads = new ThreadPoolExecutor(
-            0,
-            MAX_THREADS,
-            30,
-            TimeUnit.SECONDS,
-            new SynchronousQueue<>(),
-            new ThreadFactoryBuilder()
-                    .setNameFormat("table-io-%d")
-                    .setDaemon(true)
-                    .build());
+            0, MAX_THREADS, 30, TimeUnit.SECONDS, new SynchronousQueue<>(), DaemonThreads.createFactory("table-io"));
 
     /** The future fails with the exception that {@code call} threw, not with a wrapper. */
     <T> CompletableFuture<T> submitCall(Supplier<T> call) {

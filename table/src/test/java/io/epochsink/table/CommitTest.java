@@ -129,7 +129,7 @@ class CommitTest extends SimulatedTableTest {
         TestJob job = startJob();
         committer.commitEpoch(job);
         fixture.appendExternalRow(1);
-        assertThat(committer.loadTable().isHeadExternal()).isTrue();
+
         CommitRequest request = committer.buildRequest(job.toBatch(job.prepareEpoch()));
         PreparedEpoch inOldLayout = job.prepareEpoch();
 

@@ -1,6 +1,6 @@
 package io.epochsink.writer;
 
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.epochsink.protocol.runtime.DaemonThreads;
 import io.epochsink.protocol.runtime.ThreadEventLoop;
 import io.epochsink.writer.log.FileLogDisk;
 import io.epochsink.writer.session.SessionContext;
@@ -37,9 +37,9 @@ final class ProcessResources {
         // At least two, so that one writer's recovery or large epoch does not delay all others.
         int logThreadCount =
                 Math.max(2, Math.min(MAX_LOG_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
-        ExecutorService logExecutor = createExecutor("epochsink-log-%d", logThreadCount);
-        ExecutorService callbackExecutor = createExecutor("epochsink-callback-%d", 1);
-        ExecutorService syncExecutor = createExecutor("epochsink-sync-%d", 1);
+        ExecutorService logExecutor = createExecutor("epochsink-log", logThreadCount);
+        ExecutorService callbackExecutor = createExecutor("epochsink-callback", 1);
+        ExecutorService syncExecutor = createExecutor("epochsink-sync", 1);
         return new WriterEnvironment(
                 new SessionContext(loop, transport, stager, logExecutor, new SplittableRandom()),
                 (jobName, writerId) -> new FileLogDisk(directory.getLogDirectory(jobName, writerId)),
@@ -57,17 +57,14 @@ final class ProcessResources {
                 });
     }
 
-    private static ExecutorService createExecutor(String nameFormat, int threadCount) {
+    private static ExecutorService createExecutor(String threadName, int threadCount) {
         return new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
                 0,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
-                new ThreadFactoryBuilder()
-                        .setNameFormat(nameFormat)
-                        .setDaemon(true)
-                        .build(),
+                DaemonThreads.createFactory(threadName),
                 new ThreadPoolExecutor.DiscardPolicy());
     }
 }

@@ -1,6 +1,7 @@
 package io.epochsink.coordinator.commit;
 
 import com.google.common.collect.Comparators;
+import io.epochsink.protocol.runtime.ExponentialBackoff;
 import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CallOutcome;
@@ -21,8 +22,8 @@ import org.slf4j.LoggerFactory;
  */
 final class CallScheduler {
     private static final Logger LOG = LoggerFactory.getLogger(CallScheduler.class);
-    private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
-    private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
+    private static final ExponentialBackoff BACKOFF =
+            new ExponentialBackoff(Duration.ofMillis(50), Duration.ofSeconds(1));
     private static final Duration MAX_THROTTLE_DELAY = Duration.ofMinutes(1);
     /** After this long a call may have been lost, and another is sent beside it whatever the policy says. */
     private static final Duration LOST_CALL_TIMEOUT = Duration.ofSeconds(10);
@@ -221,9 +222,9 @@ final class CallScheduler {
     /** A retry is built again, so that the store can leave out what the catalog has refused. */
     private void retryAfterLoad(Attempt current) {
         current.lastRequest = null;
-        Duration backoff = MIN_RETRY_DELAY.multipliedBy(1L << Math.min(current.endedCount++, Byte.SIZE));
+
         current.retryNanos = context.loop.getNanoTime()
-                + Comparators.min(backoff, MAX_RETRY_DELAY).toNanos();
+                + BACKOFF.getDelay(current.endedCount++).toNanos();
         current.settlingLoadNumber = context.loader.requestLoad();
     }
 

@@ -2,6 +2,7 @@ package io.epochsink.coordinator.job;
 
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.runtime.EventLoop;
+import io.epochsink.protocol.runtime.ExponentialBackoff;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -13,7 +14,8 @@ final class Exclusions {
     /** A lagging writer has stalled its job for seconds, so its first exclusion is already 16 s. */
     private static final int LAG_FAULT_COUNT = TOLERATED_FAULT_COUNT + 5;
 
-    private static final Duration MAX_BACKOFF = Duration.ofMinutes(2);
+    private static final ExponentialBackoff BACKOFF =
+            new ExponentialBackoff(Duration.ofSeconds(1), Duration.ofMinutes(2));
     /** Faults are forgotten once the writer has been admissible for this long without another. */
     private static final Duration FAULT_RETENTION = Duration.ofSeconds(20);
 
@@ -63,10 +65,8 @@ final class Exclusions {
     }
 
     private static Duration getBackoff(int faultCount) {
-        if (faultCount <= TOLERATED_FAULT_COUNT) {
-            return Duration.ZERO;
-        }
-        long seconds = 1L << Math.min(faultCount - TOLERATED_FAULT_COUNT - 1, Integer.SIZE);
-        return Duration.ofSeconds(Math.min(seconds, MAX_BACKOFF.toSeconds()));
+        return faultCount <= TOLERATED_FAULT_COUNT
+                ? Duration.ZERO
+                : BACKOFF.getDelay(faultCount - TOLERATED_FAULT_COUNT - 1);
     }
 }

@@ -1,8 +1,8 @@
 package io.epochsink.coordinator.server;
 
 import com.google.common.base.Throwables;
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.epochsink.protocol.Limits;
+import io.epochsink.protocol.runtime.DaemonThreads;
 import io.epochsink.protocol.security.Addresses;
 import io.epochsink.protocol.security.Role;
 import io.epochsink.protocol.security.TransportSecurity;
@@ -127,11 +127,6 @@ final class GrpcPort implements AutoCloseable {
 
     private static EventLoopGroup createThreads(String name, int threadCount) {
         return new MultiThreadIoEventLoopGroup(
-                threadCount,
-                new ThreadFactoryBuilder()
-                        .setNameFormat(name + "-%d")
-                        .setDaemon(true)
-                        .build(),
-                NioIoHandler.newFactory());
+                threadCount, DaemonThreads.createFactory(name), NioIoHandler.newFactory());
     }
 }

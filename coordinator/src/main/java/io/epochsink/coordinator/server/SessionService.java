@@ -1,6 +1,6 @@
 package io.epochsink.coordinator.server;
 
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.epochsink.protocol.runtime.DaemonThreads;
 import io.epochsink.protocol.v1.CoordinatorBatch;
 import io.epochsink.protocol.v1.SessionGrpc;
 import io.grpc.KnownLength;
@@ -26,10 +26,8 @@ final class SessionService implements AutoCloseable {
     private final ServerLimits limits;
     private final RejectionLog rejections;
     /** One thread, and at most one queued task per stream. */
-    private final ExecutorService largeBatchExecutor = Executors.newSingleThreadExecutor(new ThreadFactoryBuilder()
-            .setNameFormat("large-batch-parser")
-            .setDaemon(true)
-            .build());
+    private final ExecutorService largeBatchExecutor =
+            Executors.newSingleThreadExecutor(DaemonThreads.createFactory("large-batch-parser"));
 
     SessionService(NodeHost host, ServerLimits limits, RejectionLog rejections) {
         this.host = host;

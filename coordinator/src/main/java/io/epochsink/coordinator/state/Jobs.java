@@ -55,11 +55,4 @@ public final class Jobs {
                 .sorted(Comparator.comparing(job -> job.getSpec().getName()))
                 .toList();
     }
-
-    /** Returns the jobs that write to {@code table}, in the order of their names. */
-    public static List<JobState> listJobsOfTable(ClusterState state, String table) {
-        return listJobs(state).stream()
-                .filter(job -> job.getSpec().getTable().equals(table))
-                .toList();
-    }
 }

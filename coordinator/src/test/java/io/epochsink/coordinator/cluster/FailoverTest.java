@@ -59,29 +59,30 @@ class FailoverTest {
         return cluster;
     }
 
-    private static void checkFailover(TestCluster cluster, String victimId, Fault fault) throws Exception {
-        List<String> survivorIds = cluster.getOtherIds(victimId);
-        ClusterMember victim = cluster.getMember(victimId);
+    private static void checkFailover(TestCluster cluster, String failingNodeId, Fault fault) throws Exception {
+        List<String> survivorIds = cluster.getOtherIds(failingNodeId);
+        ClusterMember failingNode = cluster.getMember(failingNodeId);
         ClusterMember survivor = cluster.getMember(survivorIds.get(0));
         cluster.waitUntil(
-                "the victim owns a job", () -> getOwnerIds(survivor.getState()).contains(victimId));
+                "the failing node owns a job",
+                () -> getOwnerIds(survivor.getState()).contains(failingNodeId));
 
         switch (fault) {
-            case STOP -> cluster.stop(victimId);
-            case ISOLATE -> cluster.isolate(victimId);
-            case BLOCK_OUTGOING -> survivorIds.forEach(id -> cluster.blockLink(victimId, id));
-            case BLOCK_INCOMING -> survivorIds.forEach(id -> cluster.blockLink(id, victimId));
+            case STOP -> cluster.stop(failingNodeId);
+            case ISOLATE -> cluster.isolate(failingNodeId);
+            case BLOCK_OUTGOING -> survivorIds.forEach(id -> cluster.blockLink(failingNodeId, id));
+            case BLOCK_INCOMING -> survivorIds.forEach(id -> cluster.blockLink(id, failingNodeId));
         }
 
         cluster.waitUntil("only survivors own jobs", () -> survivorIds.containsAll(getOwnerIds(survivor.getState())));
-        cluster.waitUntil("the victim is out of contact", () -> !victim.isInContact());
+        cluster.waitUntil("the failing node is out of contact", () -> !failingNode.isInContact());
         cluster.submitJob(survivorIds.get(1), "during-fault");
 
         cluster.healLinks();
         cluster.startAll();
         cluster.waitUntil(
-                "a job has returned", () -> getOwnerIds(survivor.getState()).contains(victimId));
-        assertThat(cluster.readState(victimId).getJobsMap()).containsKey("during-fault");
+                "a job has returned", () -> getOwnerIds(survivor.getState()).contains(failingNodeId));
+        assertThat(cluster.readState(failingNodeId).getJobsMap()).containsKey("during-fault");
     }
 
     private static List<String> getOwnerIds(ClusterState state) {

@@ -9,9 +9,6 @@ public interface TableView {
     /** Returns the id of the head of {@code main}, to which requests on this view are pinned; -1 if it has none. */
     long getHeadSnapshotId();
 
-    /** Returns whether the head of {@code main} was committed by a client other than epochsink. */
-    boolean isHeadExternal();
-
     /** Returns the job's watermark, or empty if the table does not exist or has none for this job name. */
     Optional<Watermark> findWatermark(String job);
 

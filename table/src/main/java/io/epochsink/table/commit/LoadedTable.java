@@ -62,11 +62,6 @@ public final class LoadedTable implements TableView {
                 : metadata.currentSnapshot().snapshotId();
     }
 
-    @Override
-    public boolean isHeadExternal() {
-        return metadata.currentSnapshot() != null && !Summaries.isOwnSnapshot(metadata.currentSnapshot());
-    }
-
     /** Throws {@link InvalidJobException} if the property is unreadable, because to ignore it would restart the job. */
     @Override
     public Optional<Watermark> findWatermark(String job) {

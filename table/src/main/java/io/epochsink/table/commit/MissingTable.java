@@ -15,11 +15,6 @@ public record MissingTable(String name) implements TableView {
     }
 
     @Override
-    public boolean isHeadExternal() {
-        return false;
-    }
-
-    @Override
     public Optional<Watermark> findWatermark(String job) {
         return Optional.empty();
     }

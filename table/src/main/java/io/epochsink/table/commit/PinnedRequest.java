@@ -5,19 +5,14 @@ import org.apache.iceberg.rest.requests.UpdateTableRequest;
 
 /** A request whose metadata files are stored. Its requirements hold for at most one commit. */
 public final class PinnedRequest implements CommitRequest {
-    private final String operationId;
+
     private final UpdateTableRequest body;
     private final Runnable onRefusal;
 
-    PinnedRequest(String operationId, UpdateTableRequest body, Runnable onRefusal) {
-        this.operationId = operationId;
+    PinnedRequest(UpdateTableRequest body, Runnable onRefusal) {
+
         this.body = body;
         this.onRefusal = onRefusal;
-    }
-
-    @Override
-    public String getOperationId() {
-        return operationId;
     }
 
     UpdateTableRequest getBody() {

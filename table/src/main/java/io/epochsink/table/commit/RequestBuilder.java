@@ -170,7 +170,7 @@ public final class RequestBuilder {
                 new UpdateRequirement.AssertRefSnapshotID(
                         SnapshotRef.MAIN_BRANCH, main == null ? null : main.snapshotId()));
         return new PinnedRequest(
-                operationId, new UpdateTableRequest(requirements, updates), onRefusal == null ? () -> {} : onRefusal);
+                new UpdateTableRequest(requirements, updates), onRefusal == null ? () -> {} : onRefusal);
     }
 
     private Snapshot createSnapshot(long snapshotId, long sequenceNumber, Map<String, String> summary) {

@@ -27,7 +27,9 @@ import org.apache.iceberg.exceptions.NotFoundException;
  * as orphans.
  */
 public final class StagedFileVerifier {
-    private static final Duration MAX_UNVERIFIED_AGE = Duration.ofSeconds(30);
+    /** How long an uncommitted file is assumed to exist without a check. */
+    public static final Duration MAX_UNVERIFIED_AGE = Duration.ofSeconds(30);
+
     private static final int PARALLELISM = 48;
 
     private final ObjectStorage storage;

@@ -1,5 +1,6 @@
 package io.epochsink.table.maintenance;
 
+import io.epochsink.protocol.runtime.ExponentialBackoff;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -12,8 +13,8 @@ import org.slf4j.LoggerFactory;
 /** Runs an action on request, never twice at once. Requests during a run cause one more run, and so does a failure. */
 public final class BackgroundTask implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BackgroundTask.class);
-    private static final Duration FIRST_BACKOFF = Duration.ofMillis(200);
-    private static final int MAX_BACKOFF_DOUBLINGS = 7;
+    private static final ExponentialBackoff BACKOFF =
+            new ExponentialBackoff(Duration.ofMillis(200), Duration.ofMillis(25_600));
 
     private final String description;
     private final Executor executor;
@@ -66,7 +67,7 @@ public final class BackgroundTask implements AutoCloseable {
             finishRun(false);
         } catch (RuntimeException e) {
             if (!closed) {
-                long delayMillis = FIRST_BACKOFF.toMillis() << Math.min(failureCount++, MAX_BACKOFF_DOUBLINGS);
+                long delayMillis = BACKOFF.getDelay(failureCount++).toMillis();
                 LOG.warn("{} failed and is retried in {} ms: {}", description, delayMillis, e.toString());
                 LOG.debug("{} failed", description, e);
                 CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, Runnable::run)

@@ -4,13 +4,13 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Sets;
 import io.epochsink.table.commit.SnapshotChange;
+import io.epochsink.table.commit.StagedFileVerifier;
 import io.epochsink.table.format.Manifests;
 import io.epochsink.table.format.TableLocations;
 import io.epochsink.table.rewrite.DeleteFiles;
 import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -39,7 +39,6 @@ record PendingRewrite(
         RewriteResult result,
         Set<String> harmlessDeleteManifests,
         long verifiedNanos) {
-    private static final Duration MAX_UNVERIFIED_AGE = Duration.ofSeconds(30);
 
     static PendingRewrite create(String tableUuid, RewriteTask task, RewriteResult result, long startNanos) {
         long inputRowCount = Manifests.sumDataManifests(task.getInputsList(), Manifests::countLiveRows);
@@ -89,7 +88,7 @@ record PendingRewrite(
 
     /** Until the commit, another client's orphan removal sees the outputs as orphans. */
     boolean isRecentlyVerified(long nowNanos) {
-        return nowNanos - verifiedNanos < MAX_UNVERIFIED_AGE.toNanos();
+        return nowNanos - verifiedNanos < StagedFileVerifier.MAX_UNVERIFIED_AGE.toNanos();
     }
 
     /** Returns nothing if a file that the rewrite wrote no longer exists. */

@@ -3,6 +3,7 @@ package io.epochsink.table.maintenance;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import io.epochsink.protocol.runtime.ExponentialBackoff;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.definition.MaintenanceSettings.Rewrites;
 import io.epochsink.table.format.Manifests;
@@ -37,8 +38,8 @@ final class RewritePlanner {
     /** After this many failures a manifest is tried alone, so that one bad file does not block its neighbours. */
     private static final int MAX_SHARED_FAILURES = 3;
 
-    private static final Duration FIRST_BACKOFF = Duration.ofSeconds(1);
-    private static final int MAX_BACKOFF_DOUBLINGS = 9;
+    private static final ExponentialBackoff BACKOFF =
+            new ExponentialBackoff(Duration.ofSeconds(1), Duration.ofSeconds(512));
 
     private final Map<String, ManifestState> states = new HashMap<>();
 
@@ -118,7 +119,7 @@ final class RewritePlanner {
         updateStates(
                 inputs,
                 state -> state.retryNanos =
-                        nowNanos + (FIRST_BACKOFF.toNanos() << Math.min(state.failureCount++, MAX_BACKOFF_DOUBLINGS)));
+                        nowNanos + BACKOFF.getDelay(state.failureCount++).toNanos());
     }
 
     private void planFirstLevel(

@@ -1,12 +1,13 @@
 package io.epochsink.table.maintenance;
 
+import io.epochsink.protocol.runtime.ExponentialBackoff;
 import java.time.Duration;
 import java.util.function.Consumer;
 
 /** Suspends an optional form of request that a catalog may not support, for twice as long after each refusal. */
 final class Suspension {
-    private static final Duration FIRST_DURATION = Duration.ofMinutes(1);
-    private static final int MAX_DOUBLINGS = 10;
+    private static final ExponentialBackoff BACKOFF =
+            new ExponentialBackoff(Duration.ofMinutes(1), Duration.ofMinutes(1_024));
 
     private final Consumer<Duration> onStart;
     private long endNanos = System.nanoTime();
@@ -23,7 +24,7 @@ final class Suspension {
 
     synchronized void recordRefusal() {
         if (!isActive()) {
-            Duration duration = FIRST_DURATION.multipliedBy(1L << Math.min(refusalCount++, MAX_DOUBLINGS));
+            Duration duration = BACKOFF.getDelay(refusalCount++);
             endNanos = System.nanoTime() + duration.toNanos();
             onStart.accept(duration);
         }

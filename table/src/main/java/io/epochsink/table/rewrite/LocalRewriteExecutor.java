@@ -1,6 +1,6 @@
 package io.epochsink.table.rewrite;
 
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.epochsink.protocol.runtime.DaemonThreads;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
@@ -34,8 +34,8 @@ public final class LocalRewriteExecutor implements RewriteExecutor, AutoCloseabl
     public LocalRewriteExecutor(ObjectStorage storage, int threadCount) {
         this.threadCount = threadCount;
         rewriter = new ManifestRewriter(storage);
-        firstLevelThreads = createPool("rewrite-small-%d", threadCount);
-        higherLevelThreads = createPool("rewrite-large-%d", Math.max(1, threadCount / 2));
+        firstLevelThreads = createPool("rewrite-small", threadCount);
+        higherLevelThreads = createPool("rewrite-large", Math.max(1, threadCount / 2));
     }
 
     @Override
@@ -66,17 +66,14 @@ public final class LocalRewriteExecutor implements RewriteExecutor, AutoCloseabl
         return (int) Math.max(1, Math.min(MAX_DEFAULT_THREAD_COUNT, limit));
     }
 
-    private static ExecutorService createPool(String nameFormat, int threadCount) {
+    private static ExecutorService createPool(String threadName, int threadCount) {
         ThreadPoolExecutor pool = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
                 1,
                 TimeUnit.MINUTES,
                 new LinkedBlockingQueue<>(MAX_QUEUED_TASKS),
-                new ThreadFactoryBuilder()
-                        .setNameFormat(nameFormat)
-                        .setDaemon(true)
-                        .build());
+                DaemonThreads.createFactory(threadName));
         pool.allowCoreThreadTimeOut(true);
         return pool;
     }

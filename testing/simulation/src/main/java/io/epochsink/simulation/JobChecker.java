@@ -53,10 +53,6 @@ final class JobChecker {
         return source;
     }
 
-    long getEpochCount() {
-        return tableEpochs.size();
-    }
-
     /** Sets what receives, in nanoseconds, the time from each record's arrival until its writer learns it is saved. */
     void setFreshnessRecorder(LongConsumer recorder) {
         freshnessRecorder = recorder;

@@ -153,7 +153,7 @@ public final class TableSim implements AutoCloseable {
                 return (path.startsWith("/v1/") ? requiredCatalog.get() : storage).handle(request);
             }
             return switch (path) {
-                case "/_control/properties" -> completedFuture(Response.json(getCatalogProperties()));
+                case "/_control/properties" -> completedFuture(Response.ofJson(getCatalogProperties()));
                 case "/_control/history" -> requiredCatalog.get().getHistory(request);
                 case "/_control/wait" -> requiredCatalog.get().waitForCommit(request);
                 default -> control.handle(request);

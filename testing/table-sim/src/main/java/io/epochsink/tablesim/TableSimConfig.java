@@ -34,14 +34,6 @@ public record TableSimConfig(
         return new TableSimConfig(dataDirectory, "127.0.0.1", 0, Settings.IMMEDIATE, List.of(), 0, false);
     }
 
-    public TableSimConfig withPort(int value) {
-        return new TableSimConfig(dataDirectory, host, value, settings, shardEndpoints, shardIndex, fsync);
-    }
-
-    public TableSimConfig withSettings(Settings value) {
-        return new TableSimConfig(dataDirectory, host, port, value, shardEndpoints, shardIndex, fsync);
-    }
-
     /** Makes this process shard {@code index}, listening on the port of its endpoint. */
     public TableSimConfig withShard(List<URI> endpoints, int index) {
         return new TableSimConfig(

@@ -1,6 +1,6 @@
 package io.epochsink.sources.kafka;
 
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.epochsink.protocol.runtime.DaemonThreads;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,10 +20,7 @@ final class KafkaCluster implements AutoCloseable {
     private final int maxConsumerCount;
     private final KafkaAdmin admin;
     private final ScheduledExecutorService scheduler =
-            Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
-                    .setDaemon(true)
-                    .setNameFormat("kafka-monitor-%d")
-                    .build());
+            Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("kafka-monitor"));
     private final List<PartitionFetcher> fetchers = new ArrayList<>();
     /** For each fetcher, the job for which it reads each topic. */
     private final Map<PartitionFetcher, Map<String, String>> jobsByTopic = new HashMap<>();

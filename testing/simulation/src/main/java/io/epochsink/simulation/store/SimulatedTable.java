@@ -27,12 +27,7 @@ import java.util.random.RandomGenerator;
 public final class SimulatedTable {
     /** A request, with the process that built it. */
     record Request(long baseSnapshotId, long baseBranchCommitCount, CommitBatch batch, SimulatedProcess sender)
-            implements CommitRequest {
-        @Override
-        public String getOperationId() {
-            return Long.toString(baseSnapshotId);
-        }
-    }
+            implements CommitRequest {}
 
     private static final List<CallOutcome> ERRORS = List.of(
             new CallOutcome.Conflict(),
@@ -62,7 +57,7 @@ public final class SimulatedTable {
         this.profile = profile;
         this.onEpochAdded = onEpochAdded;
         latencyRandom = scheduler.splitRandom();
-        state = new TableState(name, -1, false, 0, 0, Map.of());
+        state = new TableState(name, -1, 0, 0, Map.of());
     }
 
     TableState load() {
@@ -119,7 +114,6 @@ public final class SimulatedTable {
         state = new TableState(
                 state.name(),
                 state.headSnapshotId(),
-                state.headExternal(),
                 state.schemaId() + 1,
                 state.branchCommitCount(),
                 state.watermarks());
@@ -130,7 +124,6 @@ public final class SimulatedTable {
         state = new TableState(
                 state.name(),
                 state.headSnapshotId(),
-                state.headExternal(),
                 state.schemaId(),
                 state.branchCommitCount() + 1,
                 state.watermarks());
@@ -144,7 +137,7 @@ public final class SimulatedTable {
                 () -> {
                     applied[0] = state.headSnapshotId() == baseSnapshotId;
                     if (applied[0]) {
-                        addSnapshot(true, state.watermarks());
+                        addSnapshot(state.watermarks());
                     }
                 },
                 () -> onReply.accept(applied[0]));
@@ -155,7 +148,7 @@ public final class SimulatedTable {
         Map<String, Watermark> watermarks = new HashMap<>(state.watermarks());
         watermarks.replaceAll((job, watermark) -> new Watermark(
                 watermark.jobUuid(), watermark.epoch(), watermark.digest(), "", Math.max(0, watermark.epoch() - 1)));
-        addSnapshot(true, watermarks);
+        addSnapshot(watermarks);
     }
 
     boolean hasPendingMaintenance() {
@@ -223,7 +216,7 @@ public final class SimulatedTable {
             scheduler.countBranch("maintenance applied");
             maintenancePending = false;
         }
-        addSnapshot(false, watermarks);
+        addSnapshot(watermarks);
         return true;
     }
 
@@ -241,13 +234,8 @@ public final class SimulatedTable {
         }
     }
 
-    private void addSnapshot(boolean external, Map<String, Watermark> watermarks) {
+    private void addSnapshot(Map<String, Watermark> watermarks) {
         state = new TableState(
-                state.name(),
-                nextSnapshotId++,
-                external,
-                state.schemaId(),
-                state.branchCommitCount(),
-                Map.copyOf(watermarks));
+                state.name(), nextSnapshotId++, state.schemaId(), state.branchCommitCount(), Map.copyOf(watermarks));
     }
 }

@@ -9,21 +9,11 @@ import java.util.Optional;
 
 /** One version of a simulated table's metadata. */
 public record TableState(
-        String name,
-        long headSnapshotId,
-        boolean headExternal,
-        int schemaId,
-        long branchCommitCount,
-        Map<String, Watermark> watermarks)
+        String name, long headSnapshotId, int schemaId, long branchCommitCount, Map<String, Watermark> watermarks)
         implements TableView {
     @Override
     public long getHeadSnapshotId() {
         return headSnapshotId;
-    }
-
-    @Override
-    public boolean isHeadExternal() {
-        return headExternal;
     }
 
     @Override

@@ -45,10 +45,6 @@ public record Settings(
         return new Settings(seed, mode, value, loadLatency, getLatency, putLatency, rejectMultipleSnapshots);
     }
 
-    public Settings withLoadLatency(Latency value) {
-        return new Settings(seed, mode, commitLatency, value, getLatency, putLatency, rejectMultipleSnapshots);
-    }
-
     public Settings withGetLatency(Latency value) {
         return new Settings(seed, mode, commitLatency, loadLatency, value, putLatency, rejectMultipleSnapshots);
     }

@@ -76,7 +76,7 @@ public final class CatalogHandler implements Handler {
 
     public CompletableFuture<Response> getHistory(Request request) {
         long fromId = Math.max(0, Long.parseLong(request.getParameter("from").orElse("0")));
-        return CompletableFuture.supplyAsync(() -> Response.json(history.getPage(fromId)), workers);
+        return CompletableFuture.supplyAsync(() -> Response.ofJson(history.getPage(fromId)), workers);
     }
 
     /** Responds with the matching call, or with status 204 at the timeout. */
@@ -90,8 +90,8 @@ public final class CatalogHandler implements Handler {
                         call -> condition.matches(call)
                                 && table.map(call.table()::equals).orElse(true),
                         timeout)
-                .thenApply(Response::json)
-                .exceptionally(failure -> Response.empty(204));
+                .thenApply(Response::ofJson)
+                .exceptionally(failure -> Response.ofStatus(204));
     }
 
     private CompletableFuture<Response> serveRequest(Request request) {
@@ -154,7 +154,7 @@ public final class CatalogHandler implements Handler {
         String entityTag = getEntityTag(version.pointer().metadataLocation(), refsOnly);
         if (entityTag.equals(request.getHeader("if-none-match"))) {
             notModifiedLoads.increment();
-            return Response.empty(304).withHeader("ETag", entityTag);
+            return Response.ofStatus(304).withHeader("ETag", entityTag);
         }
         if (!refsOnly) {
             return version.loadResponse();
@@ -192,7 +192,7 @@ public final class CatalogHandler implements Handler {
 
     private static Response respondAfter(Runnable action) {
         action.run();
-        return Response.empty(204);
+        return Response.ofStatus(204);
     }
 
     private static Namespace parseNamespace(String text) {

@@ -32,7 +32,7 @@ public final class ControlHandler implements Handler {
     @Override
     public CompletableFuture<Response> handle(Request request) {
         if (request.getMethod().equals("GET") && request.getPath().equals("/_control/settings")) {
-            return completedFuture(Response.json(simulation.getSettings()));
+            return completedFuture(Response.ofJson(simulation.getSettings()));
         }
         // Removing a fault resumes the requests that it held on the calling thread.
         return CompletableFuture.supplyAsync(
@@ -79,6 +79,6 @@ public final class ControlHandler implements Handler {
             Json.parse(response.copyBody(), new TypeReference<Map<String, Long>>() {})
                     .forEach((name, count) -> totals.merge(name, count, Long::sum));
         }
-        return Response.json(totals);
+        return Response.ofJson(totals);
     }
 }

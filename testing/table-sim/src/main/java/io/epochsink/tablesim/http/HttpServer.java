@@ -98,7 +98,7 @@ public final class HttpServer {
 
         private CompletableFuture<Response> dispatchRequest(FullHttpRequest message) {
             if (message.decoderResult().isFailure()) {
-                return completedFuture(Response.text(
+                return completedFuture(Response.ofText(
                         400, "Malformed request: " + message.decoderResult().cause()));
             }
             try {
@@ -115,10 +115,10 @@ public final class HttpServer {
         private static Response describeFailure(Throwable failure) {
             Throwable cause = Handler.unwrapFailure(failure);
             if (cause instanceof IllegalArgumentException) {
-                return Response.text(400, String.valueOf(cause.getMessage()));
+                return Response.ofText(400, String.valueOf(cause.getMessage()));
             }
             LOG.warn("Request failed", cause);
-            return Response.text(500, cause.toString());
+            return Response.ofText(500, cause.toString());
         }
 
         private void sendResponses(ChannelHandlerContext context) {

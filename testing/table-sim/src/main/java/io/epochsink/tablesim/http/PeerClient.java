@@ -72,7 +72,7 @@ public final class PeerClient {
             }
         });
         return response.exceptionally(
-                failure -> Response.text(503, "Shard " + endpoint + " is unavailable: " + failure));
+                failure -> Response.ofText(503, "Shard " + endpoint + " is unavailable: " + failure));
     }
 
     private void sendRequest(Channel channel, Request request, CompletableFuture<Response> response) {

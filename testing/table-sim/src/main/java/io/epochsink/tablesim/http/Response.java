@@ -11,9 +11,9 @@ public record Response(int status, Map<String, String> headers, ByteBuffer body)
     private static final ByteBuffer EMPTY_BODY = ByteBuffer.allocate(0);
 
     /** Makes the server reset the connection instead of responding. */
-    public static final Response RESET = empty(0);
+    public static final Response RESET = ofStatus(0);
 
-    public static Response empty(int status) {
+    public static Response ofStatus(int status) {
         return new Response(status, Map.of(), EMPTY_BODY);
     }
 
@@ -21,11 +21,11 @@ public record Response(int status, Map<String, String> headers, ByteBuffer body)
         return new Response(status, Map.of("content-type", contentType), ByteBuffer.wrap(body));
     }
 
-    public static Response json(Object value) {
+    public static Response ofJson(Object value) {
         return of(200, "application/json", Json.serialize(value));
     }
 
-    public static Response text(int status, String message) {
+    public static Response ofText(int status, String message) {
         return of(status, "text/plain; charset=utf-8", message.getBytes(UTF_8));
     }
 

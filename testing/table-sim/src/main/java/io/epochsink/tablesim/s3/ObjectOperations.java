@@ -57,7 +57,7 @@ final class ObjectOperations {
             case "GET", "HEAD" -> getObject(request);
             case "DELETE" -> {
                 store.deleteObjects(List.of(request.getStoreKey()));
-                yield Response.empty(204);
+                yield Response.ofStatus(204);
             }
             default -> createUpload(request);
         };
@@ -66,7 +66,7 @@ final class ObjectOperations {
     private Response putObject(S3Request request, String storeKey) {
         StoredObject object = storeValue(request, storeKey, Payload.decodeBody(request.http()));
         putBytes.add(object.getSize());
-        return Response.empty(200).withHeader("etag", object.getEntityTag());
+        return Response.ofStatus(200).withHeader("etag", object.getEntityTag());
     }
 
     private StoredObject storeValue(S3Request request, String storeKey, List<ByteBuffer> value) {
@@ -164,7 +164,7 @@ final class ObjectOperations {
 
     private Response deleteUpload(String uploadPrefix) {
         store.deleteObjects(store.listObjects(uploadPrefix).keySet());
-        return Response.empty(204);
+        return Response.ofStatus(204);
     }
 
     private String getUploadPrefix(S3Request request) {

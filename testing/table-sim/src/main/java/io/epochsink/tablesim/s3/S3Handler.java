@@ -69,7 +69,7 @@ public final class S3Handler implements Handler {
             return switch (request.getOperation()) {
                 case LIST -> listObjects(request);
                 case DELETE -> deleteObjects(request);
-                default -> completedFuture(Response.empty(200));
+                default -> completedFuture(Response.ofStatus(200));
             };
         }
         PeerClient owner = shards.findRemoteOwner(request.key());
@@ -98,7 +98,7 @@ public final class S3Handler implements Handler {
                         responses -> {
                             List<Listing.Item> items = listing.listLocalItems(store);
                             return request.http().isForwarded()
-                                    ? Response.json(items)
+                                    ? Response.ofJson(items)
                                     : findFailure(responses).orElseGet(() -> listing.mergeItems(items, responses));
                         },
                         workers);

@@ -73,9 +73,9 @@ final class FlinkFaults {
         long startMicros = WallClock.getMicros();
         switch (fault.type()) {
             case KILL -> {
-                String victim = candidates.get(random.nextInt(candidates.size()));
-                detail += victim;
-                cluster.killTaskManager(victim);
+                String taskManagerId = candidates.get(random.nextInt(candidates.size()));
+                detail += taskManagerId;
+                cluster.killTaskManager(taskManagerId);
                 WallClock.sleepFor(fault.duration());
                 cluster.startTaskManager();
             }

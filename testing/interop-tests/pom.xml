@@ -14,7 +14,6 @@
   <properties>
     <repository.directory>${project.basedir}/../..</repository.directory>
     <spark.jars.directory>${project.build.directory}/spark-jars</spark.jars.directory>
-    <jar.skipIfEmpty>true</jar.skipIfEmpty>
   </properties>
 
   <dependencies>

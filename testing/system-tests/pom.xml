@@ -11,10 +11,6 @@
   <artifactId>epochsink-system-tests</artifactId>
   <description>Tests of real processes under faults, through the built launcher</description>
 
-  <properties>
-    <jar.skipIfEmpty>true</jar.skipIfEmpty>
-  </properties>
-
   <dependencies>
     <!-- Makes Maven build the package first. The tests use only its launcher. -->
     <dependency>

@@ -1,17 +1,19 @@
 package io.epochsink.simulation;
 
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochsink.simulation.runtime.LogCapture;
 import io.epochsink.simulation.runtime.Scheduler;
 import java.time.Duration;
-import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.SortedMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,24 +51,25 @@ public final class Simulation {
     }
 
     /**
-     * Returns the description of the violation with the lowest seed below {@code seedCount}, if there is one. Threads
-     * take the seeds in order, so the result does not depend on their number, and they stop at the first violation.
+     * Returns the description of the violation with the lowest seed below {@code seedCount}, if there is one. Runs of
+     * higher seeds are then interrupted, because a run that makes no progress can take minutes.
      */
     public static Optional<String> findViolation(long seedCount) {
-        AtomicLong nextSeed = new AtomicLong();
-        Queue<Result> failures = new ConcurrentLinkedQueue<>();
-        IntStream.range(0, Runtime.getRuntime().availableProcessors())
-                .parallel()
-                .forEach(thread -> {
-                    long seed;
-                    while (failures.isEmpty() && (seed = nextSeed.getAndIncrement()) < seedCount) {
-                        Result result = runSeed(seed, false);
-                        if (result.violation().isPresent()) {
-                            failures.add(result);
-                        }
-                    }
-                });
-        return failures.stream().min(Comparator.comparingLong(Result::seed)).map(Result::describeViolation);
+        ExecutorService executor =
+                Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
+        try {
+            List<Future<Result>> runs = LongStream.range(0, seedCount)
+                    .mapToObj(seed -> executor.submit(() -> runSeed(seed, false)))
+                    .toList();
+            return runs.stream()
+                    .map(Futures::getUnchecked)
+                    .filter(result -> result.violation().isPresent())
+                    .findFirst()
+                    .map(Result::describeViolation);
+        } finally {
+            executor.shutdownNow();
+            Uninterruptibles.awaitTerminationUninterruptibly(executor);
+        }
     }
 
     static Result runScript(long seed, boolean verbose, Consumer<Scheduler> script) {

@@ -6,6 +6,7 @@ import java.util.PriorityQueue;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,9 @@ public final class Scheduler {
         long endNanos = nowNanos + timeout.toNanos();
         int countAtInstant = 0;
         while (violation == null && !events.isEmpty() && events.element().dueNanos <= endNanos) {
+            if (Thread.currentThread().isInterrupted()) {
+                throw new CancellationException("The simulation thread was interrupted");
+            }
             Event event = events.remove();
             countAtInstant = event.dueNanos == nowNanos ? countAtInstant + 1 : 0;
             if (countAtInstant > MAX_EVENTS_PER_INSTANT) {

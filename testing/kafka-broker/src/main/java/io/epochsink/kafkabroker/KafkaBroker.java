@@ -23,6 +23,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,7 +97,7 @@ public final class KafkaBroker implements AutoCloseable {
             for (int index = 0; index < partitionCount; index++) {
                 partitions.put(new TopicPartition(topic, index), OffsetSpec.latest());
             }
-            getAdmin().listOffsets(partitions).all().get();
+            waitForPartitions(partitions);
         } catch (ExecutionException e) {
             throw new IOException("Cannot create the Kafka topic " + topic, e);
         }
@@ -129,6 +130,24 @@ public final class KafkaBroker implements AutoCloseable {
             admin.close(Duration.ZERO);
         }
         kill();
+    }
+
+    /** The controller acknowledges a new topic before the broker knows it, and the admin client does not retry that. */
+    private void waitForPartitions(Map<TopicPartition, OffsetSpec> partitions)
+            throws ExecutionException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
+        while (true) {
+            try {
+                getAdmin().listOffsets(partitions).all().get();
+                return;
+            } catch (ExecutionException e) {
+                if (!(e.getCause() instanceof UnknownTopicOrPartitionException)
+                        || System.nanoTime() - deadlineNanos > 0) {
+                    throw e;
+                }
+                Thread.sleep(100);
+            }
+        }
     }
 
     /** Probes the port first, because the admin client logs a warning for each refused connection. */

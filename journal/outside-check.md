@@ -57,3 +57,9 @@ begun and been undone; a short store fault may have met no request.
 | Code | Runs | Faults | Events | Violations |
 |---|---|---|---|---|
 | Before the two fixes | `chaos` seed 2; `chaos-maintenance` 3 and 10 to 18; `chaos-kafka` 30, twice | 1,263 of all 27 types | 10.1 million | The two above. No job was stuck. |
+| Just after them | `chaos` seed 20; `chaos-maintenance` 16; `chaos-kafka` 30 | 245 | 1.9 million | None |
+| 739036d, fresh seeds | `chaos` 201, 202; `chaos-maintenance` 205 to 207; `chaos-kafka` 203, 204, 208 | 884 of all 27 types | 6.7 million | None |
+
+The last eight runs used `--duration 140s --set mean_interval=1200ms`. At that rate faults overlap most of the time, so
+their stalls are not the cost of one fault. The longest, 36 s in seed 205, spans more than 30 faults, among them several
+restarts of coordinators. None of their 50 outside appends lost five conflicts.

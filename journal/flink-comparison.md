@@ -5,6 +5,30 @@ does that; benchmarks/README.md describes the set-up.
 
 ## Figures
 
+[docs/performance.md](../docs/performance.md) has every run and the method: 125 s with a 25 s warm-up, on 16 cores, with
+Flink at 4d3b721, the baseline at c583717 and epochsink at 2a3990a. Freshness p50 / p99 in seconds, with seed 1 unless
+stated:
+
+| Scenario | Flink | Baseline | epochsink |
+|---|---|---|---|
+| steady, median of seeds 1 to 3 | 1.21 / 3.16; with 8 task managers 1.31 / 3.61 | 0.95 / 2.28 | 0.77 / 1.46; without polling 0.91 / 1.67 |
+| steady, serialized | 1.18 / 2.97 | 0.95 / 2.43 | 0.83 / 2.36 |
+| slow store | 7.36 / 21.48 | 3.19 / 13.02 | 1.54 / 3.41 |
+| shared table | at least 31.1 / 120.7 | 1.28 / 4.21 | 0.95 / 1.70 |
+| shared table, serialized | at least 103.0 / 162.3 | not run | 1.15 / 3.70 |
+| writer crash: stall median / worst of 8 | 7.07 / 9.37 | 1.55 / 2.10 | 1.33 / 1.65 |
+| rescale: stall median / worst of 11 | 1.74 / 3.60 | 1.37 / 2.02 | 1.23 / 1.54 |
+
+- Most of the gain over the baseline rests on the store: hedging needs independent latencies, and polling needs a commit
+  to be readable before its reply. With one job and serialized calls the p99 barely moves.
+- The gain costs 1.4 to 1.6 requests per epoch instead of 1.0. With maintenance, which the baseline does not run, the
+  coordinators use about 0.3 cores more.
+- A longer commit backoff did not help Flink on the shared table: 0.2 to 4 s was no better than the 10 ms to 1 s of the
+  earlier trials, and with 10 to 40 s the serialized store saved only a quarter of the events. The runs differ in
+  length, which raises a lower bound, so the default stays.
+
+## Earlier trials
+
 Flink 2.1.1 and Iceberg 1.12.0 at commit 5ab3b2b, on a 32-core AMD EPYC virtual machine. Two runs shared the machine,
 each pinned to 16 cores together with its simulator. Each is one run of 100 s, of which the first 25 s are warm-up, with
 400 writers in 8 task managers and 33,000 events/s unless stated. Times are in seconds. The scenarios were given as
@@ -61,8 +85,7 @@ short also includes JIT compilation, in each of nine JVMs.
 
 ## Not tried
 
-- Other commit retry delays for the shared table. The 10 ms to 1 s backoff is a guess, and is probably too short for
-  the serialized store.
+- More than two commit backoffs for each shared-table scenario, and the shared table or a rescale in one task manager.
 - More than one concurrent checkpoint, and fewer than 400 subtasks.
 - A warm standby. The standby task manager has not loaded the job's classes, which probably accounts for much of the
   difference between the crash stall and the rescale stall.

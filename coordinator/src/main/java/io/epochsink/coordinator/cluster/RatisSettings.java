@@ -20,8 +20,8 @@ final class RatisSettings {
     /** The limit for the records of one entry, which with its headers must fit Ratis's buffer of 4 MiB. */
     static final int MAX_BATCH_BYTES = 4_000_000;
 
-    /** The number of log entries between snapshots. */
-    static final int SNAPSHOT_INTERVAL = 10_000;
+    /** The number of log entries between snapshots. A restart replays up to this many before the node is ready. */
+    static final int SNAPSHOT_INTERVAL = 2_000;
 
     private RatisSettings() {}
 
@@ -84,7 +84,7 @@ final class RatisSettings {
         // The log is purged even while a member is down. That member later receives a snapshot.
         RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
         RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
-        RaftServerConfigKeys.Log.setPurgePreservationLogNum(properties, snapshotInterval / 10);
+        RaftServerConfigKeys.Log.setPurgePreservationLogNum(properties, snapshotInterval / 2);
         RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("4MB"));
         RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
         // Entries then enter the log as they arrive, and not from a further queue that LogSegments cannot wait for.

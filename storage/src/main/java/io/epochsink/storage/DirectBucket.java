@@ -19,7 +19,7 @@ import java.util.zip.CRC32;
 import org.apache.hc.core5.http.HttpStatus;
 import org.jspecify.annotations.Nullable;
 
-/** Signed PUT and GET requests to one bucket without the SDK's request pipeline, with retries of transient errors. */
+/** Signed requests to one bucket without the SDK's request pipeline, with retries of transient errors. */
 final class DirectBucket implements AutoCloseable {
     private final List<Gateway> gateways;
     private final RequestSigner signer;
@@ -54,6 +54,10 @@ final class DirectBucket implements AutoCloseable {
 
     Response getObject(String key) throws IOException {
         return sendWithRetries("GET", key, Map.of(), null);
+    }
+
+    Response headObject(String key) throws IOException {
+        return sendWithRetries("HEAD", key, Map.of(), null);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.epochsink.storage;
 
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLParameters;
@@ -17,6 +19,7 @@ import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import org.apache.hc.core5.http.ClassicHttpRequest;
 import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpEntity;
 import org.apache.hc.core5.http.HttpException;
 import org.apache.hc.core5.http.HttpStatus;
@@ -51,7 +54,7 @@ final class HttpEndpoint implements AutoCloseable {
     private boolean isClosed;
 
     @SuppressWarnings("ArrayRecordComponent") // The body is handed over without a copy.
-    record Response(int status, byte[] body) {}
+    record Response(int status, byte[] body, OptionalLong contentLength) {}
 
     private record Connection(Socket rawSocket, DefaultBHttpClientConnection http, long lastUseNanos) {
         void closeConnection() {
@@ -126,10 +129,14 @@ final class HttpEndpoint implements AutoCloseable {
             if (response == null) {
                 throw new IOException(hostHeader + " closed the connection without a response");
             }
-            http.receiveResponseEntity(response);
-            byte[] body = readBody(response.getEntity());
+            byte[] body = {};
+            // The response to HEAD announces a length, but has no body.
+            if (!request.getMethod().equals("HEAD")) {
+                http.receiveResponseEntity(response);
+                body = readBody(response.getEntity());
+            }
             isReusable = DefaultConnectionReuseStrategy.INSTANCE.keepAlive(request, response, null);
-            return new Response(response.getCode(), body);
+            return new Response(response.getCode(), body, parseContentLength(response));
         } catch (HttpException e) {
             throw new IOException(hostHeader + " sent an invalid HTTP response", e);
         } finally {
@@ -142,6 +149,12 @@ final class HttpEndpoint implements AutoCloseable {
                 connection.closeConnection();
             }
         }
+    }
+
+    private static OptionalLong parseContentLength(ClassicHttpResponse response) {
+        Header header = response.getFirstHeader("content-length");
+        Long length = header == null ? null : Longs.tryParse(header.getValue());
+        return length == null ? OptionalLong.empty() : OptionalLong.of(length);
     }
 
     /** The stream fails if the connection ends before the announced length. */

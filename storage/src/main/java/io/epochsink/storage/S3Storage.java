@@ -106,7 +106,21 @@ final class S3Storage implements ObjectStorage {
 
     @Override
     public OptionalLong getObjectSize(String location) {
-        return getSdkStorage().getObjectSize(location);
+        S3Location source = S3Location.parseLocation(location);
+        DirectBucket bucket = findDirectBucket(source);
+        if (bucket == null) {
+            return getSdkStorage().getObjectSize(location);
+        }
+        try {
+            Response response = bucket.headObject(source.key());
+            // An error response to HEAD has no body that names its cause, so the SDK interprets it.
+            return response.status() == HttpStatus.SC_OK
+                            && response.contentLength().isPresent()
+                    ? response.contentLength()
+                    : getSdkStorage().getObjectSize(location);
+        } catch (IOException e) {
+            throw convertFailure("get the size of", location, e);
+        }
     }
 
     @Override

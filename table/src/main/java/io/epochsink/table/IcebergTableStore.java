@@ -5,7 +5,6 @@ import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitBatch;
-import io.epochsink.table.api.CommitBatch.JobEpochs;
 import io.epochsink.table.api.CommitRequest;
 import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.TableStore;
@@ -97,8 +96,10 @@ final class IcebergTableStore implements TableStore {
     private BuildResult buildOnTable(LoadedTable base, CommitBatch batch) {
         if (batch instanceof CommitBatch.Epochs epochs) {
             Optional<BuildResult> obstacle = epochs.jobs().stream()
-                    .flatMap(job -> findObstacle(base, job).stream())
-                    .findFirst();
+                    .flatMap(job -> EpochAppender.findObstacle(base, job).stream()
+                            .<BuildResult>map(reason -> new BuildResult.Uncommittable(job.job(), reason)))
+                    .findFirst()
+                    .or(() -> verifier.findMissingFile(base, epochs.jobs()));
             if (obstacle.isPresent()) {
                 return obstacle.get();
             }
@@ -117,16 +118,5 @@ final class IcebergTableStore implements TableStore {
         }
         maintenance.addExpiry(request);
         return new BuildResult.Built(request.buildRequest(resources.uploader()));
-    }
-
-    private Optional<BuildResult> findObstacle(LoadedTable base, JobEpochs job) {
-        Optional<String> reason = EpochAppender.findObstacle(base, job);
-        if (reason.isPresent()) {
-            return Optional.of(new BuildResult.Uncommittable(job.job(), reason.get()));
-        }
-        return job.epochs().stream()
-                .flatMap(epoch -> verifier.findMissingFile(base, epoch).stream())
-                .findFirst()
-                .map(location -> new BuildResult.MissingFile(job.job(), location));
     }
 }

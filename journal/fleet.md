@@ -40,7 +40,7 @@ Nothing was changed.
 
 **Raft log replay.** After a restart of all coordinators, they had a leader in 3.5 s, but were ready only after 8.6 s. The
 log was 6,700 entries past its snapshot, and 60 jobs add about 130 a second. The run on 957 machines was built with a snapshot
-every 2,000 entries instead of 10,000, and its nodes were ready after 5 s. That change is not merged. The stall
+every 2,000 entries instead of 10,000, and its nodes were ready after 5 s. That is now the default. The stall
 did not improve (23 s against 18 s): the coordinators' machines, with cold JVMs and three times the connections, were saturated.
 
 **Exclusion while a job catches up.** After the power loss on 60 machines, the largest job went from 400 writers to 271 and
@@ -58,7 +58,7 @@ instead of one batch.
 It did so for one job after another, through the SDK and one endpoint, at 250 to 1,400 files a second. After the outage it
 had not finished 24,000 files when the power was cut 46 s later, and after the restart it needed 55 s. A result is cached
 for only 30 s, so a rebuilt request can start again. A change that checks 8 jobs at once, with
-direct HEAD requests to all endpoints, is not merged, and has not been measured at this size.
+direct HEAD requests to all endpoints, is merged, but has not been measured at this size.
 
 ## What the checker reported
 

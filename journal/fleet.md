@@ -47,8 +47,8 @@ did not improve (23 s against 18 s): the coordinators' machines, with cold JVMs 
 191 in two rounds, 4 s apart: writers on the busiest machines lagged, were excluded, and their slices went to the
 others, which discarded the epoch each time. It had caught up 25 s after the power came back. That was taken for
 an effect of crowded machines, wrongly: on 957 machines, with a backlog of 200 s, jobs repeated such rounds every 4 s for a
-minute (2,296 rounds in the run), and some fell to 114 writers. **This is open.** A report timeout that grows with the length
-of the epoch, or with each round that commits nothing, should avoid it.
+minute (2,296 rounds in the run), and some fell to 114 writers. Now each round that a timeout ends doubles the
+timeout, and each prompt epoch halves it again. That is tested in simulation only, and not measured at this size.
 
 **Spread placement.** It was expected to trade a wider stall for lower latency. It lost on both; see docs/sizing.md. Why it
 doubles the writers' CPU time was not profiled. The likely cause is that a process handles 60 small closes a second

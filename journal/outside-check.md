@@ -63,3 +63,7 @@ begun and been undone; a short store fault may have met no request.
 The last eight runs used `--duration 140s --set mean_interval=1200ms`. At that rate faults overlap most of the time, so
 their stalls are not the cost of one fault. The longest, 36 s in seed 205, spans more than 30 faults, among them several
 restarts of coordinators. None of their 50 outside appends lost five conflicts.
+
+At d3bf95a, twelve more seeds (700 to 711) ran for four minutes each on 8-core machines of their own: `chaos`,
+`chaos-maintenance` with TLS, and `chaos-kafka` on the simulator's storage. They had 1,371 faults and 17.3 million events,
+with no violation and no stuck job.

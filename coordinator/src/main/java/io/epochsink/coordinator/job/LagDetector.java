@@ -11,12 +11,15 @@ import java.util.List;
  */
 final class LagDetector {
     private static final int MAX_TIMEOUT_DOUBLINGS = 4;
+    /** How much longer an epoch is given when nothing shows that its missing members are at fault. */
+    private static final int UNEXPLAINED_TIMEOUT_FACTOR = 4;
 
     private final JobContext context;
-    /** Doubles the timeout without evidence, so that an epoch that is merely slow completes in the end. */
-    private int unexplainedTimeoutCount;
-
-    private long lastTimedOutEpoch;
+    /**
+     * Rises with each round that a timeout ends. An exclusion discards the epoch and adds to the others' load, so with
+     * a fixed timeout a job that is staging a backlog would exclude some of its writers in every round.
+     */
+    private int timeoutDoublingCount;
 
     LagDetector(JobContext context) {
         this.context = context;
@@ -26,27 +29,30 @@ final class LagDetector {
         return context.alarm.checkTimeout(epoch.closedNanos, getReportTimeout());
     }
 
+    /** Takes back one doubling for each epoch that met the configured timeout. */
+    void recordCompletion(PendingEpoch epoch) {
+        Duration stagingTime = context.loop.getElapsed(epoch.closedNanos);
+        if (timeoutDoublingCount > 0
+                && stagingTime.compareTo(context.environment.settings().reportTimeout()) < 0) {
+            timeoutDoublingCount--;
+        }
+    }
+
     /** For an epoch that has timed out, returns whether to open a round, and excludes the members at fault. */
     boolean shouldEndRound(PendingEpoch epoch, List<Member> missing, int memberCount) {
         boolean replaceable = context.sessions.getAll().size() - missing.size()
                 >= context.job.getSpec().getMinWriterCount();
         boolean isMinority = 2 * missing.size() <= memberCount;
-        if (replaceable && isMinority && epoch.countStagingMembers() >= missing.size()) {
-            excludeMembers(missing);
-            return true;
-        }
-        if (epoch.number != lastTimedOutEpoch) {
-            lastTimedOutEpoch = epoch.number;
-            unexplainedTimeoutCount = 0;
-        }
-        int doublings = 2 + Math.min(unexplainedTimeoutCount, MAX_TIMEOUT_DOUBLINGS);
-        if (!context.alarm.checkTimeout(epoch.closedNanos, getReportTimeout().multipliedBy(1L << doublings))) {
+        boolean isExplained = replaceable && isMinority && epoch.countStagingMembers() >= missing.size();
+        if (!isExplained
+                && !context.alarm.checkTimeout(
+                        epoch.closedNanos, getReportTimeout().multipliedBy(UNEXPLAINED_TIMEOUT_FACTOR))) {
             return false;
         }
+        timeoutDoublingCount = Math.min(timeoutDoublingCount + 1, MAX_TIMEOUT_DOUBLINGS);
         // The other members may be idle or too few to be evidence, so trying other writers is the only test left.
-        unexplainedTimeoutCount++;
         if (replaceable && (isMinority || epoch.countStagingMembers() > 0 || hasFullStandbySet(memberCount))) {
-            excludeMembers(missing);
+            missing.forEach(member -> context.exclusions.recordLag(member.session.writerId));
         }
         return true;
     }
@@ -55,11 +61,7 @@ final class LagDetector {
         return context.sessions.getAll().size() >= 2 * memberCount;
     }
 
-    private void excludeMembers(List<Member> members) {
-        members.forEach(member -> context.exclusions.recordLag(member.session.writerId));
-    }
-
     private Duration getReportTimeout() {
-        return context.environment.settings().reportTimeout();
+        return context.environment.settings().reportTimeout().multipliedBy(1L << timeoutDoublingCount);
     }
 }

@@ -88,6 +88,7 @@ final class RunningRound implements Phase {
         member.acceptReport(report);
         epoch.addReport(member, report);
         if (epoch.isComplete()) {
+            context.lagDetector.recordCompletion(epoch);
             context.alarm.wakeNow();
         }
     }

@@ -164,6 +164,27 @@ class WriterFailureTest {
     }
 
     @Test
+    void writersThatAreSlowWithTheBacklogOfAnExclusionAreNotExcludedToo() {
+        cluster.recordsPerSecond = 200;
+        cluster.run(scenario -> {
+            String broken = scenario.world.writers.get(0).name;
+            String slow = scenario.world.writers.get(1).name;
+            long round = scenario.getJob().getRound().getNumber();
+            scenario.world.network.block(broken, Network.STORE);
+            scenario.waitUntil(() -> scenario.getJob().getRound().getNumber() > round);
+
+            scenario.world.network.block(slow, Network.STORE);
+            scenario.runSeconds(6);
+            scenario.world.network.unblock(slow, Network.STORE);
+            scenario.waitForSavedEpochs(3);
+
+            assertThat(scenario.getJob().getRound().getNumber()).isEqualTo(round + 1);
+            assertThat(scenario.getJob().getMembersList()).hasSize(4).contains(slow + "-0");
+            scenario.world.network.unblock(broken, Network.STORE);
+        });
+    }
+
+    @Test
     void storeOutageExcludesNoWriter() {
         cluster.recordsPerSecond = 200;
         Simulation.Result result = cluster.run(scenario -> {

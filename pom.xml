@@ -27,6 +27,7 @@
     <module>coordinator</module>
     <module>admin</module>
     <module>testing/support</module>
+    <module>testing/ports</module>
     <module>testing/table-sim</module>
     <module>testing/kafka-broker</module>
     <module>testing/harness</module>
@@ -160,6 +161,11 @@
       <dependency>
         <groupId>io.epochsink</groupId>
         <artifactId>epochsink-admin</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochsink</groupId>
+        <artifactId>epochsink-ports</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

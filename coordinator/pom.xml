@@ -88,5 +88,10 @@
       <artifactId>jqwik</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-ports</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -111,6 +111,10 @@
       <version>4.4</version>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-ports</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -27,5 +27,9 @@
       <version>${kafka.version}</version>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-ports</artifactId>
+    </dependency>
   </dependencies>
 </project>

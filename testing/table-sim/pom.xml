@@ -80,5 +80,10 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-ports</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

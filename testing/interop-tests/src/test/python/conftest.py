@@ -22,11 +22,18 @@ def cluster(tmp_path: Path) -> Iterator[Cluster]:
 
 
 @pytest.fixture
-def minio_properties(tmp_path: Path) -> Iterator[dict[str, str]]:
+def reserved_address() -> Iterator[str]:
+    """Return a loopback address on which a server may listen, and which Linux assigns to no other socket."""
+    with socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        yield f"127.0.0.1:{reservation.getsockname()[1]}"
+
+
+@pytest.fixture
+def minio_properties(tmp_path: Path, reserved_address: str) -> Iterator[dict[str, str]]:
     """Start MinIO with the bucket `warehouse`, and return its Iceberg properties."""
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        address = f"127.0.0.1:{probe.getsockname()[1]}"
-    endpoint = f"http://{address}"
+    endpoint = f"http://{reserved_address}"
     access_key, secret_key = "interop", "interop-secret"
     environment = os.environ | {
         "MINIO_ROOT_USER": access_key,
@@ -43,7 +50,7 @@ def minio_properties(tmp_path: Path) -> Iterator[dict[str, str]]:
             return False
         return True
 
-    command = ["minio", "server", "--quiet", "--address", address, str(tmp_path / "minio")]
+    command = ["minio", "server", "--quiet", "--address", reserved_address, str(tmp_path / "minio")]
     with subprocess.Popen(command, env=environment) as process:
         try:
             wait_until(is_ready, "MinIO is ready")

@@ -53,7 +53,7 @@ class ArchitectureTest {
             admin               | monitoring sources.options sources.events table.api table.definition
             cli                 | monitoring
             tablesim            | ''
-            harness             | admin storage sources.options sources.events tablesim.api kafkabroker
+            harness             | admin storage sources.options sources.events tablesim.api kafkabroker ports
             """)
     void packageUsesOnlyPermittedPackages(String name, String permittedNames) {
         classes()

@@ -3,11 +3,10 @@ package io.epochsink.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochsink.ports.PortAllocator;
 import io.epochsink.storage.S3Settings.AccessKeys;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,9 +31,7 @@ class MinioStorageTest extends ObjectStorageContract {
     @BeforeAll
     @Timeout(120)
     static void startServer(@TempDir Path directory) throws IOException, InterruptedException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            endpoint = "http://127.0.0.1:" + socket.getLocalPort();
-        }
+        endpoint = "http://" + new PortAllocator(directory).getAddress("minio");
         Path data = Files.createDirectories(directory.resolve("data/warehouse")).getParent();
         ProcessBuilder builder = new ProcessBuilder(
                         "minio", "server", "--address", URI.create(endpoint).getAuthority(), data.toString())

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.ports.PortAllocator;
 import io.epochsink.protocol.security.Addresses;
 import io.epochsink.protocol.security.TransportSecurity;
 import io.epochsink.protocol.v1.ApplyResult;
@@ -14,9 +15,6 @@ import io.epochsink.protocol.v1.LogRecord;
 import io.epochsink.protocol.v1.SubmitJob;
 import io.epochsink.protocol.v1.cluster.PeerStatus;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,7 +27,6 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,7 +37,7 @@ final class TestCluster implements AutoCloseable {
 
     private final Path directory;
     private final List<String> initialIds;
-    private final Map<String, Integer> ports = new TreeMap<>();
+    private final PortAllocator ports;
     private final Map<List<String>, LinkProxy> links = new HashMap<>();
     private final Map<String, ClusterMember> members = new TreeMap<>();
     private final Map<String, LocalMember> localMembers = new TreeMap<>();
@@ -51,12 +48,13 @@ final class TestCluster implements AutoCloseable {
 
     TestCluster(Path directory, int voterCount) throws IOException {
         this.directory = directory;
+        ports = new PortAllocator(directory);
         initialIds =
                 IntStream.range(0, voterCount).mapToObj(index -> "c" + index).toList();
         for (String from : initialIds) {
             for (String to : initialIds) {
                 if (!from.equals(to)) {
-                    links.put(List.of(from, to), new LinkProxy(getPort(to)));
+                    links.put(List.of(from, to), new LinkProxy(ports.getPort(to)));
                 }
             }
         }
@@ -119,7 +117,7 @@ final class TestCluster implements AutoCloseable {
     }
 
     String getAddress(String id) throws IOException {
-        return "127.0.0.1:" + getPort(id);
+        return "127.0.0.1:" + ports.getPort(id);
     }
 
     List<String> getOtherIds(String id) {
@@ -269,20 +267,5 @@ final class TestCluster implements AutoCloseable {
         localMembers.put(id, new LocalMember(config, gate, snapshotInterval, deliveredStates.get(id)::add));
         members.put(id, ClusterMember.start(config, localMembers.get(id)));
         return members.get(id);
-    }
-
-    /** Ports come from below the ephemeral range, so that no outgoing connection takes that of a stopped node. */
-    private int getPort(String id) throws IOException {
-        while (!ports.containsKey(id)) {
-            int port = ThreadLocalRandom.current().nextInt(10_000, 20_000);
-            try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-                if (!ports.containsValue(port)) {
-                    ports.put(id, socket.getLocalPort());
-                }
-            } catch (BindException expected) {
-                // The port is in use; draw another.
-            }
-        }
-        return ports.get(id);
     }
 }

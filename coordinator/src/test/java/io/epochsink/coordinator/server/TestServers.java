@@ -5,12 +5,11 @@ import static org.awaitility.Awaitility.await;
 import io.epochsink.admin.AdminClient;
 import io.epochsink.admin.JobFile;
 import io.epochsink.compaction.CompactionService;
+import io.epochsink.ports.PortAllocator;
 import io.epochsink.protocol.security.TransportSecurity;
 import io.epochsink.table.IcebergWarehouse;
 import io.epochsink.tablesim.TableSim;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,7 +43,7 @@ final class TestServers implements AutoCloseable {
         properties.remove("io-impl");
         warehouse = IcebergWarehouse.open(properties);
         for (int index = 0; index < nodeCount; index++) {
-            ports.add(findFreePorts());
+            ports.add(reservePorts());
         }
         for (int index = 0; index < nodeCount; index++) {
             startNode(index, "--bootstrap");
@@ -94,7 +93,7 @@ final class TestServers implements AutoCloseable {
 
     /** Starts a node that is not yet a member, and returns its index. */
     int startAdditionalNode() throws IOException {
-        ports.add(findFreePorts());
+        ports.add(reservePorts());
         startNode(ports.size() - 1);
         return ports.size() - 1;
     }
@@ -133,12 +132,8 @@ final class TestServers implements AutoCloseable {
         servers.put(index, CoordinatorServer.start(parseArguments(arguments), warehouse, new CompactionService()));
     }
 
-    private static Ports findFreePorts() throws IOException {
-        InetAddress loopback = InetAddress.getLoopbackAddress();
-        try (ServerSocket service = new ServerSocket(0, 1, loopback);
-                ServerSocket raft = new ServerSocket(0, 1, loopback);
-                ServerSocket http = new ServerSocket(0, 1, loopback)) {
-            return new Ports(service.getLocalPort(), raft.getLocalPort(), http.getLocalPort());
-        }
+    private Ports reservePorts() {
+        var allocator = new PortAllocator(directory);
+        return new Ports(allocator.getPort("service"), allocator.getPort("raft"), allocator.getPort("http"));
     }
 }

@@ -1,10 +1,9 @@
 package io.epochsink.kafkabroker;
 
 import com.google.common.net.HostAndPort;
+import io.epochsink.ports.PortAllocator;
 import java.io.IOException;
 import java.io.Writer;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,10 +48,10 @@ public final class KafkaBroker implements AutoCloseable {
     public static KafkaBroker start(Path directory, Map<String, String> settings)
             throws IOException, InterruptedException {
         Files.createDirectories(directory);
-        List<String> addresses = findFreeAddresses();
-        KafkaBroker broker = new KafkaBroker(directory, addresses.get(0), addresses.get(1));
+        var ports = new PortAllocator(directory);
+        KafkaBroker broker = new KafkaBroker(directory, ports.getAddress("plaintext"), ports.getAddress("secure"));
         try {
-            broker.writeConfig(addresses.get(2), settings);
+            broker.writeConfig(ports.getAddress("controller"), settings);
             broker.formatStorage();
             broker.restart();
             return broker;
@@ -230,16 +229,5 @@ public final class KafkaBroker implements AutoCloseable {
 
     private Path getLogFile() {
         return directory.resolve("broker.log");
-    }
-
-    private static List<String> findFreeAddresses() throws IOException {
-        InetAddress loopback = InetAddress.getLoopbackAddress();
-        try (ServerSocket first = new ServerSocket(0, 1, loopback);
-                ServerSocket second = new ServerSocket(0, 1, loopback);
-                ServerSocket third = new ServerSocket(0, 1, loopback)) {
-            return List.of(first, second, third).stream()
-                    .map(socket -> loopback.getHostAddress() + ":" + socket.getLocalPort())
-                    .toList();
-        }
     }
 }

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochsink.harness.cluster.ClusterOptions;
 import io.epochsink.harness.cluster.ClusterPlanner;
 import io.epochsink.harness.cluster.LocalCluster;
-import io.epochsink.harness.cluster.PortAllocator;
 import io.epochsink.harness.cluster.Role;
+import io.epochsink.ports.PortAllocator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,7 +43,7 @@ class BenchPartIT {
                 Map.of(),
                 /* recordsHistory= */ true,
                 /* proxied= */ false);
-        LocalCluster cluster = LocalCluster.createCluster(options, new PortAllocator(directory, Map.of()));
+        LocalCluster cluster = LocalCluster.createCluster(options, new PortAllocator(directory));
         String coordinators =
                 "--coordinators=" + cluster.getFile().coordinators().get(0);
         String catalog = formatOption("catalog-properties", "catalog.properties");

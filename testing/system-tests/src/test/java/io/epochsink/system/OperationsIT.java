@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.epochsink.harness.cluster.PortAllocator;
+import io.epochsink.ports.PortAllocator;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -15,7 +15,6 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -112,7 +111,7 @@ class OperationsIT {
     void writerProcessIsReadyOnceItsCoordinatorHasAnswered() throws Exception {
         cluster.startJobs(1, JOB);
         cluster.killProcess("c0");
-        PortAllocator ports = new PortAllocator(directory, Map.of());
+        PortAllocator ports = new PortAllocator(directory);
         String address = ports.getAddress("http");
         Process writer = cluster.startExtraWriter(JOB, "--http-listen=" + address);
         try {

@@ -4,12 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochsink.ports.PortAllocator;
 import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.TableSimClient;
 import io.epochsink.tablesim.api.Target;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import org.junit.jupiter.api.AfterEach;
@@ -53,7 +53,7 @@ class S3Test {
     class ThreeShards extends Contract {
         @Override
         void startSimulators() throws IOException {
-            List<URI> endpoints = reserveEndpoints(3);
+            List<URI> endpoints = reserveEndpoints(directory, 3);
             for (int index = 0; index < endpoints.size(); index++) {
                 simulators.add(TableSim.start(
                         TableSimConfig.of(directory.resolve("shard-" + index)).withShard(endpoints, index)));
@@ -297,17 +297,10 @@ class S3Test {
         return bytes;
     }
 
-    private static List<URI> reserveEndpoints(int count) throws IOException {
-        List<ServerSocket> sockets = new ArrayList<>();
-        for (int index = 0; index < count; index++) {
-            sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-        }
-        List<URI> endpoints = sockets.stream()
-                .map(socket -> URI.create("http://127.0.0.1:" + socket.getLocalPort()))
+    private static List<URI> reserveEndpoints(Path directory, int count) {
+        var ports = new PortAllocator(directory);
+        return IntStream.range(0, count)
+                .mapToObj(index -> URI.create("http://" + ports.getAddress("shard-" + index)))
                 .toList();
-        for (ServerSocket socket : sockets) {
-            socket.close();
-        }
-        return endpoints;
     }
 }

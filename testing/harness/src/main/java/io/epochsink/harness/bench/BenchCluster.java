@@ -7,7 +7,6 @@ import io.epochsink.harness.cluster.ClusterProcess;
 import io.epochsink.harness.cluster.ClusterStartup;
 import io.epochsink.harness.cluster.LocalCluster;
 import io.epochsink.harness.cluster.Minio;
-import io.epochsink.harness.cluster.PortAllocator;
 import io.epochsink.harness.cluster.Processes;
 import io.epochsink.harness.cluster.Role;
 import io.epochsink.harness.fault.Network;
@@ -16,6 +15,7 @@ import io.epochsink.harness.load.RunPlan;
 import io.epochsink.harness.scenario.FaultSchedule;
 import io.epochsink.harness.scenario.FaultType;
 import io.epochsink.harness.scenario.Scenario;
+import io.epochsink.ports.PortAllocator;
 import io.epochsink.protocol.security.TransportSecurity;
 import io.epochsink.tablesim.api.TableSimClient;
 import java.io.IOException;
@@ -44,7 +44,7 @@ final class BenchCluster implements AutoCloseable {
     private @Nullable KafkaLoad kafka;
 
     BenchCluster(Scenario scenario, Path directory) throws IOException {
-        ports = new PortAllocator(directory, Map.of());
+        ports = new PortAllocator(directory);
         List<String> writerArguments = new ArrayList<>(scenario.getWriterArguments());
         List<String> coordinatorArguments = new ArrayList<>(scenario.cluster().coordinatorArguments());
         if (scenario.cluster().security()) {

@@ -3,6 +3,7 @@ package io.epochsink.harness.cluster;
 import io.epochsink.harness.cluster.ClusterFile.ProcessEntry;
 import io.epochsink.harness.util.Json;
 import io.epochsink.harness.util.WallClock;
+import io.epochsink.ports.PortAllocator;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;

@@ -1,6 +1,7 @@
 package io.epochsink.harness.cluster;
 
 import io.epochsink.harness.cluster.ClusterFile.ProcessEntry;
+import io.epochsink.ports.PortAllocator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -6,9 +6,9 @@ import io.epochsink.admin.JobFile;
 import io.epochsink.harness.cluster.ClusterOptions;
 import io.epochsink.harness.cluster.ClusterStartup;
 import io.epochsink.harness.cluster.LocalCluster;
-import io.epochsink.harness.cluster.PortAllocator;
 import io.epochsink.harness.cluster.Role;
 import io.epochsink.harness.util.WallClock;
+import io.epochsink.ports.PortAllocator;
 import io.epochsink.protocol.security.TransportSecurity;
 import io.epochsink.protocol.v1.JobDetails;
 import io.epochsink.sources.events.EventModel;
@@ -39,7 +39,7 @@ final class BacklogRun {
                 Map.of(),
                 /* recordsHistory= */ false,
                 /* proxied= */ false);
-        LocalCluster cluster = LocalCluster.createCluster(options, new PortAllocator(directory, Map.of()));
+        LocalCluster cluster = LocalCluster.createCluster(options, new PortAllocator(directory));
         try (var admin = new AdminClient(
                 cluster.getFile().coordinators(), TransportSecurity.LOOPBACK_PLAINTEXT, Duration.ofSeconds(30))) {
             var startup = new ClusterStartup(cluster, admin, TIMEOUT);

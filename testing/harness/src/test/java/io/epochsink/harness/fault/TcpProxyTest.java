@@ -2,15 +2,14 @@ package io.epochsink.harness.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochsink.harness.cluster.PortAllocator;
 import io.epochsink.harness.util.WallClock;
+import io.epochsink.ports.PortAllocator;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,7 +22,7 @@ class TcpProxyTest implements TcpProxy.Links {
     @Test
     void holdsOneDirectionUntilItHeals(@TempDir Path directory) throws IOException {
         InetAddress loopback = InetAddress.getLoopbackAddress();
-        int port = new PortAllocator(directory, Map.of()).getPort("proxy");
+        int port = new PortAllocator(directory).getPort("proxy");
         try (var listener = new ServerSocket(0, 1, loopback);
                 var proxy = new TcpProxy(port, listener.getLocalPort(), "server", this);
                 var client = new Socket(loopback, port);

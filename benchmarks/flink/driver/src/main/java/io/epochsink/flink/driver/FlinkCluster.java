@@ -2,12 +2,12 @@ package io.epochsink.flink.driver;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochsink.harness.cluster.PortAllocator;
 import io.epochsink.harness.scenario.FaultSchedule;
 import io.epochsink.harness.scenario.FaultType;
 import io.epochsink.harness.scenario.Scenario;
 import io.epochsink.harness.util.Json;
 import io.epochsink.harness.util.WallClock;
+import io.epochsink.ports.PortAllocator;
 import io.epochsink.protocol.v1.JobSpec;
 import java.io.File;
 import java.io.IOException;

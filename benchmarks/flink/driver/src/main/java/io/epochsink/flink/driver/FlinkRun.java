@@ -3,7 +3,6 @@ package io.epochsink.flink.driver;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import io.epochsink.harness.cluster.PortAllocator;
 import io.epochsink.harness.cluster.Processes;
 import io.epochsink.harness.history.InjectedFault;
 import io.epochsink.harness.load.JobLoad;
@@ -17,6 +16,7 @@ import io.epochsink.harness.reader.TableAccess;
 import io.epochsink.harness.scenario.Scenario;
 import io.epochsink.harness.util.Threads;
 import io.epochsink.harness.util.WallClock;
+import io.epochsink.ports.PortAllocator;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.sources.events.EventModel;
 import io.epochsink.tablesim.api.CommitCall;
@@ -66,7 +66,7 @@ final class FlinkRun {
     }
 
     FlinkReport runScenario() throws IOException {
-        PortAllocator ports = new PortAllocator(directory, Map.of());
+        PortAllocator ports = new PortAllocator(directory);
         try (ChildProcesses processes = new ChildProcesses(directory)) {
             Map<String, String> catalogProperties = startSimulator(processes);
             FlinkCluster cluster = new FlinkCluster(scenario, options, directory, processes, ports);

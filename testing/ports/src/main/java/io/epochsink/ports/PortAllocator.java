@@ -1,6 +1,5 @@
-package io.epochsink.harness.cluster;
+package io.epochsink.ports;
 
-import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -14,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -33,6 +33,10 @@ public final class PortAllocator {
     private final Path clusterDirectory;
     private final Map<String, Integer> ports;
 
+    public PortAllocator(Path clusterDirectory) {
+        this(clusterDirectory, Map.of());
+    }
+
     public PortAllocator(Path clusterDirectory, Map<String, Integer> existingPorts) {
         this.clusterDirectory = clusterDirectory;
         this.ports = new LinkedHashMap<>(existingPorts);
@@ -47,7 +51,7 @@ public final class PortAllocator {
         return "127.0.0.1:" + getPort(name);
     }
 
-    Map<String, Integer> getPorts() {
+    public Map<String, Integer> getPorts() {
         return new LinkedHashMap<>(ports);
     }
 
@@ -87,8 +91,8 @@ public final class PortAllocator {
         if (!Files.isReadable(EPHEMERAL_RANGE_FILE)) {
             return allPorts;
         }
-        List<Integer> range = Splitter.onPattern("\\s+")
-                .splitToStream(Files.readAllLines(EPHEMERAL_RANGE_FILE).get(0).strip())
+        List<Integer> range = Pattern.compile("\\s+")
+                .splitAsStream(Files.readAllLines(EPHEMERAL_RANGE_FILE).get(0).strip())
                 .map(Integer::valueOf)
                 .toList();
         int[] outsidePorts = IntStream.of(allPorts)

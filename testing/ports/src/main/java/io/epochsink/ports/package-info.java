@@ -1,0 +1,2 @@
+/** Loopback ports for local clusters and for tests. */
+package io.epochsink.ports;

@@ -2,6 +2,7 @@ package io.epochsink.harness;
 
 import io.epochsink.harness.part.DescribeCommand;
 import io.epochsink.harness.part.PlanCommand;
+import io.epochsink.harness.part.ProduceCommand;
 import io.epochsink.harness.part.RecordCommand;
 import io.epochsink.harness.part.ReportCommand;
 import io.epochsink.harness.part.SampleCommand;
@@ -15,6 +16,7 @@ import picocli.CommandLine.Command;
         subcommands = {
             DescribeCommand.class,
             PlanCommand.class,
+            ProduceCommand.class,
             SubmitCommand.class,
             RecordCommand.class,
             SampleCommand.class,

@@ -119,8 +119,10 @@ public final class HistoryFixture {
                 toMicros(1_000 * second + 30),
                 toMicros(1_000 * second + 200),
                 toMicros(1_000 * second + 300),
-                List.of(new CommitCall.Snapshot(snapshotId, getParentId(snapshotId), summary)),
-                snapshotId);
+                List.of(new CommitCall.Snapshot(snapshotId, getParentId(snapshotId), "append", summary)),
+                snapshotId,
+                List.of(),
+                Map.of("epochsink.watermark." + load.name(), formatWatermark(second)));
     }
 
     /** Returns the valid records of the epochs after {@code baseEpoch} up to {@code epoch}. */
@@ -161,6 +163,12 @@ public final class HistoryFixture {
 
     public <T extends WriterEvent> void replaceEvents(Class<T> type, UnaryOperator<T> change) {
         events.replaceAll(event -> type.isInstance(event) ? change.apply(type.cast(event)) : event);
+    }
+
+    private String formatWatermark(long epoch) {
+        long rowCount = OffsetCounts.countRows(getRows(0, epoch).encodeRuns());
+        return "{\"epoch\": %d, \"row_count\": %d, \"dead_letter_count\": %d}"
+                .formatted(epoch, rowCount, getEndOffset(0, epoch) + getEndOffset(1, epoch) - rowCount);
     }
 
     private static long getParentId(long snapshotId) {

@@ -5,6 +5,7 @@ import io.epochsink.harness.check.Violation;
 import io.epochsink.harness.cluster.ClusterPlanner;
 import io.epochsink.harness.cluster.ClusterProcess;
 import io.epochsink.harness.cluster.LocalCluster;
+import io.epochsink.harness.cluster.Processes;
 import io.epochsink.harness.cluster.Role;
 import io.epochsink.harness.fault.FaultContext;
 import io.epochsink.harness.fault.FaultInjector;
@@ -27,12 +28,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Runs a scenario on a local cluster: start, load with faults, drain, and check. */
 public final class BenchRun {
     /** Lets the last Saved reach every writer's history. */
     private static final Duration NOTIFICATION_DELAY = Duration.ofSeconds(1);
+
+    private static final String GROUP_HISTORY_ID = "consumer-groups";
 
     private final BenchCluster bench;
     private final LocalCluster cluster;
@@ -46,8 +51,9 @@ public final class BenchRun {
         this.plan = plan;
         this.access = access;
         this.jobFiles = plan.createJobDefinitions().stream()
-                .map(job ->
-                        bench.findKafka().map(kafka -> kafka.replaceSource(job)).orElse(job))
+                .map(job -> bench.findKafka()
+                        .map(kafka -> kafka.getTopics().replaceSource(job))
+                        .orElse(job))
                 .map(RunPlan::parseJobDefinition)
                 .toList();
     }
@@ -74,7 +80,10 @@ public final class BenchRun {
 
     private Recording recordRun(Duration progressInterval) {
         CompletableFuture<Void> producers = bench.findKafka()
-                .map(kafka -> kafka.startProducers(plan.createJobLoads()))
+                .map(kafka -> kafka.getTopics()
+                        .startProducers(
+                                plan.createJobLoads(),
+                                ClusterPlanner.getHistoryFile(cluster.getDirectory(), GROUP_HISTORY_ID)))
                 .orElse(CompletableFuture.completedFuture(null));
         startJobs();
         List<TableWatcher> watchers = plan.getTables().stream()
@@ -108,6 +117,9 @@ public final class BenchRun {
         long endMicros = WallClock.getMicros();
         violations.addAll(injector.findCrashes());
         printEvent(progress.formatProgress());
+        if (!plan.scenario().randomFaults().meanInterval().isZero()) {
+            plan.getTables().forEach(table -> auditTable(table).ifPresent(violations::add));
+        }
         cluster.killProcesses(Role.WRITER);
         cluster.killProcesses(Role.COORDINATOR);
         readTables(watchers);
@@ -127,6 +139,18 @@ public final class BenchRun {
                         : "aligned after the start of the load, which counts against freshness; raise start_delay");
     }
 
+    /** Runs the product's audit beside the committer, as a user may. It must accept whatever faults leave behind. */
+    private Optional<Violation> auditTable(String table) {
+        List<String> arguments = new ArrayList<>(List.of("audit", table));
+        cluster.getFile().catalog().forEach((key, value) -> arguments.add("--catalog=" + key + "=" + value));
+        try {
+            Processes.runLauncher(arguments.toArray(String[]::new));
+            return Optional.empty();
+        } catch (IOException e) {
+            return Optional.of(new Violation(Violation.Promise.METADATA, table, String.valueOf(e.getMessage())));
+        }
+    }
+
     private void readTables(List<TableWatcher> watchers) {
         printEvent("reading every snapshot and every row");
         bench.getSimulator().updateSettings(current -> current.withGetLatency(Latency.NONE));
@@ -142,8 +166,10 @@ public final class BenchRun {
             List<Violation> violations,
             long endMicros) {
         return new Recording(
-                cluster.getProcesses(Role.WRITER).stream()
-                        .map(writer -> ClusterPlanner.getHistoryFile(cluster.getDirectory(), writer.getId()))
+                Stream.concat(
+                                cluster.getProcesses(Role.WRITER).stream().map(ClusterProcess::getId),
+                                Stream.of(GROUP_HISTORY_ID))
+                        .map(id -> ClusterPlanner.getHistoryFile(cluster.getDirectory(), id))
                         .filter(file -> file.toFile().exists())
                         .toList(),
                 bench.getSimulator().getHistory(0).stream()

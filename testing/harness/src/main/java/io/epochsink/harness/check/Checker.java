@@ -29,11 +29,13 @@ public final class Checker {
         history.jobs().parallelStream().forEach(job -> {
             var epochCheck = new EpochCheck(job, skewMicros, limits.endMicros(), violations);
             epochCheck.checkAcknowledgements();
+            epochCheck.checkGroupOffsets();
             epochCheck.checkOwnership();
             epochCheck.checkResumption();
             epochCheck.checkLogSizes(limits.maxLogBytes());
             epochCheck.checkCompletion();
             new AdmissionCheck(job, skewMicros, violations).checkAdmissions();
+            new MetadataCheck(job, violations).checkCommits();
         });
         return violations.toList().stream()
                 .sorted(Comparator.comparing(Violation::promise).thenComparing(Violation::subject))

@@ -4,10 +4,12 @@ import io.epochsink.harness.check.Violation.Promise;
 import io.epochsink.harness.history.CommitCall;
 import io.epochsink.harness.history.JobHistory;
 import io.epochsink.harness.history.RunHistory;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 
-/** P4: main only grows, and adds the epochs of each job as 1, 2, 3 and so on. */
+/** P4: main only grows, and adds the epochs of each job as 1, 2, 3 and so on. Each is an append. */
 final class CommitOrderCheck {
     private CommitOrderCheck() {}
 
@@ -15,6 +17,7 @@ final class CommitOrderCheck {
         List<CommitCall> appliedCalls =
                 JobHistory.selectAppliedCalls(history.callsByTable().getOrDefault(table, List.of()));
         checkLineage(table, appliedCalls, violations);
+        checkExpiry(table, appliedCalls, violations);
         for (JobHistory job : history.getJobsOfTable(table)) {
             checkEpochOrder(job.getLoad().name(), appliedCalls, violations);
         }
@@ -44,6 +47,19 @@ final class CommitOrderCheck {
         }
     }
 
+    private static void checkExpiry(String table, List<CommitCall> appliedCalls, Violations violations) {
+        Set<Long> outsideSnapshotIds = new HashSet<>();
+        for (CommitCall call : appliedCalls) {
+            call.snapshots().stream()
+                    .filter(snapshot -> snapshot.summary().containsKey(CommitCall.OUTSIDE_OFFSET_KEY))
+                    .forEach(snapshot -> outsideSnapshotIds.add(snapshot.id()));
+            call.removedSnapshotIds().stream()
+                    .filter(outsideSnapshotIds::contains)
+                    .forEach(id -> violations.addViolation(
+                            Promise.METADATA, table, "snapshot %d of another client was expired", id));
+        }
+    }
+
     private static void checkEpochOrder(String job, List<CommitCall> appliedCalls, Violations violations) {
         long lastEpoch = 0;
         for (CommitCall call : appliedCalls) {
@@ -57,6 +73,15 @@ final class CommitOrderCheck {
                             snapshot.id(),
                             epoch.getAsLong(),
                             lastEpoch);
+                }
+                if (epoch.isPresent() && !snapshot.operation().equals("append")) {
+                    violations.addViolation(
+                            Promise.METADATA,
+                            job,
+                            "snapshot %d adds epoch %d with the operation %s, which incremental readers skip",
+                            snapshot.id(),
+                            epoch.getAsLong(),
+                            snapshot.operation());
                 }
                 lastEpoch = epoch.orElse(lastEpoch);
             }

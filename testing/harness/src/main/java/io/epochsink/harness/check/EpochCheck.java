@@ -6,6 +6,7 @@ import io.epochsink.harness.history.JobHistory.CommittedEpoch;
 import io.epochsink.harness.history.Round;
 import io.epochsink.harness.history.WriterEvent;
 import io.epochsink.harness.history.WriterEvent.Align;
+import io.epochsink.harness.history.WriterEvent.GroupOffsets;
 import io.epochsink.harness.history.WriterEvent.Report;
 import io.epochsink.harness.history.WriterEvent.Saved;
 import io.epochsink.harness.history.WriterEvent.Writer;
@@ -32,6 +33,30 @@ final class EpochCheck {
     void checkAcknowledgements() {
         for (Saved saved : job.getEvents(Saved.class)) {
             checkCommittedPosition(Promise.P1, saved, saved.epoch(), saved.slices(), saved.endOffsets());
+        }
+    }
+
+    /** P1: nothing is acknowledged to Kafka before the table has it. */
+    void checkGroupOffsets() {
+        long epoch = 0;
+        for (GroupOffsets group : job.getEvents(GroupOffsets.class)) {
+            while (getAppliedMicros(epoch + 1) - skewMicros <= group.timeMicros()) {
+                epoch++;
+            }
+            long[] endOffsets = job.getEndOffsets(epoch);
+            for (int index = 0; index < group.slices().length; index++) {
+                int slice = group.slices()[index];
+                if (group.offsets()[index] > endOffsets[slice] && group.timeMicros() + skewMicros <= endMicros) {
+                    violations.addViolation(
+                            Promise.P1,
+                            jobName,
+                            "at %d us the consumer group had offset %d of slice %d, but the committed epochs ended at %d",
+                            group.timeMicros(),
+                            group.offsets()[index],
+                            slice,
+                            endOffsets[slice]);
+                }
+            }
         }
     }
 
@@ -67,9 +92,7 @@ final class EpochCheck {
             for (Align align : round.aligns()) {
                 checkCommittedPosition(Promise.P6, align, align.resumeEpoch() - 1, align.slices(), align.offsets());
             }
-            long appliedMicros = job.findEpoch(round.getResumeEpoch())
-                    .map(epoch -> epoch.call().appliedMicros())
-                    .orElse(Long.MAX_VALUE);
+            long appliedMicros = getAppliedMicros(round.getResumeEpoch());
             if (round.getFirstAlignMicros() - skewMicros > appliedMicros
                     && !isOvertaken(round, rounds.subList(0, index))) {
                 violations.addViolation(
@@ -127,6 +150,10 @@ final class EpochCheck {
                 return;
             }
         }
+    }
+
+    private long getAppliedMicros(long epoch) {
+        return job.findEpoch(epoch).map(found -> found.call().appliedMicros()).orElse(Long.MAX_VALUE);
     }
 
     private void checkReport(Report report, Writer[] owners, long[] previousEndOffsets) {

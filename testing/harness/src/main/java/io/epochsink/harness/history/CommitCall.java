@@ -12,6 +12,8 @@ import java.util.OptionalLong;
  * @param repliedMicros {@link #NEVER} if there was no reply
  * @param snapshots the snapshots that the request adds, parents first
  * @param mainSnapshotId where the request moves main; {@link #NO_SNAPSHOT} if it does not
+ * @param removedSnapshotIds those that an applied request expired
+ * @param properties the table properties that an applied request set
  */
 public record CommitCall(
         String table,
@@ -19,14 +21,16 @@ public record CommitCall(
         long appliedMicros,
         long repliedMicros,
         List<Snapshot> snapshots,
-        long mainSnapshotId) {
+        long mainSnapshotId,
+        List<Long> removedSnapshotIds,
+        Map<String, String> properties) {
     public static final long NEVER = Long.MAX_VALUE;
     public static final long NO_SNAPSHOT = -1;
 
     /** The summary of an outside client's snapshot has the offset of its one row under this key. */
     public static final String OUTSIDE_OFFSET_KEY = "harness.outside-offset";
 
-    public record Snapshot(long id, long parentId, Map<String, String> summary) {
+    public record Snapshot(long id, long parentId, String operation, Map<String, String> summary) {
         /** Returns the epoch of {@code job} that this snapshot adds. */
         public OptionalLong findEpoch(String job) {
             return findNumber("epochsink.epoch." + job);
@@ -40,18 +44,22 @@ public record CommitCall(
 
     /** Converts an entry of the simulator's history. */
     public static CommitCall fromSimulator(io.epochsink.tablesim.api.CommitCall call) {
+        boolean isApplied = call.appliedAtMicros() != 0;
         return new CommitCall(
                 call.table(),
                 call.receivedAtMicros(),
-                call.appliedAtMicros() == 0 ? NEVER : call.appliedAtMicros(),
+                isApplied ? call.appliedAtMicros() : NEVER,
                 call.repliedAtMicros() == 0 ? NEVER : call.repliedAtMicros(),
                 call.changes().snapshots().stream()
                         .map(added -> new Snapshot(
                                 added.snapshotId(),
                                 Objects.requireNonNullElse(added.parentId(), NO_SNAPSHOT),
+                                added.operation(),
                                 added.summary()))
                         .toList(),
-                Objects.requireNonNullElse(call.changes().mainSnapshotId(), NO_SNAPSHOT));
+                Objects.requireNonNullElse(call.changes().mainSnapshotId(), NO_SNAPSHOT),
+                isApplied ? call.changes().removedSnapshotIds() : List.of(),
+                isApplied ? call.changes().setProperties() : Map.of());
     }
 
     public boolean isApplied() {

@@ -36,6 +36,9 @@ public sealed interface WriterEvent {
             long logBytes)
             implements WriterEvent {}
 
+    /** The offsets that a job's Kafka consumer group was found to have. */
+    record GroupOffsets(Writer writer, long timeMicros, int[] slices, long[] offsets) implements WriterEvent {}
+
     record Saved(Writer writer, long timeMicros, String round, long epoch, int[] slices, long[] endOffsets)
             implements WriterEvent {}
 }

@@ -101,6 +101,10 @@ public final class WriterHistoryFiles {
                                 line.epoch(),
                                 line.slices(),
                                 line.endOffsets()));
+            case "group_offsets" ->
+                addEvent(
+                        line,
+                        new WriterEvent.GroupOffsets(getWriter(line), line.timeUs(), line.slices(), line.offsets()));
             default -> {} // No check uses the other types.
         }
     }

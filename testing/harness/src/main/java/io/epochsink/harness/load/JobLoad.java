@@ -1,11 +1,12 @@
 package io.epochsink.harness.load;
 
 import io.epochsink.sources.events.EventModel;
+import java.time.Duration;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** The events that one job must write to its table. */
-public record JobLoad(String name, String table, EventModel model) {
+/** The events that one job must write to its table, and the job's options that the checks depend on. */
+public record JobLoad(String name, String table, EventModel model, int maxEpochsPerRequest, Duration idleSliceTimeout) {
     /** The value of the job column in the rows that an outside client appends. */
     public static final String OUTSIDE_JOB = "outside";
 

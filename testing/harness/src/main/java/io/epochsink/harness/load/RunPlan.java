@@ -9,6 +9,7 @@ import io.epochsink.harness.util.Json;
 import io.epochsink.harness.util.WallClock;
 import io.epochsink.sources.events.EventModel;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,7 +83,12 @@ public record RunPlan(Scenario scenario, long startUnixMs) {
 
     private static JobLoad createLoad(ObjectNode definition) {
         var spec = parseJobDefinition(definition).buildSpec(Instant.EPOCH);
-        return new JobLoad(spec.getName(), spec.getTable(), EventModel.fromSpec(spec));
+        return new JobLoad(
+                spec.getName(),
+                spec.getTable(),
+                EventModel.fromSpec(spec),
+                definition.path("max_snapshots_per_request").asInt(1),
+                Json.MAPPER.convertValue(definition.path("idle_slice_timeout").asText("5m"), Duration.class));
     }
 
     private ObjectNode createJobDefinition(int index) {

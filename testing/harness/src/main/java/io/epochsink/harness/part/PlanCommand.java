@@ -1,6 +1,5 @@
 package io.epochsink.harness.part;
 
-import com.google.common.base.Preconditions;
 import io.epochsink.harness.load.RunPlan;
 import io.epochsink.harness.scenario.Scenario;
 import io.epochsink.harness.scenario.ScenarioOptions;
@@ -32,9 +31,6 @@ public final class PlanCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         Scenario scenario = scenarioOptions.loadScenario();
-        Preconditions.checkArgument(
-                scenario.load().source() == Scenario.Source.GENERATOR,
-                "A run across machines needs load.source: generator");
         var plan = new RunPlan(
                 scenario,
                 startUnixMs == null ? Instant.now().plus(scenario.startDelay()).toEpochMilli() : startUnixMs);

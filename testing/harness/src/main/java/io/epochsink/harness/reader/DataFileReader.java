@@ -9,8 +9,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.PartitionKey;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.data.InternalRecordWrapper;
 import org.apache.iceberg.data.Record;
@@ -55,10 +58,12 @@ final class DataFileReader {
         }
     }
 
-    static Content readFile(DataFile file, byte[] bytes, Schema schema, Function<Record, RowId> verifier) {
+    static Content readFile(
+            DataFile file, byte[] bytes, Schema schema, PartitionSpec spec, Function<Record, RowId> verifier) {
         var reader = new DataFileReader(file, schema);
         List<String> errors = List.of();
         var internalValues = new InternalRecordWrapper(schema.asStruct());
+        var partition = new PartitionKey(spec, schema);
         try (CloseableIterable<Record> rows = Parquet.read(new InMemoryInputFile(file.location(), bytes))
                 .project(schema)
                 .reuseContainers()
@@ -67,6 +72,8 @@ final class DataFileReader {
             for (Record row : rows) {
                 reader.addRow(verifier.apply(row));
                 reader.checkBounds(internalValues.wrap(row));
+                partition.partition(internalValues);
+                checkPartition(file, partition);
             }
             if (reader.rowCount != file.recordCount() || bytes.length != file.fileSizeInBytes()) {
                 throw new IllegalArgumentException("it has %d rows and %d bytes, but its manifest says %d and %d"
@@ -79,6 +86,17 @@ final class DataFileReader {
         Map<String, long[]> rows = new HashMap<>();
         reader.rowsByJob.forEach((job, counts) -> rows.put(job.intern(), counts.encodeRuns()));
         return new Content(Map.copyOf(rows), errors);
+    }
+
+    /** A wrong partition value makes a filtered query lose rows. */
+    private static void checkPartition(DataFile file, PartitionKey rowPartition) {
+        for (int index = 0; index < rowPartition.size(); index++) {
+            if (!Objects.equals(
+                    rowPartition.get(index, Object.class), file.partition().get(index, Object.class))) {
+                throw new IllegalArgumentException("a row has the partition %s, but the manifest says %s"
+                        .formatted(rowPartition, file.partition()));
+            }
+        }
     }
 
     private void addRow(RowId id) {

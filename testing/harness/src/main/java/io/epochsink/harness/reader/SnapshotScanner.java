@@ -192,6 +192,7 @@ public final class SnapshotScanner {
                     file,
                     access.readObject(file.location()),
                     table.schema(),
+                    Objects.requireNonNull(table.specs().get(file.specId())),
                     kind == Kind.DEAD_LETTERS ? verifier::verifyDeadLetter : verifier::verifyEvent);
         } catch (NotFoundException e) {
             return new Content(Map.of(), List.of("file " + file.location() + " does not exist"));

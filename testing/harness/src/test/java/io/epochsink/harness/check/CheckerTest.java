@@ -14,6 +14,7 @@ import io.epochsink.harness.history.Observation;
 import io.epochsink.harness.history.Observation.Kind;
 import io.epochsink.harness.history.OffsetCounts;
 import io.epochsink.harness.history.WriterEvent.Align;
+import io.epochsink.harness.history.WriterEvent.GroupOffsets;
 import io.epochsink.harness.history.WriterEvent.Join;
 import io.epochsink.harness.history.WriterEvent.Report;
 import io.epochsink.harness.history.WriterEvent.Saved;
@@ -101,6 +102,15 @@ class CheckerTest {
     }
 
     @Test
+    void findsAConsumerGroupThatIsAheadOfTheTable() {
+        long[] offsets = {run.getEndOffset(1, 2)};
+        run.events.add(new GroupOffsets(THIRD_WRITER, toMicros(2_200), new int[] {1}, offsets));
+        assertThat(checkHistory()).isEmpty();
+        run.events.add(new GroupOffsets(THIRD_WRITER, toMicros(2_199), new int[] {1}, offsets));
+        assertOnlyViolation(Promise.P1, "the consumer group had offset " + offsets[0]);
+    }
+
+    @Test
     void findsADuplicate() {
         run.changeRowCount(FINAL_SCAN_INDEX, 1, 7, 1);
         assertOnlyViolation(Promise.P2, "1 too many copies of slice 1 offsets [7, 8)");
@@ -169,8 +179,15 @@ class CheckerTest {
 
     @Test
     void findsACommitThatMovesMainBack() {
-        run.calls.add(
-                new CommitCall(run.load.table(), toMicros(4_000), toMicros(4_100), toMicros(4_200), List.of(), 2));
+        run.calls.add(new CommitCall(
+                run.load.table(),
+                toMicros(4_000),
+                toMicros(4_100),
+                toMicros(4_200),
+                List.of(),
+                2,
+                List.of(),
+                Map.of()));
         assertOnlyViolation(Promise.P4, "main moved to snapshot 2, expected 3");
     }
 

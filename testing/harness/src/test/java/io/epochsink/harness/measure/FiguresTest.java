@@ -10,6 +10,7 @@ import io.epochsink.harness.history.InjectedFault;
 import io.epochsink.harness.history.WriterEvent.Saved;
 import io.epochsink.tablesim.api.Latency;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,7 +45,9 @@ class FiguresTest {
                 CommitCall.NEVER,
                 toMicros(2_010),
                 List.of(),
-                CommitCall.NO_SNAPSHOT));
+                CommitCall.NO_SNAPSHOT,
+                List.of(),
+                Map.of()));
         assertThat(computeFigures().getOverhead(0, 1).count()).isEqualTo(2);
     }
 

@@ -173,6 +173,14 @@ class TableReaderTest {
         assertError("source_offset = 1 is outside the manifest's bounds [0, 0]");
     }
 
+    @Test
+    void reportsAPartitionValueThatWouldHideARowFromAQuery() throws IOException {
+        table.updateSpec().addField("source_offset").commit();
+        reader = new TableReader(access, load.table(), List.of(load), Shard.ALL);
+        appendFile(0, 2);
+        assertError("a row has the partition [1]");
+    }
+
     private DataFile appendFile(long startOffset, long endOffset) throws IOException {
         DataFile file = writeFile(startOffset, endOffset);
         table.newFastAppend().appendFile(file).commit();

@@ -71,6 +71,7 @@ final class BenchCluster implements AutoCloseable {
                 FaultSchedule.expandFaults(scenario).stream()
                         .anyMatch(fault -> fault.type().getCategory() == FaultType.Category.NETWORK));
         cluster = LocalCluster.createCluster(options, ports);
+        cluster.getProcesses(Role.COORDINATOR).forEach(ClusterProcess::enableGcLog);
         if (usesMinio) {
             cluster.addProcess(Minio.planProcess(directory, ports));
         }

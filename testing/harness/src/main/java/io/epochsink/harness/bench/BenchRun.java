@@ -183,6 +183,10 @@ public final class BenchRun {
                         .toList(),
                 faults,
                 usage,
+                cluster.getProcesses(Role.COORDINATOR).stream()
+                        .map(ClusterProcess::getGcLogFile)
+                        .filter(file -> file.toFile().exists())
+                        .toList(),
                 violations,
                 endMicros);
     }

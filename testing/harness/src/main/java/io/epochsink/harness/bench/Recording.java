@@ -22,5 +22,6 @@ public record Recording(
         List<Observation> observations,
         List<InjectedFault> faults,
         ResourceUsage usage,
+        List<Path> coordinatorGcLogs,
         List<Violation> violations,
         long endMicros) {}

@@ -50,7 +50,8 @@ public record Report(
     private static final int MAX_PRINTED_VIOLATIONS = 20;
 
     /** The figures of one tenth of the measured time. */
-    public record Trend(Percentiles overheadMs, long metadataBytes, Map<String, Long> rssBytes) {}
+    public record Trend(
+            Percentiles overheadMs, long metadataBytes, Map<String, Long> rssBytes, long coordinatorHeapBytes) {}
 
     /** Prints the summary, writes the report to {@code file} if there is one, and returns the exit code. */
     public int publishReport(@Nullable Path file) {

@@ -13,6 +13,7 @@ import io.epochsink.harness.load.JobLoad;
 import io.epochsink.harness.load.RunPlan;
 import io.epochsink.harness.measure.Figures;
 import io.epochsink.harness.measure.FloorModel;
+import io.epochsink.harness.measure.GcLogs;
 import io.epochsink.harness.measure.Percentiles;
 import io.epochsink.harness.measure.RunTimes;
 import io.epochsink.harness.reader.SnapshotRecorder.RecordedSnapshot;
@@ -121,16 +122,19 @@ public final class ReportBuilder {
     }
 
     private Report.Trend computeTrend(double startFraction, double endFraction, Map<String, Long> rssBytes) {
-        double lengthMicros = (double) (plan.getLoadEndMicros() - plan.getMeasureStartMicros());
+        long lengthMicros = plan.getLoadEndMicros() - plan.getMeasureStartMicros();
+        long startMicros = plan.getMeasureStartMicros() + Math.round(startFraction * lengthMicros);
+        long endMicros = plan.getMeasureStartMicros() + Math.round(endFraction * lengthMicros);
         long metadataBytes = recording.snapshots().stream()
-                .filter(snapshot -> {
-                    double fraction = (snapshot.timeUs() - plan.getMeasureStartMicros()) / lengthMicros;
-                    return fraction >= startFraction && fraction <= endFraction;
-                })
+                .filter(snapshot -> snapshot.timeUs() >= startMicros && snapshot.timeUs() <= endMicros)
                 .mapToLong(RecordedSnapshot::metadataBytes)
                 .max()
                 .orElse(0);
-        return new Report.Trend(figures.getOverhead(startFraction, endFraction), metadataBytes, rssBytes);
+        return new Report.Trend(
+                figures.getOverhead(startFraction, endFraction),
+                metadataBytes,
+                rssBytes,
+                GcLogs.readRetainedHeapBytes(recording.coordinatorGcLogs(), startMicros, endMicros));
     }
 
     /** Runs the ideal committers on the latencies that the first table's calls drew from the start of the load. */

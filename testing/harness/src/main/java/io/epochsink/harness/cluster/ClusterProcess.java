@@ -22,6 +22,7 @@ public final class ClusterProcess {
     private final ProcessEntry entry;
     private volatile @Nullable ProcessHandle handle;
     private boolean expectedToRun;
+    private boolean gcLogEnabled;
 
     ClusterProcess(ProcessEntry entry) {
         this.entry = entry;
@@ -41,6 +42,15 @@ public final class ClusterProcess {
 
     public Path getLogFile() {
         return Path.of(entry.logFile());
+    }
+
+    public Path getGcLogFile() {
+        return getLogFile().resolveSibling(getId() + ".gc");
+    }
+
+    /** Makes each later start of the JVM log its garbage collections to {@link #getGcLogFile}, replacing that file. */
+    public synchronized void enableGcLog() {
+        gcLogEnabled = true;
     }
 
     /** Returns the operating system's process, unless it has exited. */
@@ -67,6 +77,15 @@ public final class ClusterProcess {
                     .redirectErrorStream(true)
                     .redirectOutput(
                             ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
+            if (gcLogEnabled) {
+                // The path is relative because the launcher splits the variable at spaces.
+                builder.directory(getGcLogFile().toFile().getParentFile());
+                builder.environment()
+                        .merge(
+                                "EPOCHSINK_JAVA_OPTS",
+                                "-Xlog:gc:file=" + getGcLogFile().getFileName() + ":timemillis:filecount=0",
+                                (inherited, added) -> inherited + " " + added);
+            }
             handle = builder.start().toHandle();
             expectedToRun = true;
         } catch (IOException e) {

@@ -81,6 +81,7 @@ public final class ReportCommand implements Callable<Integer> {
                 sampleFiles.stream()
                         .map(file -> Json.readFile(file, ResourceUsage.class))
                         .reduce(ResourceUsage.NONE, ResourceUsage::addMachine),
+                /* coordinatorGcLogs= */ List.of(),
                 record.stuckJobs(),
                 record.endMicros());
         return new ReportBuilder(planOption.readPlan(), recording)

@@ -3,6 +3,7 @@ package io.epochsink.harness;
 import io.epochsink.harness.part.DescribeCommand;
 import io.epochsink.harness.part.PlanCommand;
 import io.epochsink.harness.part.ProduceCommand;
+import io.epochsink.harness.part.ReadCommand;
 import io.epochsink.harness.part.RecordCommand;
 import io.epochsink.harness.part.ReportCommand;
 import io.epochsink.harness.part.SampleCommand;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Command;
             ProduceCommand.class,
             SubmitCommand.class,
             RecordCommand.class,
+            ReadCommand.class,
             SampleCommand.class,
             ScanCommand.class,
             ReportCommand.class

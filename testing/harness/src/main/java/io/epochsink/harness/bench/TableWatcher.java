@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The readers of one existing table during a run and after it. */
-final class TableWatcher {
+public final class TableWatcher {
     private final SnapshotRecorder recorder;
     private final TableReader reader;
     private final Scenario.Reader options;
@@ -27,13 +27,13 @@ final class TableWatcher {
     private volatile boolean stopping;
     private int scannedCount;
 
-    TableWatcher(TableAccess access, RunPlan plan, String table) {
+    public TableWatcher(TableAccess access, RunPlan plan, String table) {
         this.recorder = new SnapshotRecorder(access, table);
         this.reader = new TableReader(access, table, plan.createAllLoads(), Shard.ALL);
         this.options = plan.scenario().reader();
     }
 
-    void startReaders() {
+    public void startReaders() {
         repeatUntilStopped(
                 "snapshot-recorder", SnapshotRecorder.POLL_INTERVAL, () -> snapshots.addAll(recorder.pollSnapshots()));
         if (options.concurrent()) {
@@ -44,14 +44,18 @@ final class TableWatcher {
         }
     }
 
-    void requestStop() {
+    public void requestStop() {
         stopping = true;
+    }
+
+    public void waitForReaders() {
+        tasks.forEach(CompletableFuture::join);
     }
 
     /** Reads the snapshots that are still unread, and then the whole table. */
     void finishReading() {
         requestStop();
-        tasks.forEach(CompletableFuture::join);
+        waitForReaders();
         snapshots.addAll(recorder.pollSnapshots());
         // The final scan has few and large files, which alone would leave threads idle.
         CompletableFuture<Void> incrementalScan = Threads.startTask("incremental-reader", this::scanNewSnapshots);
@@ -61,11 +65,11 @@ final class TableWatcher {
         incrementalScan.join();
     }
 
-    List<RecordedSnapshot> getSnapshots() {
+    public List<RecordedSnapshot> getSnapshots() {
         return List.copyOf(snapshots);
     }
 
-    List<Observation> getObservations() {
+    public List<Observation> getObservations() {
         return List.copyOf(observations);
     }
 

@@ -111,7 +111,7 @@ final class IcebergTableStore implements TableStore {
         } else if (batch instanceof CommitBatch.Fence fence) {
             EpochAppender.appendFence(request, fence.newJobUuids());
         } else {
-            maintenance.addRewrites(request);
+            maintenance.addOwnSnapshot(request);
         }
         if (request.getSnapshotCount() == 0) {
             return new BuildResult.NothingToCommit();

@@ -250,6 +250,20 @@ class CommitTest extends SimulatedTableTest {
     }
 
     @Test
+    void replacingMainByABranchThatForkedEarlierIsARollback() {
+        TestJob job = startJob();
+        committer.commitEpoch(job);
+        fixture.loadTable().manageSnapshots().createBranch("work").commit();
+        committer.commitEpoch(job);
+        fixture.loadTable().newAppend().toBranch("work").commit();
+        committer.commitFence();
+
+        fixture.loadTable().manageSnapshots().replaceBranch("main", "work").commit();
+
+        assertThat(committer.loadWatermark(job).lastEpochOnMain()).isEqualTo(1);
+    }
+
+    @Test
     void keepsExternalManifestWithoutPartitionSummariesReadable() {
         TestJob job = startJob();
         fixture.appendExternalRow(1);

@@ -1,6 +1,7 @@
 package io.epochsink.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -12,14 +13,18 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ExpireSnapshots;
 import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.OverwriteFiles;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.common.DynConstructors;
 import org.apache.iceberg.common.DynMethods;
+import org.apache.iceberg.exceptions.ValidationException;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.FileIO;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -123,21 +128,45 @@ class ExpiryTest extends SimulatedTableTest {
     }
 
     @Test
-    void catalogThatRefusesTheTagStillGetsEpochsAndExpiry() {
-        TestJob job = startJobWithExpiry();
-        fixture.appendExternalRow(1);
-        committer.commitEpochs(job, 3);
-        // The next request is the first to expire a snapshot after the external one.
-        var refusal = fixture.simulator.addFault(Fault.error(Target.COMMIT, 400).withMaxCount(1));
+    void catalogThatRefusesTheTagGetsNoGap() {
+        TestJob job = startJobWithRefusedTag(8);
+        fixture.loadTable().rewriteManifests().clusterBy(file -> "all").commit();
 
-        for (int index = 0; index < 8; index++) {
-            committer.settleEpoch(job, job.prepareEpoch());
-        }
+        expireSnapshotsAsIceberg19();
 
-        refusal.close();
-        assertThat(fixture.loadTable().refs()).containsOnlyKeys("main");
-        assertThat(listSnapshotIds()).hasSize(1 + 3);
         assertTableHolds(job, 1L);
+    }
+
+    @Test
+    void catalogThatKeepsRefusingTheTagGetsBoundedHistory() {
+        TestJob job = startJobWithRefusedTag(24);
+
+        assertThat(listSnapshotIds()).hasSize(3);
+        assertTableHolds(job, 1L);
+    }
+
+    @Test
+    void correctionThatOutlastsTheConsecutiveSnapshotsFailsAndChangesNothing() {
+        TestJob job = startJobWithExpiry();
+        OverwriteFiles correction = startCorrection();
+        committer.commitEpochs(job, 8);
+
+        assertThatThrownBy(correction::commit)
+                .isInstanceOf(ValidationException.class)
+                .hasMessageContaining("Cannot determine history");
+        assertTableHolds(job, 1L);
+    }
+
+    @Test
+    void correctionOfAnyDurationLandsIfTheTableRetainsSnapshotsByAge() {
+        TestJob job = startJobWithExpiry("history.expire.max-snapshot-age-ms", "3600000");
+        OverwriteFiles correction = startCorrection();
+        committer.commitEpochs(job, 8);
+
+        correction.commit();
+
+        committer.commitEpoch(job);
+        assertTableHolds(job, 3L);
     }
 
     @Test
@@ -167,6 +196,33 @@ class ExpiryTest extends SimulatedTableTest {
         assertThat(listSnapshotIds()).hasSize(302 - 256);
         committer.commitEpoch(job);
         assertThat(listSnapshotIds()).hasSize(3);
+    }
+
+    /** Replaces row 1 by row 3, with the validations of Spark's copy-on-write {@code UPDATE}. */
+    private OverwriteFiles startCorrection() {
+        DataFile original = fixture.appendExternalRow(1);
+        Table table = fixture.loadTable();
+        return table.newOverwrite()
+                .deleteFile(original)
+                .addFile(fixture.writeExternalFile(table, 3))
+                .validateFromSnapshot(table.currentSnapshot().snapshotId())
+                .conflictDetectionFilter(Expressions.lessThan("id", 10))
+                .validateNoConflictingData()
+                .validateNoConflictingDeletes();
+    }
+
+    /** Commits an external row and then {@code epochCount} epochs, while the catalog refuses the guard tag. */
+    private TestJob startJobWithRefusedTag(int epochCount) {
+        TestJob job = startJobWithExpiry();
+        fixture.appendExternalRow(1);
+        var refusal =
+                fixture.simulator.addFault(Fault.error(Target.COMMIT, 400).forSubstring("epochsink-history-guard"));
+        for (int index = 0; index < epochCount; index++) {
+            committer.settleEpoch(job, job.prepareEpoch());
+        }
+        refusal.close();
+        assertThat(fixture.loadTable().refs()).containsOnlyKeys("main");
+        return job;
     }
 
     /** Up to 1.9, {@code expireSnapshots()} chooses its cleanup by the number of references alone. */

@@ -8,6 +8,7 @@ import io.epochsink.table.format.TableLocations;
 import io.epochsink.table.v1.ManifestInfo;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
@@ -31,8 +32,12 @@ final class MainLocator {
             return metadata.lastSequenceNumber();
         }
         while (snapshot != null) {
-            if (Summaries.isOwnSnapshot(snapshot) || snapshot.sequenceNumber() < lineage.sequenceNumber()) {
+            if (Summaries.isOwnSnapshot(snapshot)) {
                 return Math.min(snapshot.sequenceNumber(), lineage.sequenceNumber());
+            }
+            OptionalLong restored = Summaries.findRestoredSequenceNumber(snapshot);
+            if (restored.isPresent()) {
+                return restored.getAsLong();
             }
             Long parentId = snapshot.parentId();
             if (parentId == null) {
@@ -41,10 +46,15 @@ final class MainLocator {
             if (parentId == lineage.snapshotId()) {
                 return lineage.sequenceNumber();
             }
-            snapshot = metadata.snapshot(parentId);
-            if (snapshot == null) {
-                return locateMainByFiles(metadata, lineage);
+            // A snapshot of a branch does not descend from the earlier snapshots of main, so its own number is only a
+            // limit.
+            Snapshot parent = metadata.snapshot(parentId);
+            if (parent == null) {
+                return snapshot.sequenceNumber() < lineage.sequenceNumber()
+                        ? snapshot.sequenceNumber()
+                        : locateMainByFiles(metadata, lineage);
             }
+            snapshot = parent;
         }
         return 0;
     }

@@ -4,11 +4,13 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
 import io.epochsink.table.format.JobWatermark;
 import io.epochsink.table.format.Lineage;
 import io.epochsink.table.format.ManifestLists;
 import io.epochsink.table.format.Manifests;
 import io.epochsink.table.format.MetadataUploader;
+import io.epochsink.table.format.PortableSummaries;
 import io.epochsink.table.format.Summaries;
 import io.epochsink.table.v1.ManifestInfo;
 import java.util.ArrayList;
@@ -38,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  * properties survive it.
  */
 public final class RequestBuilder {
+    /** A catalog scans all snapshots for each removal, so one request for a long history would time out at every attempt. */
+    private static final int MAX_REMOVALS = 256;
+
     private final LoadedTable base;
     private final ManifestLists manifestLists;
     private final long timestampMillis;
@@ -45,7 +50,8 @@ public final class RequestBuilder {
     private final List<ManifestInfo> baseManifests;
     private final Map<Snapshot, List<ManifestInfo>> snapshots = new LinkedHashMap<>();
     private final Map<String, JobWatermark> watermarks = new TreeMap<>();
-    private Set<Long> expiredSnapshotIds = Set.of();
+    private final Map<String, SnapshotRef> restoredReferences = new TreeMap<>();
+    private List<Snapshot> expiredSnapshots = List.of();
     private @Nullable String headTag;
     private @Nullable Runnable onRefusal;
     private @Nullable Snapshot head;
@@ -84,8 +90,8 @@ public final class RequestBuilder {
 
     /** Adds a snapshot to the end of the chain. */
     public Snapshot addSnapshot(SnapshotChange change) {
-        long snapshotId = UUID.randomUUID().getLeastSignificantBits() & Long.MAX_VALUE;
-        long sequenceNumber = base.getMetadata().lastSequenceNumber() + snapshots.size() + 1;
+        long snapshotId = createSnapshotId();
+        long sequenceNumber = getNextSequenceNumber();
         List<ManifestInfo> manifests = new ArrayList<>();
         for (ManifestInfo manifest : change.added()) {
             manifests.add(manifest.toBuilder()
@@ -104,8 +110,9 @@ public final class RequestBuilder {
         if (change.operation().equals(DataOperations.APPEND) && !change.added().isEmpty()) {
             dataSequenceNumber = sequenceNumber;
         }
-        Snapshot snapshot = createSnapshot(snapshotId, sequenceNumber, change.computeSummary(head, manifests));
-        snapshots.put(snapshot, manifests);
+        Map<String, String> summary = change.computeSummary(head, manifests);
+        summary.put(Summaries.OPERATION_ID, operationId);
+        Snapshot snapshot = appendSnapshot(snapshotId, head, summary, manifests);
         head = snapshot;
         headManifests = manifests;
         return snapshot;
@@ -115,8 +122,26 @@ public final class RequestBuilder {
         watermarks.put(job, watermark);
     }
 
-    public void expireSnapshots(Set<Long> snapshotIds) {
-        expiredSnapshotIds = snapshotIds;
+    /** Removes the first {@value #MAX_REMOVALS} of {@code expired}. */
+    public void expireSnapshots(List<Snapshot> expired) {
+        expiredSnapshots = expired.subList(0, Math.min(expired.size(), MAX_REMOVALS));
+    }
+
+    /**
+     * Creates the reference on a copy of its snapshot, beside the chain. A catalog accepts only new sequence numbers, so
+     * the original cannot be added again; the manifests keep theirs, so the copy has the same rows.
+     */
+    public void restoreReference(RemovedReference removed) {
+        Snapshot original = removed.snapshot();
+        Map<String, String> summary = new SnapshotChange(DataOperations.REPLACE, List.of(), Set.of(), 0, 0, Map.of())
+                .computeSummary(original, removed.manifests());
+        summary.put(
+                Summaries.RESTORED_SEQUENCE_NUMBER,
+                Long.toString(Summaries.findRestoredSequenceNumber(original).orElse(original.sequenceNumber())));
+        Snapshot copy = appendSnapshot(createSnapshotId(), original, summary, removed.manifests());
+        restoredReferences.put(
+                removed.name(),
+                SnapshotRef.builderFrom(removed.reference(), copy.snapshotId()).build());
     }
 
     /** Creates or moves a tag, which never expires, to the last snapshot of the chain. */
@@ -151,43 +176,67 @@ public final class RequestBuilder {
                 .build();
         List<MetadataUpdate> updates = new ArrayList<>();
         snapshots.keySet().forEach(snapshot -> updates.add(new MetadataUpdate.AddSnapshot(snapshot)));
-        updates.add(new MetadataUpdate.SetSnapshotRef(
-                SnapshotRef.MAIN_BRANCH,
-                newMain.snapshotId(),
-                SnapshotRefType.BRANCH,
-                newMain.minSnapshotsToKeep(),
-                newMain.maxSnapshotAgeMs(),
-                newMain.maxRefAgeMs()));
+        updates.add(createReferenceUpdate(SnapshotRef.MAIN_BRANCH, newMain));
+        restoredReferences.forEach((name, reference) -> updates.add(createReferenceUpdate(name, reference)));
         if (headTag != null) {
             updates.add(new MetadataUpdate.SetSnapshotRef(
                     headTag, last.snapshotId(), SnapshotRefType.TAG, null, null, Long.MAX_VALUE));
         }
         updates.add(new MetadataUpdate.SetProperties(createProperties(last)));
         // One id in each update, because older catalogs accept no more.
-        expiredSnapshotIds.forEach(id -> updates.add(new MetadataUpdate.RemoveSnapshots(id)));
-        List<UpdateRequirement> requirements = List.of(
+        expiredSnapshots.forEach(snapshot -> updates.add(new MetadataUpdate.RemoveSnapshots(snapshot.snapshotId())));
+        List<UpdateRequirement> requirements = Lists.newArrayList(
                 new UpdateRequirement.AssertTableUUID(base.getMetadata().uuid()),
                 new UpdateRequirement.AssertRefSnapshotID(
                         SnapshotRef.MAIN_BRANCH, main == null ? null : main.snapshotId()));
+        restoredReferences
+                .keySet()
+                .forEach(name -> requirements.add(new UpdateRequirement.AssertRefSnapshotID(name, null)));
         return new PinnedRequest(
                 new UpdateTableRequest(requirements, updates), onRefusal == null ? () -> {} : onRefusal);
     }
 
-    private Snapshot createSnapshot(long snapshotId, long sequenceNumber, Map<String, String> summary) {
+    private static MetadataUpdate createReferenceUpdate(String name, SnapshotRef reference) {
+        return new MetadataUpdate.SetSnapshotRef(
+                name,
+                reference.snapshotId(),
+                reference.type(),
+                reference.minSnapshotsToKeep(),
+                reference.maxSnapshotAgeMs(),
+                reference.maxRefAgeMs());
+    }
+
+    private static long createSnapshotId() {
+        return UUID.randomUUID().getLeastSignificantBits() & Long.MAX_VALUE;
+    }
+
+    private long getNextSequenceNumber() {
+        return base.getMetadata().lastSequenceNumber() + snapshots.size() + 1;
+    }
+
+    private Snapshot appendSnapshot(
+            long snapshotId, @Nullable Snapshot parent, Map<String, String> summary, List<ManifestInfo> manifests) {
         TableMetadata metadata = base.getMetadata();
         ObjectNode json = JsonUtil.mapper()
                 .createObjectNode()
                 .put("snapshot-id", snapshotId)
-                .put("sequence-number", sequenceNumber)
+                .put("sequence-number", getNextSequenceNumber())
                 .put("timestamp-ms", timestampMillis + snapshots.size())
                 .put("schema-id", metadata.currentSchemaId())
                 .put("manifest-list", base.getLocations().createManifestListLocation(metadata.lastSequenceNumber()));
-        if (head != null) {
-            json.put("parent-snapshot-id", head.snapshotId());
+        if (parent != null) {
+            json.put("parent-snapshot-id", parent.snapshotId());
         }
-        ObjectNode summaryJson = json.putObject("summary").put(Summaries.OPERATION_ID, operationId);
-        summary.forEach(summaryJson::put);
-        return SnapshotParser.fromJson(json.toString());
+        summary.forEach(json.putObject("summary")::put);
+        Snapshot snapshot = SnapshotParser.fromJson(json.toString());
+        // Also other clients' manifests, into which they may have merged our files.
+        snapshots.put(
+                snapshot,
+                manifests.stream()
+                        .map(manifest ->
+                                PortableSummaries.removeUuidRanges(manifest, metadata.spec(manifest.getSpecId())))
+                        .toList());
+        return snapshot;
     }
 
     private Map<String, String> createProperties(Snapshot last) {

@@ -138,7 +138,7 @@ public final class DeadLetterPublisher implements AutoCloseable {
             appendEpochs(request, main, epochs);
         } else {
             backlog.clearCache();
-            if (!maintenance.needsOwnRequest() || !maintenance.addRewrites(request)) {
+            if (!maintenance.needsOwnRequest() || !maintenance.addOwnSnapshot(request)) {
                 return;
             }
         }

@@ -5,8 +5,11 @@ import org.apache.iceberg.Snapshot;
 
 /** The keys that epochsink adds to snapshot summaries. */
 public final class Summaries {
-    /** Present in every snapshot that epochsink commits, and in no other. */
+    /** Present in every snapshot that epochsink commits to {@code main}, and in no other. */
     public static final String OPERATION_ID = "epochsink.operation-id";
+
+    /** In the copy of an expired snapshot, which replaces it as the target of a reference: the original's. */
+    public static final String RESTORED_SEQUENCE_NUMBER = "epochsink.restored-sequence-number";
 
     public static final String EPOCH_PREFIX = "epochsink.epoch.";
     public static final String SOURCE_TIME_PREFIX = "epochsink.source-time.";
@@ -15,6 +18,12 @@ public final class Summaries {
 
     public static boolean isOwnSnapshot(Snapshot snapshot) {
         return snapshot.summary() != null && snapshot.summary().containsKey(OPERATION_ID);
+    }
+
+    /** Returns the sequence number of the expired snapshot of which {@code snapshot} is a copy. */
+    public static OptionalLong findRestoredSequenceNumber(Snapshot snapshot) {
+        String value = snapshot.summary() == null ? null : snapshot.summary().get(RESTORED_SEQUENCE_NUMBER);
+        return value == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(value));
     }
 
     /** Returns the epoch of {@code job} that {@code snapshot} adds. */

@@ -1,15 +1,23 @@
 package io.epochsink.table.maintenance;
 
+import com.google.common.collect.ImmutableList;
 import io.epochsink.table.commit.RequestBuilder;
+import io.epochsink.table.definition.MaintenanceSettings.Expiry;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.util.SnapshotUtil;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a tag in a table whose ancestry has gaps, so that other clients' snapshot expiry deletes no live file.
+ * Lets expiry leave a gap in the ancestry of {@code main} only in a table that has a guard tag, so that other clients'
+ * snapshot expiry deletes no live file.
  *
  * <p>If {@code main} is the only reference, Iceberg up to 1.9 takes every snapshot before a gap for rolled back, and
  * deletes the data files that it added. With a second reference it deletes only what no snapshot reaches.
@@ -17,39 +25,94 @@ import org.slf4j.LoggerFactory;
 final class HistoryGuard {
     static final String TAG = "epochsink-history-guard";
     private static final Logger LOG = LoggerFactory.getLogger(HistoryGuard.class);
+    /** For how many snapshots a table can lack the tag before it loses its older history, relative to the limit. */
+    private static final long UNTAGGED_SNAPSHOT_FACTOR = 8;
+
+    private static final long NOT_MISSING = Long.MAX_VALUE;
 
     private final Suspension tagging;
+    /** The table's last sequence number when the tag was first needed and absent. */
+    private long missingSinceSequenceNumber = NOT_MISSING;
 
     HistoryGuard(String table) {
         tagging = new Suspension(duration -> LOG.warn(
-                "Table {}: the catalog refused a request that sets tag {}; it is set again in {} min. Without that tag, do not run the snapshot expiry of Iceberg 1.9 or earlier on the table",
+                "Table {}: the catalog refused a request that sets tag {}; it is set again in {} min. A table that cannot have the tag keeps only its latest snapshots",
                 table,
                 TAG,
                 duration.toMinutes()));
     }
 
-    /** Creates the tag at the first gap, and moves it to the head when its snapshot is among {@code expiredIds}. */
-    void expireSnapshots(RequestBuilder request, Set<Long> expiredIds) {
+    /** Creates the tag before the first gap, and moves it to the head when its snapshot expires. */
+    synchronized void expireSnapshots(RequestBuilder request, Expiry settings) {
+        SnapshotExpiry expiry = new SnapshotExpiry(request.getBase(), settings, request.getTimestampMillis());
+        List<Snapshot> expired = new ArrayList<>(expiry.selectExpiredSnapshots());
         TableMetadata base = request.getBase().getMetadata();
         SnapshotRef tag = base.ref(TAG);
-        boolean isDue = tag == null ? leavesGap(base, expiredIds) : expiredIds.contains(tag.snapshotId());
-        if (isDue && !tagging.isActive()) {
-            request.tagHead(TAG);
-            request.setRefusalListenerIfAbsent(tagging::recordRefusal);
-        } else if (tag != null) {
-            expiredIds.remove(tag.snapshotId());
+        if (tag == null) {
+            request.expireSnapshots(selectWithoutGap(request, expiry, expired, settings));
+            return;
         }
-        request.expireSnapshots(expiredIds);
+        missingSinceSequenceNumber = NOT_MISSING;
+        Snapshot tagged = base.snapshot(tag.snapshotId());
+        if (expired.contains(tagged) && !tryTagHead(request)) {
+            expired.remove(tagged);
+        }
+        request.expireSnapshots(expired);
     }
 
-    /** Returns whether a retained snapshot cannot be reached from the head through retained parents. */
-    private static boolean leavesGap(TableMetadata base, Set<Long> expiredIds) {
-        int reachableCount = 0;
-        Snapshot ancestor = base.currentSnapshot();
-        while (ancestor != null && !expiredIds.contains(ancestor.snapshotId())) {
-            reachableCount++;
-            ancestor = ancestor.parentId() == null ? null : base.snapshot(ancestor.parentId());
+    /**
+     * Expires ancestors from the oldest up to the first one that is retained. If the catalog does not store the tag, the
+     * sparse history and other clients' snapshots expire too, because they would let the metadata grow without limit.
+     */
+    private List<Snapshot> selectWithoutGap(
+            RequestBuilder request, SnapshotExpiry expiry, List<Snapshot> expired, Expiry settings) {
+        TableMetadata base = request.getBase().getMetadata();
+        List<Snapshot> ancestors = listAncestors(base);
+        Set<Snapshot> expiredSet = Set.copyOf(expired);
+        List<Snapshot> prefix =
+                ancestors.stream().takeWhile(expiredSet::contains).toList();
+        List<Snapshot> unreachable = new ArrayList<>(expired);
+        unreachable.removeAll(Set.copyOf(ancestors));
+        boolean leavesGap = prefix.size() + unreachable.size() < expired.size()
+                || ancestors.size() + unreachable.size() < base.snapshots().size();
+        if (!leavesGap) {
+            missingSinceSequenceNumber = NOT_MISSING;
+            return expired;
         }
-        return reachableCount + expiredIds.size() < base.snapshots().size();
+        tryTagHead(request);
+        missingSinceSequenceNumber = Math.min(missingSinceSequenceNumber, base.lastSequenceNumber());
+        if (base.lastSequenceNumber() - missingSinceSequenceNumber
+                >= UNTAGGED_SNAPSHOT_FACTOR * settings.maxSnapshotCount()) {
+            prefix = ancestors.subList(0, findLastIndex(ancestors, expiredSet::contains) + 1).stream()
+                    .takeWhile(snapshot -> !expiry.isReferenced(snapshot))
+                    .toList();
+        }
+        return Stream.concat(unreachable.stream(), prefix.stream()).toList();
+    }
+
+    private boolean tryTagHead(RequestBuilder request) {
+        if (tagging.isActive()) {
+            return false;
+        }
+        request.tagHead(TAG);
+        request.setRefusalListenerIfAbsent(tagging::recordRefusal);
+        return true;
+    }
+
+    /** Returns the head of {@code main} and the ancestors that it reaches, oldest first. */
+    private static List<Snapshot> listAncestors(TableMetadata base) {
+        Snapshot head = base.currentSnapshot();
+        return head == null
+                ? List.of()
+                : ImmutableList.copyOf(SnapshotUtil.ancestorsOf(head.snapshotId(), base::snapshot))
+                        .reverse();
+    }
+
+    private static int findLastIndex(List<Snapshot> snapshots, Predicate<Snapshot> condition) {
+        int index = snapshots.size() - 1;
+        while (index >= 0 && !condition.test(snapshots.get(index))) {
+            index--;
+        }
+        return index;
     }
 }

@@ -10,11 +10,9 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.util.SnapshotUtil;
@@ -30,36 +28,40 @@ final class SnapshotExpiry {
     private static final long BYTES_PER_SUMMARY_ENTRY = 48;
     /** Other clients validate their commits against consecutive snapshots, so the history never displaces these. */
     private static final long MIN_CONSECUTIVE_COUNT = 30;
-    /** A catalog scans all snapshots for each removal, so one request for a long history would time out at every attempt. */
-    private static final int MAX_REMOVALS_PER_REQUEST = 256;
 
     private final LoadedTable table;
     private final Expiry settings;
     private final long nowMillis;
+    private final Set<Long> referencedIds = new HashSet<>();
     private final Set<Long> retainedIds = new HashSet<>();
 
-    private SnapshotExpiry(LoadedTable table, Expiry settings, long nowMillis) {
+    SnapshotExpiry(LoadedTable table, Expiry settings, long nowMillis) {
         this.table = table;
         this.settings = settings;
         this.nowMillis = nowMillis;
-    }
-
-    /** Never selects another client's snapshot, or one that a user's tag or a branch retains. */
-    static Set<Long> selectExpiredSnapshots(LoadedTable table, Expiry settings, long nowMillis) {
-        List<Snapshot> oldestFirst = table.getMetadata().snapshots().stream()
-                .filter(Summaries::isOwnSnapshot)
-                .sorted(Comparator.comparingLong(Snapshot::sequenceNumber))
-                .toList();
-        SnapshotExpiry expiry = new SnapshotExpiry(table, settings, nowMillis);
-        expiry.retainLatest(oldestFirst, expiry.retainHistory(oldestFirst));
         Maps.filterKeys(table.getMetadata().refs(), name -> !name.equals(HistoryGuard.TAG))
                 .values()
-                .forEach(expiry::retainReference);
+                .forEach(this::retainReference);
+    }
+
+    /** Returns them oldest first. Never selects another client's snapshot, or one that a reference retains. */
+    List<Snapshot> selectExpiredSnapshots() {
+        List<Snapshot> oldestFirst = table.getMetadata().snapshots().stream()
+                .filter(snapshot -> Summaries.isOwnSnapshot(snapshot)
+                        || Summaries.findRestoredSequenceNumber(snapshot).isPresent())
+                .sorted(Comparator.comparingLong(Snapshot::sequenceNumber))
+                .toList();
+        List<Snapshot> own =
+                oldestFirst.stream().filter(Summaries::isOwnSnapshot).toList();
+        retainLatest(own, retainHistory(own));
         return oldestFirst.stream()
-                .map(Snapshot::snapshotId)
-                .filter(id -> !expiry.retainedIds.contains(id))
-                .limit(MAX_REMOVALS_PER_REQUEST)
-                .collect(Collectors.toCollection(LinkedHashSet::new));
+                .filter(snapshot -> !retainedIds.contains(snapshot.snapshotId()) && !isReferenced(snapshot))
+                .toList();
+    }
+
+    /** Returns whether a user's tag or the retention of a branch covers {@code snapshot}. */
+    boolean isReferenced(Snapshot snapshot) {
+        return referencedIds.contains(snapshot.snapshotId());
     }
 
     /** Also retains the snapshots that a rollback left, so that an operator can undo it. Returns those on main. */
@@ -101,7 +103,7 @@ final class SnapshotExpiry {
     }
 
     private void retainReference(SnapshotRef reference) {
-        retainedIds.add(reference.snapshotId());
+        referencedIds.add(reference.snapshotId());
         if (reference.isTag()) {
             return;
         }
@@ -115,7 +117,7 @@ final class SnapshotExpiry {
             if (count++ >= minCount && !isYoungerThan(ancestor, maxAge)) {
                 return;
             }
-            retainedIds.add(ancestor.snapshotId());
+            referencedIds.add(ancestor.snapshotId());
         }
     }
 

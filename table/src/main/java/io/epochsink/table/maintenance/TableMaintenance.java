@@ -6,6 +6,7 @@ import com.google.common.collect.Comparators;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.commit.EpochAppender;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.RequestBuilder;
 import io.epochsink.table.commit.TableClient;
@@ -47,6 +48,8 @@ public final class TableMaintenance implements AutoCloseable {
     private final BackgroundTask cleanup;
     private final Suspension chaining;
     private final HistoryGuard historyGuard;
+    private final ReferenceRestorer references;
+    private final BackgroundTask referenceSearch;
     private volatile @Nullable LoadedTable latestView;
     private volatile MaintenanceSettings settings = DISABLED;
     private String settingsError = "";
@@ -67,6 +70,12 @@ public final class TableMaintenance implements AutoCloseable {
                 client.getName(),
                 duration.toMinutes()));
         historyGuard = new HistoryGuard(client.getName());
+        references = new ReferenceRestorer(client.getName(), storage);
+        referenceSearch = new BackgroundTask(
+                "Search for removed references of table " + client.getName(),
+                resources.threads(),
+                () -> references.findRemovedReferences(
+                        requireNonNull(latestView), settings.cleanup().gracePeriod()));
         planning = new BackgroundTask(
                 "Rewrite planning for table " + client.getName(), resources.threads(), this::planRewrites);
         cleanup = new BackgroundTask("Cleanup of table " + client.getName(), resources.threads(), this::runCleanup);
@@ -81,7 +90,11 @@ public final class TableMaintenance implements AutoCloseable {
         }
         if (!view.equals(previous)) {
             settings = parseSettings(view);
+            references.observeView(view);
             latestView = view;
+            if (settings.expiry().enabled()) {
+                referenceSearch.requestRun();
+            }
         }
         if (hasElapsed(planningNanos, PLANNING_INTERVAL)) {
             planningNanos = System.nanoTime();
@@ -93,10 +106,12 @@ public final class TableMaintenance implements AutoCloseable {
         }
     }
 
-    /** Returns whether rewrites wait that no request with epochs will carry. */
+    /** Returns whether rewrites or references wait that no request with epochs will carry. */
     public synchronized boolean needsOwnRequest() {
-        return rewrites.isCommitDue(settings.rewrites())
-                && (!canChain() || hasElapsed(epochRequestNanos, IDLE_TIMEOUT));
+        boolean isIdle = hasElapsed(epochRequestNanos, IDLE_TIMEOUT);
+        LoadedTable view = latestView;
+        return (rewrites.isCommitDue(settings.rewrites()) && (isIdle || !canChain()))
+                || (isIdle && view != null && !references.listRestorable(view).isEmpty());
     }
 
     /**
@@ -110,8 +125,17 @@ public final class TableMaintenance implements AutoCloseable {
         }
     }
 
+    /** Adds the snapshot of a request that has no epochs, and returns whether there is anything to commit. */
+    public boolean addOwnSnapshot(RequestBuilder request) {
+        if (!addRewrites(request)
+                && !references.listRestorable(request.getBase()).isEmpty()) {
+            EpochAppender.appendFence(request, Map.of());
+        }
+        return request.getSnapshotCount() > 0;
+    }
+
     /** Adds one snapshot with the rewrites that are valid on the request's base, and returns whether there are any. */
-    public boolean addRewrites(RequestBuilder request) {
+    private boolean addRewrites(RequestBuilder request) {
         List<PendingRewrite> valid = rewrites.findValidRewrites(request);
         if (!valid.isEmpty()) {
             request.addSnapshot(PendingRewrite.combineRewrites(valid));
@@ -119,12 +143,12 @@ public final class TableMaintenance implements AutoCloseable {
         return !valid.isEmpty();
     }
 
+    /** Call this after the last snapshot of {@code main} was added. */
     public void addExpiry(RequestBuilder request) {
+        references.restoreReferences(request);
         MaintenanceSettings.Expiry expiry = settings.expiry();
         if (expiry.enabled()) {
-            historyGuard.expireSnapshots(
-                    request,
-                    SnapshotExpiry.selectExpiredSnapshots(request.getBase(), expiry, request.getTimestampMillis()));
+            historyGuard.expireSnapshots(request, expiry);
         }
     }
 
@@ -132,6 +156,7 @@ public final class TableMaintenance implements AutoCloseable {
     public void close() {
         planning.close();
         cleanup.close();
+        referenceSearch.close();
         rewrites.cancelTasks();
     }
 

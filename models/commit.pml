@@ -10,9 +10,9 @@
  * place of a snapshot id, whether the branch is still where it was.
  *
  * Checked: the table's epochs form one chain (P2, P4), an epoch is recorded or announced as saved only if the table has
- * it (P1), the committed epoch never decreases, an intact table never stops the job, and writers resume after the table's
- * last epoch (P6). The last holds unless state was rolled back or epochs were discarded; a forgotten epoch can then land
- * later, which costs another round.
+ * it (P1), the committed epoch never decreases, an intact table never stops the job, and writers resume after every epoch
+ * that was ever recorded as committed (P6). They also resume after the table's last epoch, unless state was rolled back or
+ * epochs were discarded; a forgotten epoch can then land later, which costs another round.
  *
  * Bounds: MAX_DIGEST prepared epochs, of which 2 at a time, MAX_ROUND rounds, MAX_FAULTS faults, 2 requests in flight.
  */
@@ -30,6 +30,7 @@ byte last_digest;
 typedef JobState { bool adopted; byte committed; byte prepared; byte round };
 JobState job;
 bool round_running;
+bool verified; /* Jobs.isVerified */
 byte table_owner; /* stands for the table's term: the committer whose records are accepted */
 
 /* The job coordinator's unsaved epochs. */
@@ -58,6 +59,7 @@ typedef Adoption { bool sent; byte sender; byte expected_digest; byte expected_r
 Adoption record;
 
 byte fault_count;
+byte highest_committed_number;
 bool forgotten_epoch_may_land;
 
 #define me committers[_pid]
@@ -103,6 +105,12 @@ bool forgotten_epoch_may_land;
 #else
 #define MAY_ADOPT (record.expected_digest == job.committed && record.expected_round == job.round \
     && number[record.position] >= number[job.committed])
+#endif
+
+#ifdef UNVERIFIED_TERM
+#define MAY_ALIGN true
+#else
+#define MAY_ALIGN verified
 #endif
 
 #ifdef SAVED_BY_NUMBER
@@ -152,7 +160,8 @@ inline apply_request(r) {
 
 inline set_committed(checkpoint) {
     assert(HAS(chain[watermark], checkpoint) && number[checkpoint] >= number[job.committed]);
-    job.committed = checkpoint
+    job.committed = checkpoint;
+    highest_committed_number = (number[checkpoint] > highest_committed_number -> number[checkpoint] : highest_committed_number)
 }
 
 inline read_state(c) {
@@ -176,6 +185,7 @@ inline restart_coordinators() {
     job.prepared = 0;
     job.round = 0;
     round_running = false;
+    verified = false;
     unsaved = 0;
     record.sent = false;
     table_owner = 0;
@@ -221,6 +231,9 @@ active [2] proctype committer() {
         job.prepared = AFTER(job.prepared, next);
         next = 0
     }
+    :: d_step { /* VerifyTerm; a term starts without a view */
+        IS_CONSISTENT && me.adoption == IDLE && table_owner == _pid -> verified = true
+    }
     :: d_step { /* start an adoption, and confirm the term */
         IS_AHEAD && me.adoption == IDLE && table_owner == _pid -> me.adoption = LOAD_BASE
     }
@@ -262,7 +275,8 @@ active proctype environment() {
         round_running = false
     }
     :: d_step { /* a round opens, the prepared epochs drain, and writers are aligned */
-        job.adopted && !round_running && job.prepared == 0 && job.round < MAX_ROUND ->
+        job.adopted && !round_running && job.prepared == 0 && job.round < MAX_ROUND && MAY_ALIGN ->
+        assert(number[job.committed] == highest_committed_number);
         assert(job.committed == watermark || forgotten_epoch_may_land);
         job.round++;
         round_running = true;
@@ -286,6 +300,7 @@ active proctype environment() {
         fault_count++;
         table_owner = 1;
         round_running = false;
+        verified = false;
         reset_committer(1, true)
     }
     :: d_step { /* all coordinator state is lost, and the job is submitted again */

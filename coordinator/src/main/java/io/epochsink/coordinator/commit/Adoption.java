@@ -42,6 +42,9 @@ final class Adoption {
     private long nextCallNanos;
     private long baseLoadNumber;
     private long baseSnapshotId;
+    /** The first load that starts after the base is known. An overlapping one can return an older head. */
+    private long laterLoadNumber;
+
     private JobUpdate.@Nullable Builder update;
     private String error = "";
 
@@ -85,13 +88,13 @@ final class Adoption {
         }
         if (step == Step.LOAD_BASE && context.loader.hasLoaded(baseLoadNumber)) {
             baseSnapshotId = view.getHeadSnapshotId();
+            laterLoadNumber = context.loader.requestLoad();
             step = Step.MOVE_BRANCH;
         }
         Optional<Watermark> watermark = view.findWatermark(job.getSpec().getName());
-        if (step == Step.MOVE_BRANCH && view.getHeadSnapshotId() != baseSnapshotId && watermark.isPresent()) {
+        boolean branchMoved = context.loader.hasLoaded(laterLoadNumber) && view.getHeadSnapshotId() != baseSnapshotId;
+        if ((step == Step.MOVE_BRANCH || step == Step.READ_POSITION) && branchMoved && watermark.isPresent()) {
             step = Step.READ_POSITION;
-        }
-        if (step == Step.READ_POSITION && watermark.isPresent()) {
             startCall(
                     () -> context.store.readPosition(watermark.get(), job.getCommitted()),
                     position -> recordPosition(job, view, watermark.get(), position));

@@ -13,7 +13,8 @@ import org.slf4j.LoggerFactory;
  * Keeps the latest view of a table.
  *
  * <p>Loads are numbered in the order in which they start. A caller that needs to see everything that has happened so
- * far requests a load, and waits until the view has the number that it was given.
+ * far requests a load, and waits until the view has the number that it was given. The catalog may serve overlapping
+ * loads in any order, so a view can be older than its predecessor.
  */
 final class TableLoader {
     private static final Logger LOG = LoggerFactory.getLogger(TableLoader.class);

@@ -44,9 +44,7 @@ final class AppliedState {
     }
 
     static boolean isRegistered(ClusterState state, NodeState node) {
-        return state.getNodesOrDefault(node.getId(), NodeState.getDefaultInstance())
-                .getIncarnation()
-                .equals(node.getIncarnation());
+        return ClusterTransitions.isLive(state, node.getId(), node.getIncarnation());
     }
 
     synchronized void update(long newIndex, ClusterState newState) {

@@ -12,7 +12,6 @@ import io.epochsink.protocol.v1.Ownership;
 import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.protocol.v1.WriterMessage;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -54,12 +53,7 @@ public final class CoordinatorNode {
         if (closed) {
             return;
         }
-        SortedMap<String, List<JobState>> jobsByTable = new TreeMap<>();
-        for (JobState job : Jobs.listJobs(state)) {
-            jobsByTable
-                    .computeIfAbsent(job.getSpec().getTable(), table -> new ArrayList<>())
-                    .add(job);
-        }
+        SortedMap<String, List<JobState>> jobsByTable = Jobs.groupByTable(state);
         for (String job : List.copyOf(coordinators.keySet())) {
             if (!state.containsJobs(job)) {
                 closeCoordinator(job);

@@ -7,6 +7,9 @@ import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.RoundStatus;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Values derived from a job's replicated state. */
 public final class Jobs {
@@ -54,5 +57,11 @@ public final class Jobs {
         return state.getJobsMap().values().stream()
                 .sorted(Comparator.comparing(job -> job.getSpec().getName()))
                 .toList();
+    }
+
+    /** Returns the jobs of each table. Tables and jobs are in the order of their names. */
+    public static SortedMap<String, List<JobState>> groupByTable(ClusterState state) {
+        return listJobs(state).stream()
+                .collect(Collectors.groupingBy(job -> job.getSpec().getTable(), TreeMap::new, Collectors.toList()));
     }
 }

@@ -5,7 +5,6 @@ import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.NodeState;
 import io.epochsink.protocol.v1.Ownership;
 import io.epochsink.protocol.v1.StoreAccess;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -25,25 +24,21 @@ final class Placement {
 
     private final ClusterState state;
     private final ClusterState.Builder next;
-    private final SortedMap<String, List<String>> jobsByTable = new TreeMap<>();
+    private final SortedMap<String, List<JobState>> jobsByTable;
     /** Has a key for each node that may own something. */
     private final SortedMap<String, Integer> loadByNode = new TreeMap<>();
 
     private Placement(ClusterState state) {
         this.state = state;
         next = state.toBuilder();
+        jobsByTable = Jobs.groupByTable(state);
         boolean allAvoided = state.getNodesMap().values().stream().allMatch(Placement::isAvoided);
         for (NodeState node : state.getNodesMap().values()) {
             if (allAvoided || !isAvoided(node)) {
                 loadByNode.put(node.getId(), 0);
             }
         }
-        for (JobState job : Jobs.listJobs(state)) {
-            jobsByTable
-                    .computeIfAbsent(job.getSpec().getTable(), table -> new ArrayList<>())
-                    .add(job.getSpec().getName());
-            addLoad(job.getOwner(), getJobLoad(job));
-        }
+        state.getJobsMap().values().forEach(job -> addLoad(job.getOwner(), getJobLoad(job)));
         jobsByTable.forEach((table, jobs) -> addLoad(getTableOwner(table), JOB_LOAD * jobs.size()));
     }
 

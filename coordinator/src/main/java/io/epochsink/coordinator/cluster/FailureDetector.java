@@ -4,8 +4,10 @@ import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.NodeState;
 import io.epochsink.protocol.v1.cluster.PeerStatus;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -31,6 +33,9 @@ final class FailureDetector {
     private final Map<String, Peer> peers = new TreeMap<>();
     /** When each registered incarnation was first seen in the state, or last known to be heard. */
     private final Map<String, Long> heardNanosByIncarnation = new TreeMap<>();
+
+    /** The registered incarnations that have answered a probe of this process. */
+    private final Set<String> answeredIncarnations = new HashSet<>();
 
     private PeerStatus local = PeerStatus.getDefaultInstance();
     private long nowNanos;
@@ -58,11 +63,13 @@ final class FailureDetector {
                 .retainAll(state.getNodesMap().values().stream()
                         .map(NodeState::getIncarnation)
                         .toList());
+        answeredIncarnations.retainAll(heardNanosByIncarnation.keySet());
         for (NodeState node : state.getNodesMap().values()) {
             heardNanosByIncarnation.putIfAbsent(node.getIncarnation(), nowNanos);
             Peer peer = peers.get(node.getId());
             if (peer != null && peer.status.getIncarnation().equals(node.getIncarnation())) {
                 heardNanosByIncarnation.merge(node.getIncarnation(), getHeardNanos(node.getId()), Math::max);
+                answeredIncarnations.add(node.getIncarnation());
             }
         }
         if (hasRecentQuorum()) {
@@ -157,7 +164,7 @@ final class FailureDetector {
         }
         long heardNanos =
                 Math.max(quorumSinceNanos, heardNanosByIncarnation.getOrDefault(node.getIncarnation(), nowNanos));
-        if (hasElapsed(heardNanos, timeouts.nodeTimeout())) {
+        if (hasElapsed(heardNanos, getSilenceTimeout(node))) {
             return Optional.of(
                     "silent for " + Duration.ofNanos(nowNanos - heardNanos).toMillis() + " ms");
         }
@@ -173,6 +180,16 @@ final class FailureDetector {
             return Optional.of("it has stopped applying the log at index " + peer.status.getAppliedIndex());
         }
         return Optional.empty();
+    }
+
+    /**
+     * After a restart of the whole cluster, a node that is running again gets time to replay its log and to replace its
+     * registration. Expiring it would give all jobs to the first node that registers, and overload that one.
+     */
+    private Duration getSilenceTimeout(NodeState node) {
+        return !answeredIncarnations.contains(node.getIncarnation()) && isReachable(node.getId())
+                ? timeouts.getStallTimeout()
+                : timeouts.nodeTimeout();
     }
 
     private boolean isBehindReachableLeader() {

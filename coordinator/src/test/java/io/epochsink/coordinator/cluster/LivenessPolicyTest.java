@@ -69,6 +69,33 @@ class LivenessPolicyTest {
     }
 
     @Test
+    void nodeThatRestartedTogetherWithTheLeaderHasTheStallTimeoutToRegister() {
+        registerUnheardIncarnations();
+        behaviors.put("c", Behavior.SILENT);
+
+        runTicks(4500);
+        assertThat(state.getNodesMap()).containsOnlyKeys("a", "b");
+        runTicks(1000);
+        assertThat(state.getNodesMap()).isEmpty();
+    }
+
+    @Test
+    void jobsStayBalancedWhenAllNodesRestartAndRegisterSecondsApart() {
+        registerUnheardIncarnations();
+        for (int index = 0; index < 9; index++) {
+            applyRecord(TestCluster.createSubmission("job" + index));
+        }
+
+        for (String id : IDS) {
+            registerNode(id);
+            runTicks(1500);
+        }
+
+        assertThat(records).noneMatch(LogRecord::hasExpireNode);
+        assertThat(ClusterTransitions.isRebalanceUseful(state)).isFalse();
+    }
+
+    @Test
     void crashedNodeIsExpiredEarlyButOneResetIsTolerated() {
         behaviors.put("b", Behavior.REFUSES);
         runTicks(100);
@@ -239,10 +266,19 @@ class LivenessPolicyTest {
                 .setMembership(membership);
     }
 
+    /** Gives the state the incarnations that a leader finds in its log after a restart of all nodes. */
+    private void registerUnheardIncarnations() {
+        IDS.forEach(id -> registerIncarnation(id, "before-restart-" + id));
+    }
+
     private void registerNode(String id) {
+        registerIncarnation(id, "first-" + id);
+    }
+
+    private void registerIncarnation(String id, String incarnation) {
         applyRecord(ClusterTransitions.newRecord()
                 .setRegisterNode(RegisterNode.newBuilder()
-                        .setNode(NodeState.newBuilder().setId(id).setIncarnation("first-" + id))
+                        .setNode(NodeState.newBuilder().setId(id).setIncarnation(incarnation))
                         .setProposedClusterUuid("uuid"))
                 .build());
     }

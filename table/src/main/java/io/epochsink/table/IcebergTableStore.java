@@ -5,6 +5,7 @@ import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitBatch;
+import io.epochsink.table.api.CommitBatch.JobEpochs;
 import io.epochsink.table.api.CommitRequest;
 import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.TableStore;
@@ -12,17 +13,18 @@ import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
 import io.epochsink.table.catalog.CatalogClient;
 import io.epochsink.table.commit.EpochAppender;
+import io.epochsink.table.commit.EpochVerifier;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.MissingTable;
 import io.epochsink.table.commit.PinnedRequest;
 import io.epochsink.table.commit.RequestBuilder;
-import io.epochsink.table.commit.StagedFileVerifier;
 import io.epochsink.table.commit.TableClient;
 import io.epochsink.table.deadletter.DeadLetterPublisher;
 import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.ledger.PositionReader;
 import io.epochsink.table.maintenance.SharedResources;
 import io.epochsink.table.maintenance.TableMaintenance;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -31,7 +33,7 @@ final class IcebergTableStore implements TableStore {
     private final TableClient client;
     private final SharedResources resources;
     private final BlockingCalls calls;
-    private final StagedFileVerifier verifier;
+    private final EpochVerifier verifier;
     private final DeadLetterPublisher deadLetters;
     private final TableMaintenance maintenance;
 
@@ -39,7 +41,7 @@ final class IcebergTableStore implements TableStore {
         this.resources = resources;
         this.calls = calls;
         client = new TableClient(catalog, resources.storage(), table);
-        verifier = new StagedFileVerifier(resources.storage(), calls);
+        verifier = new EpochVerifier(resources.storage(), calls);
         deadLetters = new DeadLetterPublisher(
                 catalog,
                 client,
@@ -89,30 +91,46 @@ final class IcebergTableStore implements TableStore {
 
     @Override
     public void close() {
+        verifier.close();
         maintenance.close();
         deadLetters.close();
     }
 
     private BuildResult buildOnTable(LoadedTable base, CommitBatch batch) {
         if (batch instanceof CommitBatch.Epochs epochs) {
-            Optional<BuildResult> obstacle = epochs.jobs().stream()
-                    .flatMap(job -> EpochAppender.findObstacle(base, job).stream()
-                            .<BuildResult>map(reason -> new BuildResult.Uncommittable(job.job(), reason)))
-                    .findFirst()
-                    .or(() -> verifier.findMissingFile(base, epochs.jobs()));
-            if (obstacle.isPresent()) {
-                return obstacle.get();
-            }
+            return buildEpochs(base, epochs.jobs());
         }
         RequestBuilder request = client.startRequest(base);
-        if (batch instanceof CommitBatch.Epochs epochs) {
-            maintenance.chainRewrites(request);
-            EpochAppender.appendEpochs(request, epochs.jobs());
-        } else if (batch instanceof CommitBatch.Fence fence) {
+        if (batch instanceof CommitBatch.Fence fence) {
             EpochAppender.appendFence(request, fence.newJobUuids());
         } else {
             maintenance.addOwnSnapshot(request);
         }
+        return finishRequest(request);
+    }
+
+    private BuildResult buildEpochs(LoadedTable base, List<JobEpochs> jobs) {
+        for (JobEpochs job : jobs) {
+            Optional<String> reason = EpochAppender.findObstacle(base, job);
+            if (reason.isPresent()) {
+                return new BuildResult.Uncommittable(job.job(), reason.get());
+            }
+        }
+        List<EpochVerifier.Result> results = verifier.awaitResults(base, jobs);
+        for (EpochVerifier.Result result : results) {
+            if (result.missingFile().isPresent()) {
+                return new BuildResult.MissingFile(
+                        result.job().job(), result.missingFile().get());
+            }
+        }
+        RequestBuilder request = client.startRequest(base);
+        maintenance.chainRewrites(request);
+        EpochAppender.appendEpochs(
+                request, results.stream().map(EpochVerifier.Result::job).toList());
+        return finishRequest(request);
+    }
+
+    private BuildResult finishRequest(RequestBuilder request) {
         if (request.getSnapshotCount() == 0) {
             return new BuildResult.NothingToCommit();
         }

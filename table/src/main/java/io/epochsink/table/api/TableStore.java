@@ -8,7 +8,10 @@ public interface TableStore extends AutoCloseable {
     /** Reads the table from the catalog. The view includes every commit that was applied before this call. */
     CompletableFuture<TableView> loadTable();
 
-    /** Writes the metadata files of a request that can be applied only while {@code main} is where it is in base. */
+    /**
+     * Writes the metadata files of a request that can be applied only while {@code main} is where it is in base. Jobs
+     * whose files are still being checked are left out, unless that would be all of them.
+     */
     CompletableFuture<BuildResult> buildRequest(TableView base, CommitBatch batch);
 
     /** Sends one catalog call. A request may be sent several times, also concurrently. The future never fails. */

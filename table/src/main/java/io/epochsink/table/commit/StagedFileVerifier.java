@@ -7,8 +7,6 @@ import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
-import io.epochsink.table.api.BuildResult;
-import io.epochsink.table.api.CommitBatch.JobEpochs;
 import io.epochsink.table.format.Manifests;
 import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.v1.LedgerEntry;
@@ -21,7 +19,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.exceptions.NotFoundException;
 
@@ -33,8 +30,7 @@ public final class StagedFileVerifier {
     /** How long an uncommitted file is assumed to exist without a check. */
     public static final Duration MAX_UNVERIFIED_AGE = Duration.ofSeconds(30);
 
-    private static final int FILE_PARALLELISM = 48;
-    private static final int JOB_PARALLELISM = 8;
+    private static final int PARALLELISM = 48;
 
     private final ObjectStorage storage;
     private final Executor executor;
@@ -51,22 +47,8 @@ public final class StagedFileVerifier {
         return Math.abs(System.currentTimeMillis() - closedAtUnixMillis) < MAX_UNVERIFIED_AGE.toMillis();
     }
 
-    /** Returns a job that needs a file which does not exist. After an outage, every job of a table needs the check. */
-    public Optional<BuildResult.MissingFile> findMissingFile(LoadedTable base, List<JobEpochs> jobs) {
-        List<JobEpochs> oldJobs = jobs.stream()
-                .filter(job -> !job.epochs().stream().allMatch(epoch -> isRecent(epoch.getClosedAtUnixMs())))
-                .toList();
-        return findInParallel(
-                oldJobs,
-                JOB_PARALLELISM,
-                job -> job.epochs().stream()
-                        .flatMap(epoch -> findMissingFile(base, epoch).stream())
-                        .findFirst()
-                        .map(location -> new BuildResult.MissingFile(job.job(), location)));
-    }
-
     /** Returns the location of a file that {@code epoch} needs and that does not exist. */
-    private Optional<String> findMissingFile(LoadedTable base, PreparedEpoch epoch) {
+    Optional<String> findMissingFile(LoadedTable base, PreparedEpoch epoch) {
         if (isRecent(epoch.getClosedAtUnixMs())) {
             return Optional.empty();
         }
@@ -94,28 +76,22 @@ public final class StagedFileVerifier {
         } catch (NotFoundException e) {
             return Optional.of(manifest.getLocation());
         }
-        Optional<String> missing = findInParallel(
-                locations,
-                FILE_PARALLELISM,
-                location -> storage.getObjectSize(location).isEmpty() ? Optional.of(location) : Optional.empty());
+        List<CompletableFuture<Optional<String>>> checks =
+                Lists.partition(locations, locations.size() / PARALLELISM + 1).stream()
+                        .map(part -> CompletableFuture.supplyAsync(
+                                () -> part.stream()
+                                        .filter(location ->
+                                                storage.getObjectSize(location).isEmpty())
+                                        .findFirst(),
+                                executor))
+                        .toList();
+        Optional<String> missing = checks.stream()
+                .map(CompletableFuture::join)
+                .flatMap(Optional::stream)
+                .findFirst();
         if (missing.isEmpty()) {
             verifiedManifests.put(manifest.getLocation(), true);
         }
         return missing;
-    }
-
-    /** Returns the first result of {@code check}, in the order of {@code inputs}. */
-    private <T, R> Optional<R> findInParallel(List<T> inputs, int parallelism, Function<T, Optional<R>> check) {
-        List<CompletableFuture<Optional<R>>> parts = Lists.partition(inputs, inputs.size() / parallelism + 1).stream()
-                .map(part -> CompletableFuture.supplyAsync(
-                        () -> part.stream()
-                                .flatMap(input -> check.apply(input).stream())
-                                .findFirst(),
-                        executor))
-                .toList();
-        return parts.stream()
-                .map(CompletableFuture::join)
-                .flatMap(Optional::stream)
-                .findFirst();
     }
 }

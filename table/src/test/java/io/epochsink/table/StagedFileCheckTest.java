@@ -1,0 +1,77 @@
+package io.epochsink.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochsink.table.api.BuildResult;
+import io.epochsink.table.api.CommitBatch;
+import io.epochsink.table.api.CommitBatch.JobEpochs;
+import io.epochsink.tablesim.api.Fault;
+import io.epochsink.tablesim.api.Target;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The check of old epochs' files, on a table that two jobs share. */
+class StagedFileCheckTest extends SimulatedTableTest {
+    private TestJob stalledJob;
+    private TestJob otherJob;
+
+    @BeforeEach
+    void startJobs() {
+        stalledJob = startJob();
+        otherJob = fixture.startJob(committer, TestJob.createSpec("other"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void jobIsCommittedWhileTheCheckOfAnotherHangs(boolean isOtherEpochOld) throws Exception {
+        JobEpochs stalled = prepareOldEpoch(stalledJob);
+        JobEpochs other = isOtherEpochOld ? prepareOldEpoch(otherJob) : otherJob.toJobEpochs(otherJob.prepareEpoch());
+        try (var hold = fixture.simulator.addFault(Fault.hold(Target.HEAD).forSubstring(stalled.jobUuid()))) {
+            committer.commitBatch(createBatch(stalled, other));
+
+            hold.waitUntilTriggered(1, TableFixture.TIMEOUT);
+            assertThat(fixture.readIds()).containsExactlyInAnyOrderElementsOf(otherJob.ids);
+        }
+
+        committer.commitBatch(createBatch(stalled));
+
+        assertTableHolds(stalledJob, otherJob.ids.toArray(Long[]::new));
+    }
+
+    @Test
+    void rebuiltRequestDoesNotRepeatTheCheck() {
+        CommitBatch batch = createBatch(prepareOldEpoch(stalledJob));
+        committer.buildRequest(batch);
+        fixture.simulator.addFault(Fault.error(Target.HEAD, 403));
+
+        committer.commitBatch(batch);
+
+        assertThat(fixture.readIds()).containsExactlyInAnyOrderElementsOf(stalledJob.ids);
+    }
+
+    @Test
+    void failedCheckCommitsNothingAndIsRepeated() {
+        CommitBatch batch = createBatch(prepareOldEpoch(stalledJob));
+        String removed = stalledJob.getLastStagedLocations().get(0);
+        fixture.storage.deleteObjects(List.of(removed));
+        fixture.simulator.addFault(Fault.error(Target.HEAD, 403));
+        assertThatThrownBy(() -> committer.buildResult(batch)).hasMessageContaining(removed);
+
+        fixture.simulator.clearFaults();
+
+        assertThat(committer.buildResult(batch)).isEqualTo(new BuildResult.MissingFile(stalledJob.getName(), removed));
+    }
+
+    private static JobEpochs prepareOldEpoch(TestJob job) {
+        return job.toJobEpochs(
+                job.prepareEpoch().toBuilder().setClosedAtUnixMs(0).build());
+    }
+
+    private static CommitBatch createBatch(JobEpochs... jobs) {
+        return new CommitBatch.Epochs(List.of(jobs));
+    }
+}

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * prepared before it. Members are chosen last, so that every writer that joins during that commit is considered.
  */
 final class Alignment implements Phase {
+    private static final int MINORITY_QUIET_PERIOD_FACTOR = 4;
+
     private record Decision(List<WriterSession> members, SliceAssigner.Assignment assignment) {}
 
     private final JobContext context;
@@ -126,7 +128,7 @@ final class Alignment implements Phase {
         JobSettings settings = context.environment.settings();
         if (joined.size() < context.job.getSpec().getMinWriterCount()
                 || !(hasEveryExpectedWriterJoined(joined.size())
-                        || context.alarm.checkTimeout(lastJoinNanos, settings.joinQuietPeriod())
+                        || context.alarm.checkTimeout(lastJoinNanos, getQuietPeriod(joined.size()))
                         || context.alarm.checkTimeout(firstJoinNanos, settings.maxJoinPeriod()))) {
             return null;
         }
@@ -134,6 +136,17 @@ final class Alignment implements Phase {
         List<String> writerIds =
                 members.stream().map(session -> session.writerId).toList();
         return new Decision(members, SliceAssigner.assignSlices(context.job, writerIds));
+    }
+
+    /**
+     * If most Joins are missing, the likely cause is this node, which is overloaded or has just started. A round without
+     * them would move most slices to a few writers, and the next would move them back.
+     */
+    private Duration getQuietPeriod(int joinedCount) {
+        Duration quietPeriod = context.environment.settings().joinQuietPeriod();
+        int expectedCount =
+                Math.min(context.job.getMembersCount(), context.job.getSpec().getWriterCount());
+        return 2 * joinedCount < expectedCount ? quietPeriod.multipliedBy(MINORITY_QUIET_PERIOD_FACTOR) : quietPeriod;
     }
 
     private boolean hasEveryExpectedWriterJoined(int joinedCount) {

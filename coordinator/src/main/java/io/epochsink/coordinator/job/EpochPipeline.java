@@ -201,6 +201,7 @@ final class EpochPipeline {
         PendingEpoch epoch = new PendingEpoch(
                 context.loop, getClosedEpoch() + 1, context.schedule.getDueNanos(), alignedJob.getMembersCount());
         context.schedule.recordClose();
+        context.lagDetector.recordClose();
         unsavedEpochs.addLast(epoch);
         progress.setClosedEpoch(epoch.number).setScheduledCloseUnixMs(epoch.getScheduledCloseUnixMillis());
         return true;

@@ -7,7 +7,7 @@ import java.time.Duration;
  *
  * @param joinQuietPeriod how long after the latest Join a round proceeds without writers that it expected
  * @param maxJoinPeriod how long after its first Join a round proceeds even though Joins keep arriving
- * @param reportTimeout how long after an epoch's close a member that lags behind the others is excluded
+ * @param reportTimeout how long after the others' last report a member is excluded, if the job has no backlog
  */
 public record JobSettings(Duration joinQuietPeriod, Duration maxJoinPeriod, Duration reportTimeout) {
     public static final JobSettings DEFAULTS =

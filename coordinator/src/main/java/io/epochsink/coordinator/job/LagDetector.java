@@ -1,5 +1,6 @@
 package io.epochsink.coordinator.job;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.List;
 
@@ -7,35 +8,64 @@ import java.util.List;
  * Decides what to do about an epoch whose reports do not arrive, although the members' streams are alive.
  *
  * <p>Members are to blame only if others could stage their files. Otherwise the object store may be down, or all
- * writers overloaded, and taking writers away would make that worse.
+ * writers overloaded, and taking writers away would make that worse. Nor are they to blame while reports keep arriving,
+ * or while they stage a backlog: an exclusion discards the epoch and adds to the others' load, so a job that is catching
+ * up would lose writers in every round (journal/fleet.md).
  */
 final class LagDetector {
-    private static final int MAX_TIMEOUT_DOUBLINGS = 4;
     /** How much longer an epoch is given when nothing shows that its missing members are at fault. */
     private static final int UNEXPLAINED_TIMEOUT_FACTOR = 4;
 
+    /** Writers limit the bytes of an epoch, so a larger backlog does not make one epoch take longer. */
+    private static final Duration MAX_BACKLOG_ALLOWANCE = Duration.ofMinutes(1);
+
+    /** A new coordinator does not know for how long the job has been stalled. */
+    private static final Duration INITIAL_BACKLOG_ALLOWANCE = Duration.ofSeconds(12);
+
     private final JobContext context;
+
     /**
-     * Rises with each round that a timeout ends. An exclusion discards the epoch and adds to the others' load, so with
-     * a fixed timeout a job that is staging a backlog would exclude some of its writers in every round.
+     * Extends both timeouts. It grows by the time for which the job completed no epoch, and halves with each epoch that
+     * empties the writers' logs. The staging time of a complete epoch is not added, so a slow writer cannot sustain it.
      */
-    private int timeoutDoublingCount;
+    private Duration backlogAllowance = INITIAL_BACKLOG_ALLOWANCE;
+
+    /** The latest close or accepted report. */
+    private long lastProgressNanos;
+
+    /** The latest close or completion of an epoch; {@link #backlogAllowance} accounts for the time before it. */
+    private long accountedNanos;
 
     LagDetector(JobContext context) {
         this.context = context;
+        accountedNanos = context.loop.getNanoTime();
     }
 
-    boolean hasTimedOut(PendingEpoch epoch) {
-        return context.alarm.checkTimeout(epoch.closedNanos, getReportTimeout());
-    }
-
-    /** Takes back one doubling for each epoch that met the configured timeout. */
-    void recordCompletion(PendingEpoch epoch) {
-        Duration stagingTime = context.loop.getElapsed(epoch.closedNanos);
-        if (timeoutDoublingCount > 0
-                && stagingTime.compareTo(context.environment.settings().reportTimeout()) < 0) {
-            timeoutDoublingCount--;
+    void recordClose() {
+        Duration delay = context.loop
+                .getElapsed(accountedNanos)
+                .minusMillis(context.job.getSpec().getEpochIntervalMs());
+        if (!delay.isNegative()) {
+            backlogAllowance = Comparators.min(backlogAllowance.plus(delay), MAX_BACKLOG_ALLOWANCE);
         }
+        accountedNanos = context.loop.getNanoTime();
+        lastProgressNanos = accountedNanos;
+    }
+
+    /** Called after a report has been added to {@code epoch}. */
+    void recordReport(PendingEpoch epoch) {
+        lastProgressNanos = context.loop.getNanoTime();
+        if (epoch.isComplete()) {
+            accountedNanos = lastProgressNanos;
+            if (!epoch.hasBacklog()) {
+                backlogAllowance = backlogAllowance.dividedBy(2);
+            }
+        }
+    }
+
+    /** Returns whether the incomplete epoch has received no report for the timeout. */
+    boolean hasTimedOut() {
+        return context.alarm.checkTimeout(lastProgressNanos, getTimeout(1));
     }
 
     /** For an epoch that has timed out, returns whether to open a round, and excludes the members at fault. */
@@ -44,12 +74,9 @@ final class LagDetector {
                 >= context.job.getSpec().getMinWriterCount();
         boolean isMinority = 2 * missing.size() <= memberCount;
         boolean isExplained = replaceable && isMinority && epoch.countStagingMembers() >= missing.size();
-        if (!isExplained
-                && !context.alarm.checkTimeout(
-                        epoch.closedNanos, getReportTimeout().multipliedBy(UNEXPLAINED_TIMEOUT_FACTOR))) {
+        if (!isExplained && !context.alarm.checkTimeout(epoch.closedNanos, getTimeout(UNEXPLAINED_TIMEOUT_FACTOR))) {
             return false;
         }
-        timeoutDoublingCount = Math.min(timeoutDoublingCount + 1, MAX_TIMEOUT_DOUBLINGS);
         // The other members may be idle or too few to be evidence, so trying other writers is the only test left.
         if (replaceable && (isMinority || epoch.countStagingMembers() > 0 || hasFullStandbySet(memberCount))) {
             missing.forEach(member -> context.exclusions.recordLag(member.session.writerId));
@@ -61,7 +88,11 @@ final class LagDetector {
         return context.sessions.getAll().size() >= 2 * memberCount;
     }
 
-    private Duration getReportTimeout() {
-        return context.environment.settings().reportTimeout().multipliedBy(1L << timeoutDoublingCount);
+    private Duration getTimeout(int factor) {
+        return context.environment
+                .settings()
+                .reportTimeout()
+                .multipliedBy(factor)
+                .plus(backlogAllowance);
     }
 }

@@ -87,8 +87,8 @@ final class RunningRound implements Phase {
         }
         member.acceptReport(report);
         epoch.addReport(member, report);
+        context.lagDetector.recordReport(epoch);
         if (epoch.isComplete()) {
-            context.lagDetector.recordCompletion(epoch);
             context.alarm.wakeNow();
         }
     }
@@ -126,7 +126,7 @@ final class RunningRound implements Phase {
         }
         pipeline.announceProgress();
         PendingEpoch incomplete = pipeline.findIncompleteEpoch();
-        if (incomplete != null && context.lagDetector.hasTimedOut(incomplete)) {
+        if (incomplete != null && context.lagDetector.hasTimedOut()) {
             List<Member> missing = listMissingMembers(incomplete);
             if (context.lagDetector.shouldEndRound(incomplete, missing, membersByWriterId.size())) {
                 return new OpenNewRound("epoch " + incomplete.number + " lacks reports from " + joinWriterIds(missing));

@@ -185,6 +185,63 @@ class WriterFailureTest {
     }
 
     @Test
+    void writerThatIsSlowWithTheBacklogOfAnOutageIsExcludedOnlyIfItStaysSlow() {
+        cluster.recordsPerSecond = 200;
+        cluster.run(scenario -> {
+            String slow = scenario.world.writers.get(0).name;
+            long round = scenario.getJob().getRound().getNumber();
+            scenario.getTable().setHolding(true);
+            scenario.runSeconds(60);
+            scenario.world.network.block(slow, Network.STORE);
+            scenario.getTable().setHolding(false);
+            scenario.getTable().releaseHeldCalls();
+            scenario.runSeconds(30);
+            scenario.world.network.unblock(slow, Network.STORE);
+            scenario.waitForSavedEpochs(10);
+            assertThat(scenario.getJob().getRound().getNumber()).isEqualTo(round);
+
+            scenario.world.network.block(slow, Network.STORE);
+            scenario.runSeconds(10);
+            assertThat(scenario.getJob().getMembersList()).hasSize(4).noneMatch(member -> member.startsWith(slow));
+            scenario.world.network.unblock(slow, Network.STORE);
+        });
+    }
+
+    @Test
+    void noWriterIsExcludedWhileReportsKeepArriving() {
+        cluster.processCount = 5;
+        cluster.recordsPerSecond = 200;
+        cluster.run(scenario -> {
+            scenario.waitForSavedEpochs(10);
+            long round = scenario.getJob().getRound().getNumber();
+            scenario.world.writers.forEach(machine -> scenario.world.network.block(machine.name, Network.STORE));
+            for (WriterMachine machine : scenario.world.writers) {
+                scenario.runSeconds(3);
+                scenario.world.network.unblock(machine.name, Network.STORE);
+            }
+            scenario.waitForSavedEpochs(3);
+            assertThat(scenario.getJob().getRound().getNumber()).isEqualTo(round);
+        });
+    }
+
+    @Test
+    void roundWaitsLongerWhileMostJoinsAreMissing() {
+        cluster.run(scenario -> {
+            String owner = scenario.getOwner().name;
+            List<WriterMachine> delayed = scenario.world.writers.subList(1, 3);
+            long round = scenario.getJob().getRound().getNumber();
+            scenario.waitUntil(() -> scenario.getJob().getPreparedCount() == 0);
+            delayed.forEach(machine -> scenario.world.network.block(machine.name, owner));
+            scenario.rescale(5);
+            scenario.runSeconds(1);
+            delayed.forEach(machine -> scenario.world.network.unblock(machine.name, owner));
+            scenario.waitForSavedEpochs(3);
+            assertThat(scenario.getJob().getRound().getNumber()).isEqualTo(round + 1);
+            assertThat(scenario.getJob().getMembersList()).hasSize(5);
+        });
+    }
+
+    @Test
     void storeOutageExcludesNoWriter() {
         cluster.recordsPerSecond = 200;
         Simulation.Result result = cluster.run(scenario -> {

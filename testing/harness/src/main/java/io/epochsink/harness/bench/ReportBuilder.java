@@ -21,6 +21,7 @@ import io.epochsink.harness.scenario.Scenario;
 import io.epochsink.harness.util.WallClock;
 import io.epochsink.tablesim.api.Latency;
 import io.epochsink.tablesim.api.StoreMode;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -40,12 +42,17 @@ public final class ReportBuilder {
     private final Figures figures;
 
     public ReportBuilder(RunPlan plan, Recording recording) {
+        this(plan, recording, file -> 0);
+    }
+
+    /** {@code getClockOffsetMicros} says how far the clock of a writer's history file was ahead of the catalog's. */
+    public ReportBuilder(RunPlan plan, Recording recording, ToLongFunction<Path> getClockOffsetMicros) {
         this.plan = plan;
         this.scenario = plan.scenario();
         this.recording = recording;
         this.history = RunHistory.joinHistories(
                 plan.createJobLoads(),
-                WriterHistoryFiles.readEvents(recording.writerHistoryFiles()),
+                WriterHistoryFiles.readEvents(recording.writerHistoryFiles(), getClockOffsetMicros),
                 recording.calls(),
                 recording.observations());
         this.figures = new Figures(

@@ -1,10 +1,11 @@
 package io.epochsink.harness.cluster;
 
 import io.epochsink.harness.cluster.ClusterOptions.Placement;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /** Divides the writers of jobs evenly among processes. */
 public final class WriterPlacement {
@@ -13,23 +14,33 @@ public final class WriterPlacement {
     /** Returns the "--job NAME=COUNT" arguments of each process. There are no more processes than writers. */
     public static List<List<String>> computeJobArguments(
             Map<String, Integer> hostedWriters, int maxProcessCount, Placement placement) {
-        long writerCount =
-                hostedWriters.values().stream().mapToLong(count -> count).sum();
-        int processCount = (int) Math.min(maxProcessCount, writerCount);
-        List<Map<String, Integer>> processes = new ArrayList<>();
-        while (processes.size() < processCount) {
-            processes.add(new TreeMap<>());
-        }
+        return computeJobArguments(hostedWriters, job -> 1, maxProcessCount, placement);
+    }
+
+    /** Packed processes get equal sums of {@code getWriterCost}, which maps a job's name to a positive number. */
+    public static List<List<String>> computeJobArguments(
+            Map<String, Integer> hostedWriters,
+            ToLongFunction<String> getWriterCost,
+            int maxProcessCount,
+            Placement placement) {
+        long totalCost = hostedWriters.entrySet().stream()
+                .mapToLong(job -> job.getValue() * getWriterCost.applyAsLong(job.getKey()))
+                .sum();
+        SortedMap<Long, Map<String, Integer>> processes = new TreeMap<>();
         long writerIndex = 0;
+        long placedCost = 0;
         for (Map.Entry<String, Integer> job : new TreeMap<>(hostedWriters).entrySet()) {
             for (int index = 0; index < job.getValue(); index++, writerIndex++) {
                 long processIndex = placement == Placement.SPREAD
-                        ? writerIndex % processCount
-                        : writerIndex * processCount / writerCount;
-                processes.get((int) processIndex).merge(job.getKey(), 1, Integer::sum);
+                        ? writerIndex % maxProcessCount
+                        : placedCost * maxProcessCount / totalCost;
+                processes
+                        .computeIfAbsent(processIndex, unused -> new TreeMap<>())
+                        .merge(job.getKey(), 1, Integer::sum);
+                placedCost += getWriterCost.applyAsLong(job.getKey());
             }
         }
-        return processes.stream()
+        return processes.values().stream()
                 .map(counts -> counts.entrySet().stream()
                         .flatMap(job -> List.of("--job", job.getKey() + "=" + job.getValue()).stream())
                         .toList())

@@ -10,10 +10,12 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /** Reads the files that writer processes write with --history-file. */
 public final class WriterHistoryFiles {
     private final Path file;
+    private final long clockOffsetMicros;
     private final Map<String, List<WriterEvent>> eventsByJob = new HashMap<>();
     private final Interner<Writer> writers = Interners.newStrongInterner();
     private int startCount;
@@ -38,16 +40,24 @@ public final class WriterHistoryFiles {
             long[] startOffsets,
             long[] endOffsets) {}
 
-    private WriterHistoryFiles(Path file) {
+    private WriterHistoryFiles(Path file, long clockOffsetMicros) {
+        this.clockOffsetMicros = clockOffsetMicros;
         this.file = file;
         this.process = file.getFileName().toString();
     }
 
     /** Returns the events of each job, in order of time. */
     public static Map<String, List<WriterEvent>> readEvents(List<Path> files) {
+        return readEvents(files, file -> 0);
+    }
+
+    /** {@code getClockOffsetMicros} says how far the clock that wrote a file was ahead of the catalog's. */
+    public static Map<String, List<WriterEvent>> readEvents(
+            List<Path> files, ToLongFunction<Path> getClockOffsetMicros) {
         Map<String, List<WriterEvent>> merged = new HashMap<>();
-        for (var events :
-                files.parallelStream().map(WriterHistoryFiles::readFile).toList()) {
+        for (var events : files.parallelStream()
+                .map(file -> readFile(file, getClockOffsetMicros.applyAsLong(file)))
+                .toList()) {
             events.forEach((job, jobEvents) ->
                     merged.computeIfAbsent(job, unused -> new ArrayList<>()).addAll(jobEvents));
         }
@@ -56,23 +66,24 @@ public final class WriterHistoryFiles {
         return merged;
     }
 
-    private static Map<String, List<WriterEvent>> readFile(Path file) {
-        var reader = new WriterHistoryFiles(file);
+    private static Map<String, List<WriterEvent>> readFile(Path file, long clockOffsetMicros) {
+        var reader = new WriterHistoryFiles(file, clockOffsetMicros);
         Json.readLines(file, Line.class, reader::addLine);
         return reader.eventsByJob;
     }
 
     private void addLine(Line line) {
+        long timeMicros = line.timeUs() - clockOffsetMicros;
         switch (line.type()) {
             case "start" -> process = file.getFileName() + ", start " + ++startCount;
-            case "join" -> addEvent(line, new WriterEvent.Join(getWriter(line), line.timeUs(), line.sequence()));
-            case "refusal" -> addEvent(line, new WriterEvent.Refusal(getWriter(line), line.timeUs(), line.code()));
+            case "join" -> addEvent(line, new WriterEvent.Join(getWriter(line), timeMicros, line.sequence()));
+            case "refusal" -> addEvent(line, new WriterEvent.Refusal(getWriter(line), timeMicros, line.code()));
             case "align" ->
                 addEvent(
                         line,
                         new WriterEvent.Align(
                                 getWriter(line),
-                                line.timeUs(),
+                                timeMicros,
                                 line.round(),
                                 line.sequence(),
                                 line.resumeEpoch(),
@@ -83,7 +94,7 @@ public final class WriterHistoryFiles {
                         line,
                         new WriterEvent.Report(
                                 getWriter(line),
-                                line.timeUs(),
+                                timeMicros,
                                 line.round().intern(),
                                 line.epoch(),
                                 line.scheduledCloseMs(),
@@ -96,15 +107,14 @@ public final class WriterHistoryFiles {
                         line,
                         new WriterEvent.Saved(
                                 getWriter(line),
-                                line.timeUs(),
+                                timeMicros,
                                 line.round().intern(),
                                 line.epoch(),
                                 line.slices(),
                                 line.endOffsets()));
             case "group_offsets" ->
                 addEvent(
-                        line,
-                        new WriterEvent.GroupOffsets(getWriter(line), line.timeUs(), line.slices(), line.offsets()));
+                        line, new WriterEvent.GroupOffsets(getWriter(line), timeMicros, line.slices(), line.offsets()));
             default -> {} // No check uses the other types.
         }
     }

@@ -21,8 +21,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,9 +48,18 @@ public final class RecordCommand implements Callable<Integer> {
     @Option(names = "--output", required = true, paramLabel = "FILE", description = "Receives the record.")
     private Path outputFile;
 
-    /** The output. {@code stuckJobs} had not saved all their events at {@code endMicros}. */
+    /**
+     * The output.
+     *
+     * @param deadLetterSnapshots by the name of the main table
+     * @param stuckJobs had not saved all their events at {@code endMicros}
+     */
     record CatalogRecord(
-            List<RecordedSnapshot> snapshots, List<CommitCall> calls, List<Violation> stuckJobs, long endMicros) {}
+            List<RecordedSnapshot> snapshots,
+            Map<String, RecordedSnapshot> deadLetterSnapshots,
+            List<CommitCall> calls,
+            List<Violation> stuckJobs,
+            long endMicros) {}
 
     @Override
     public Integer call() throws IOException {
@@ -68,16 +79,29 @@ public final class RecordCommand implements Callable<Integer> {
                     .toList();
             List<RecordedSnapshot> snapshots = new ArrayList<>();
             boolean isLastPoll;
+            long endMicros;
             do {
                 isLastPoll = stuckJobs.isDone();
                 WallClock.sleepFor(SnapshotRecorder.POLL_INTERVAL);
+                // Before the poll, so that every commit up to the end is in a recorded snapshot.
+                endMicros = WallClock.getMicros();
                 recorders.forEach(recorder -> snapshots.addAll(recorder.pollSnapshots()));
             } while (!isLastPoll);
-            long endMicros = WallClock.getMicros();
-            List<CommitCall> calls = simulator.getHistory(0).stream()
-                    .map(CommitCall::fromSimulator)
-                    .toList();
-            Json.writeFile(outputFile, new CatalogRecord(snapshots, calls, stuckJobs.join(), endMicros));
+            Map<String, RecordedSnapshot> deadLetterSnapshots = new TreeMap<>();
+            for (String table : plan.getTables()) {
+                SnapshotRecorder.findDeadLetterSnapshot(access, table)
+                        .ifPresent(snapshot -> deadLetterSnapshots.put(table, snapshot));
+            }
+            List<CommitCall> calls = HistoryCut.removeLaterCommits(
+                    simulator.getHistory(0).stream()
+                            .map(CommitCall::fromSimulator)
+                            .toList(),
+                    snapshots.stream()
+                            .map(snapshot -> snapshot.parseSnapshot().snapshotId())
+                            .collect(Collectors.toSet()),
+                    endMicros);
+            Json.writeFile(
+                    outputFile, new CatalogRecord(snapshots, deadLetterSnapshots, calls, stuckJobs.join(), endMicros));
             System.out.printf(
                     "%d snapshots, %d stuck jobs%n",
                     snapshots.size(), stuckJobs.join().size());

@@ -1,5 +1,7 @@
 package io.epochsink.harness.part;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Preconditions;
 import io.epochsink.harness.bench.Recording;
 import io.epochsink.harness.bench.ReportBuilder;
 import io.epochsink.harness.history.InjectedFault;
@@ -13,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -57,11 +60,19 @@ public final class ReportCommand implements Callable<Integer> {
     private @Nullable Path faultFile;
 
     @Option(
+            names = "--clock-offsets",
+            paramLabel = "FILE",
+            description = "A JSON object with, for the name of each history file, the microseconds by which its"
+                    + " machine's clock was ahead of the catalog's.")
+    private @Nullable Path clockOffsetFile;
+
+    @Option(
             names = "--max-clock-skew",
             defaultValue = "0s",
             converter = DurationFormat.class,
             paramLabel = "DURATION",
-            description = "Between the machines; the checks of order allow for it (default: ${DEFAULT-VALUE}).")
+            description =
+                    "Between the machines, after --clock-offsets; the checks of order allow for it (default: ${DEFAULT-VALUE}).")
     private Duration maxClockSkew;
 
     @Option(names = "--report", paramLabel = "FILE", description = "Receives the JSON report.")
@@ -84,9 +95,22 @@ public final class ReportCommand implements Callable<Integer> {
                 /* coordinatorGcLogs= */ List.of(),
                 record.stuckJobs(),
                 record.endMicros());
-        return new ReportBuilder(planOption.readPlan(), recording)
+        return new ReportBuilder(planOption.readPlan(), recording, readClockOffsets())
                 .buildReport(maxClockSkew)
                 .publishReport(reportFile);
+    }
+
+    private ToLongFunction<Path> readClockOffsets() {
+        if (clockOffsetFile == null) {
+            return file -> 0;
+        }
+        JsonNode offsets = Json.readFile(clockOffsetFile, JsonNode.class);
+        return file -> {
+            JsonNode offset = offsets.path(file.getFileName().toString());
+            Preconditions.checkArgument(
+                    offset.isIntegralNumber(), "--clock-offsets has no integer for %s", file.getFileName());
+            return offset.longValue();
+        };
     }
 
     private static <T> List<T> readAll(Path file, Class<T> type) {

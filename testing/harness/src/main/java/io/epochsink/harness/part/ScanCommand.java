@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -53,20 +54,21 @@ public final class ScanCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         RunPlan plan = planOption.readPlan();
-        List<RecordedSnapshot> allSnapshots =
-                Json.readFile(recordFile, RecordCommand.CatalogRecord.class).snapshots();
+        RecordCommand.CatalogRecord record = Json.readFile(recordFile, RecordCommand.CatalogRecord.class);
         List<Observation> observations = new ArrayList<>();
         try (var access = new TableAccess(catalogOptions.loadProperties(), threadCount)) {
             for (String table : plan.getTables()) {
                 var reader = new TableReader(access, table, plan.createAllLoads(), new Shard(shardIndex, shardCount));
-                List<RecordedSnapshot> snapshots = allSnapshots.stream()
+                List<RecordedSnapshot> snapshots = record.snapshots().stream()
                         .filter(snapshot -> snapshot.table().equals(table))
                         .toList();
                 if (!finalOnly) {
                     snapshots.forEach(snapshot -> observations.add(reader.scanNextSnapshot(snapshot)));
                 }
                 if (!snapshots.isEmpty()) {
-                    observations.addAll(reader.scanFinalState(snapshots.get(snapshots.size() - 1)));
+                    observations.addAll(reader.scanFinalState(
+                            snapshots.get(snapshots.size() - 1),
+                            Optional.ofNullable(record.deadLetterSnapshots().get(table))));
                 }
             }
         }

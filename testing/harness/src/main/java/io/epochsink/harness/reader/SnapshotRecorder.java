@@ -1,13 +1,16 @@
 package io.epochsink.harness.reader;
 
 import io.epochsink.harness.util.WallClock;
+import io.epochsink.storage.DeadLetterTable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 
@@ -34,6 +37,15 @@ public final class SnapshotRecorder {
     public SnapshotRecorder(TableAccess access, String table) {
         this.access = access;
         this.table = table;
+    }
+
+    /** Returns the current snapshot of the dead-letter table of {@code table}, if there is one. */
+    public static Optional<RecordedSnapshot> findDeadLetterSnapshot(TableAccess access, String table) {
+        String name = DeadLetterTable.getTableName(table);
+        return access.findTable(name)
+                .map(Table::currentSnapshot)
+                .map(snapshot ->
+                        new RecordedSnapshot(name, WallClock.getMicros(), SnapshotParser.toJson(snapshot, false), 0));
     }
 
     /** Returns the snapshots that were added since the last call, oldest first. */

@@ -5,9 +5,9 @@ import io.epochsink.harness.history.Observation.Kind;
 import io.epochsink.harness.load.JobLoad;
 import io.epochsink.harness.reader.SnapshotRecorder.RecordedSnapshot;
 import io.epochsink.harness.reader.SnapshotScanner.Shard;
-import io.epochsink.storage.DeadLetterTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.apache.iceberg.Table;
 
 /** The scans of one shard of one existing table. */
@@ -40,14 +40,19 @@ public final class TableReader {
         return createScanner(table, Kind.SLOW_SCAN).scanSnapshot(snapshot.parseSnapshot());
     }
 
-    /** Reads every file of the run's last snapshot, and of the dead-letter table. */
+    /** Reads every file of the run's last snapshot, and of the dead-letter table's current one. */
     public List<Observation> scanFinalState(RecordedSnapshot lastSnapshot) {
+        return scanFinalState(lastSnapshot, SnapshotRecorder.findDeadLetterSnapshot(access, tableName));
+    }
+
+    /** All shards must read the same {@code deadLetterSnapshot}, although that table may still be compacted. */
+    public List<Observation> scanFinalState(
+            RecordedSnapshot lastSnapshot, Optional<RecordedSnapshot> deadLetterSnapshot) {
         List<Observation> observations = new ArrayList<>();
         observations.add(createScanner(table, Kind.FINAL_SCAN).scanSnapshot(lastSnapshot.parseSnapshot()));
-        access.findTable(DeadLetterTable.getTableName(tableName))
-                .filter(deadLetters -> deadLetters.currentSnapshot() != null)
-                .ifPresent(deadLetters -> observations.add(
-                        createScanner(deadLetters, Kind.DEAD_LETTERS).scanSnapshot(deadLetters.currentSnapshot())));
+        deadLetterSnapshot.ifPresent(
+                snapshot -> observations.add(createScanner(access.loadTable(snapshot.table()), Kind.DEAD_LETTERS)
+                        .scanSnapshot(snapshot.parseSnapshot())));
         return observations;
     }
 

@@ -25,4 +25,15 @@ class WriterHistoryFilesTest {
                         new WriterEvent.Join(new WriterEvent.Writer("w0-0", "w0.jsonl, start 1"), 2, 1),
                         new WriterEvent.Join(new WriterEvent.Writer("w0-0", "w0.jsonl, start 2"), 5, 1));
     }
+
+    @Test
+    void subtractsTheClockOffsetOfEachFileBeforeOrderingEvents(@TempDir Path directory) throws IOException {
+        String line = "{\"type\":\"join\",\"time_us\":%d,\"job\":\"a\",\"writer\":\"w\"}";
+        Path exact = Files.writeString(directory.resolve("exact.jsonl"), line.formatted(20));
+        Path ahead = Files.writeString(directory.resolve("ahead.jsonl"), line.formatted(5_000_010));
+        assertThat(WriterHistoryFiles.readEvents(List.of(exact, ahead), file -> file.equals(ahead) ? 5_000_000 : 0)
+                        .get("a"))
+                .map(WriterEvent::timeMicros)
+                .containsExactly(10L, 20L);
+    }
 }

@@ -1,7 +1,9 @@
 package io.epochsink.storage;
 
+import com.google.common.io.ByteStreams;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.Collection;
@@ -14,6 +16,7 @@ import org.apache.iceberg.exceptions.NotFoundException;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
@@ -22,6 +25,7 @@ import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
@@ -109,8 +113,7 @@ final class SdkS3Storage implements ObjectStorage {
                 .key(source.key())
                 .range("bytes=" + offset + "-" + (offset + length - 1))
                 .build();
-        byte[] content = callService(
-                "read", location, () -> client.getObjectAsBytes(request).asByteArrayUnsafe());
+        byte[] content = callService("read", location, () -> client.getObject(request, SdkS3Storage::readBody));
         if (content.length != length) {
             String message =
                     "Cannot read " + location + ": " + request.range() + " returned " + content.length + " bytes";
@@ -217,6 +220,20 @@ final class SdkS3Storage implements ObjectStorage {
         } catch (SdkException e) {
             throw new UncheckedIOException(
                     "Cannot " + action + " " + location + ": " + e.getMessage(), new IOException(e));
+        }
+    }
+
+    /** Allocates the body once. The SDK's {@code getObjectAsBytes} doubles a buffer and then copies it. */
+    private static byte[] readBody(GetObjectResponse response, InputStream stream) {
+        try {
+            if (response.contentLength() == null) {
+                return stream.readAllBytes();
+            }
+            byte[] body = new byte[Math.toIntExact(response.contentLength())];
+            ByteStreams.readFully(stream, body);
+            return body;
+        } catch (IOException e) {
+            throw RetryableException.create("Cannot read the response body: " + e.getMessage(), e);
         }
     }
 }

@@ -8,6 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One output file of a merge. Finished row groups leave memory as parts of an upload; a small file is one PUT. */
 final class MergeOutput implements AutoCloseable {
+    /**
+     * At least {@link ObjectUpload#MIN_PART_BYTES}, and less than a row group: a part is a copy in one array, for which
+     * the heap may have to grow.
+     */
+    private static final int PART_BYTES = 8 << 20;
+
     private final ObjectStorage storage;
     private final String location;
     private final ParquetFileWriter writer;
@@ -28,15 +34,17 @@ final class MergeOutput implements AutoCloseable {
     }
 
     private void uploadFinishedRowGroups() {
-        if (writer.getDrainableBytes() >= ObjectUpload.MIN_PART_BYTES) {
+        while (writer.getDrainableBytes() >= 2 * PART_BYTES) {
             if (upload == null) {
                 upload = storage.startUpload(location);
             }
-            upload.writePart(writer.drainOutput());
+            upload.writePart(writer.drainOutput(PART_BYTES));
         }
     }
 
     ParquetMerger.MergedFile finishFile() {
+        writer.finishRowGroup();
+        uploadFinishedRowGroups();
         EncodedFile file = writer.finishFile();
         if (upload == null) {
             storage.putObject(location, file.content());

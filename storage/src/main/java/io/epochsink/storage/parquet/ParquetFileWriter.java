@@ -87,7 +87,8 @@ public final class ParquetFileWriter {
         output.add(footer.toByteArray());
         outputBytes += footer.getSize();
         return new EncodedFile(
-                drainOutput(), description.setSizeBytes(outputBytes).build());
+                drainOutput(getDrainableBytes()),
+                description.setSizeBytes(outputBytes).build());
     }
 
     /** Returns the size of the finished row groups that are still in memory. */
@@ -95,12 +96,18 @@ public final class ParquetFileWriter {
         return outputBytes - drainedBytes;
     }
 
-    /** Removes and returns the next bytes of the file. {@link #finishFile} then returns only the rest. */
-    byte[] drainOutput() {
-        ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(getDrainableBytes()));
-        output.forEach(content::put);
-        output.clear();
-        drainedBytes = outputBytes;
+    /** Removes and returns at least {@code minBytes} of the drainable bytes. {@link #finishFile} then returns only the rest. */
+    byte[] drainOutput(long minBytes) {
+        int bufferCount = 0;
+        long byteCount = 0;
+        while (byteCount < minBytes) {
+            byteCount += output.get(bufferCount++).length;
+        }
+        List<byte[]> drained = output.subList(0, bufferCount);
+        ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(byteCount));
+        drained.forEach(content::put);
+        drained.clear();
+        drainedBytes += byteCount;
         return content.array();
     }
 
@@ -142,7 +149,7 @@ public final class ParquetFileWriter {
         rowGroupBytes += column.getChunkBytes() - previousBytes;
     }
 
-    private void finishRowGroup() {
+    void finishRowGroup() {
         if (rowGroupRowCount == 0) {
             return;
         }

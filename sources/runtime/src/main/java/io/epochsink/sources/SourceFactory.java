@@ -38,7 +38,7 @@ final class SourceFactory implements AutoCloseable {
             return new JsonlSource(jsonl, fileLoop, JsonlSource.DEFAULT_GRACE_PERIOD);
         }
         if (options instanceof KafkaOptions kafka) {
-            return kafkaClusters.openSource(spec.getName(), kafka);
+            return kafkaClusters.openSource(spec.getName(), assignment.jobUuid(), kafka);
         }
         throw new SourceException("The writer command cannot read a source of type "
                 + spec.getSource().getType() + "; only a program that embeds the writer library can join this job");

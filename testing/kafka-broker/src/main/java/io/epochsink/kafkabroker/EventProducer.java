@@ -1,5 +1,6 @@
 package io.epochsink.kafkabroker;
 
+import com.google.common.primitives.Ints;
 import io.epochsink.sources.events.EventModel;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EventProducer {
     private static final Duration SEND_INTERVAL = Duration.ofMillis(5);
+    private static final int BUFFER_BYTES = 128 << 20;
 
     private EventProducer() {}
 
@@ -40,7 +42,7 @@ public final class EventProducer {
                 .mapToLong(slice -> model.getScheduledMicros(slice, 0))
                 .toArray();
         long eventCount = 0;
-        Producer<byte[], byte[]> producer = createProducer(bootstrapServers);
+        Producer<byte[], byte[]> producer = createProducer(bootstrapServers, sliceCount);
         try {
             for (boolean hasMore = true; hasMore && firstError.get() == null; ) {
                 long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
@@ -79,7 +81,10 @@ public final class EventProducer {
         };
     }
 
-    private static Producer<byte[], byte[]> createProducer(String bootstrapServers) {
+    private static Producer<byte[], byte[]> createProducer(String bootstrapServers, int partitionCount) {
+        // A request holds one batch of each partition, so small batches limit a hot partition's rate. Each partition
+        // has up to two batches in the buffer. See journal/kafka-source.md.
+        int batchBytes = Ints.constrainToRange(BUFFER_BYTES / 2 / partitionCount, 16 << 10, 512 << 10);
         return new KafkaProducer<>(
                 Map.of(
                         ProducerConfig.BOOTSTRAP_SERVERS_CONFIG,
@@ -96,7 +101,9 @@ public final class EventProducer {
                         ProducerConfig.MAX_REQUEST_SIZE_CONFIG,
                         8 << 20,
                         ProducerConfig.BUFFER_MEMORY_CONFIG,
-                        128 << 20),
+                        BUFFER_BYTES,
+                        ProducerConfig.BATCH_SIZE_CONFIG,
+                        batchBytes),
                 new ByteArraySerializer(),
                 new ByteArraySerializer());
     }

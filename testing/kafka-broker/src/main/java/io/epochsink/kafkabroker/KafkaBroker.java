@@ -26,32 +26,55 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A one-node Kafka cluster on loopback, in a child JVM with this JVM's class path. Besides its plaintext listener it has
+ * A Kafka broker on loopback, in a child JVM with this JVM's class path. Besides its plaintext listener it has
  * one named {@code SECURE}, which is plaintext too unless the settings give it another protocol.
  */
 public final class KafkaBroker implements AutoCloseable {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+    private static final int CONTROLLER_ID = 1;
 
     private final Path directory;
+    private final Controller controller;
     private final String bootstrapServers;
     private final String secureBootstrapServers;
     private @Nullable Admin admin;
     private @Nullable Process process;
 
-    private KafkaBroker(Path directory, String bootstrapServers, String secureBootstrapServers) {
+    private record Controller(String address, Uuid clusterId) {}
+
+    private KafkaBroker(Path directory, Controller controller) {
+        var ports = new PortAllocator(directory);
         this.directory = directory;
-        this.bootstrapServers = bootstrapServers;
-        this.secureBootstrapServers = secureBootstrapServers;
+        this.controller = controller;
+        this.bootstrapServers = ports.getAddress("plaintext");
+        this.secureBootstrapServers = ports.getAddress("secure");
     }
 
-    /** Formats {@code directory}, which must not hold an earlier broker's data, and waits until the broker serves. */
+    /**
+     * Starts node 1 of a new cluster, which is also its controller. It formats {@code directory}, which must not hold an
+     * earlier broker's data, and waits until the broker serves.
+     */
     public static KafkaBroker start(Path directory, Map<String, String> settings)
             throws IOException, InterruptedException {
         Files.createDirectories(directory);
-        var ports = new PortAllocator(directory);
-        KafkaBroker broker = new KafkaBroker(directory, ports.getAddress("plaintext"), ports.getAddress("secure"));
+        Controller controller =
+                new Controller(new PortAllocator(directory).getAddress("controller"), Uuid.randomUuid());
+        return startNode(directory, controller, CONTROLLER_ID, settings);
+    }
+
+    /** Like {@link #start}, for another broker of this cluster. The caller closes it. */
+    public KafkaBroker startPeer(Path peerDirectory, int nodeId, Map<String, String> settings)
+            throws IOException, InterruptedException {
+        Files.createDirectories(peerDirectory);
+        return startNode(peerDirectory, controller, nodeId, settings);
+    }
+
+    private static KafkaBroker startNode(
+            Path directory, Controller controller, int nodeId, Map<String, String> settings)
+            throws IOException, InterruptedException {
+        KafkaBroker broker = new KafkaBroker(directory, controller);
         try {
-            broker.writeConfig(ports.getAddress("controller"), settings);
+            broker.writeConfig(nodeId, settings);
             broker.formatStorage();
             broker.restart();
             return broker;
@@ -84,22 +107,32 @@ public final class KafkaBroker implements AutoCloseable {
         return process.toHandle();
     }
 
-    /** Returns once the broker leads every partition. */
+    /** Creates a topic with one replica. */
     public void createTopic(String topic, int partitionCount, Map<String, String> settings)
             throws IOException, InterruptedException {
+        createTopic(new NewTopic(topic, partitionCount, (short) 1).configs(settings));
+    }
+
+    /** Returns once every partition has a leader. */
+    public void createTopic(NewTopic topic) throws IOException, InterruptedException {
         try {
-            getAdmin()
-                    .createTopics(List.of(new NewTopic(topic, partitionCount, (short) 1).configs(settings)))
-                    .all()
+            int partitionCount = getAdmin()
+                    .createTopics(List.of(topic))
+                    .numPartitions(topic.name())
                     .get();
             Map<TopicPartition, OffsetSpec> partitions = new HashMap<>();
             for (int index = 0; index < partitionCount; index++) {
-                partitions.put(new TopicPartition(topic, index), OffsetSpec.latest());
+                partitions.put(new TopicPartition(topic.name(), index), OffsetSpec.latest());
             }
             waitForPartitions(partitions);
         } catch (ExecutionException e) {
-            throw new IOException("Cannot create the Kafka topic " + topic, e);
+            throw new IOException("Cannot create the Kafka topic " + topic.name(), e);
         }
+    }
+
+    /** Returns the directory of a partition's log segments. */
+    public Path getLogDirectory(TopicPartition partition) {
+        return directory.resolve("data").resolve(partition.toString());
     }
 
     /** Sends SIGKILL, and waits for the process to end. */
@@ -165,17 +198,18 @@ public final class KafkaBroker implements AutoCloseable {
         }
     }
 
-    private void writeConfig(String controllerAddress, Map<String, String> settings) throws IOException {
+    private void writeConfig(int nodeId, Map<String, String> settings) throws IOException {
+        boolean isController = nodeId == CONTROLLER_ID;
         Map<String, String> values = new HashMap<>();
-        values.put("process.roles", "broker,controller");
-        values.put("node.id", "1");
-        values.put("controller.quorum.voters", "1@" + controllerAddress);
+        values.put("process.roles", isController ? "broker,controller" : "broker");
+        values.put("node.id", Integer.toString(nodeId));
+        values.put("controller.quorum.voters", CONTROLLER_ID + "@" + controller.address());
         values.put("controller.listener.names", "CONTROLLER");
         values.put("inter.broker.listener.name", "PLAINTEXT");
         values.put(
                 "listeners",
-                "PLAINTEXT://%s,SECURE://%s,CONTROLLER://%s"
-                        .formatted(bootstrapServers, secureBootstrapServers, controllerAddress));
+                "PLAINTEXT://%s,SECURE://%s".formatted(bootstrapServers, secureBootstrapServers)
+                        + (isController ? ",CONTROLLER://" + controller.address() : ""));
         values.put("listener.security.protocol.map", "PLAINTEXT:PLAINTEXT,SECURE:PLAINTEXT,CONTROLLER:PLAINTEXT");
         values.put("log.dirs", directory.resolve("data").toAbsolutePath().toString());
         values.put("log.index.size.max.bytes", "262144");
@@ -198,7 +232,7 @@ public final class KafkaBroker implements AutoCloseable {
         Process tool = startJava(
                 "kafka.tools.StorageTool",
                 "format",
-                "--cluster-id=" + Uuid.randomUuid(),
+                "--cluster-id=" + controller.clusterId(),
                 "--config=" + getConfigFile());
         try {
             if (!tool.waitFor(START_TIMEOUT.toSeconds(), TimeUnit.SECONDS) || tool.exitValue() != 0) {

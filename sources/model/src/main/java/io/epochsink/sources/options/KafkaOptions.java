@@ -13,16 +13,19 @@ import java.util.regex.Pattern;
  * @param groupId the consumer group to which saved offsets are mirrored; empty for {@code epochsink-JOB}
  * @param startsAtLatest whether the partitions that exist when the job first starts are read from their end
  * @param skipsTombstones whether a record with a null value is skipped; otherwise it is a bad record
+ * @param skipsLostOffsets whether offsets that were deleted before they were read become one bad record; otherwise they
+ *     stop the job
  */
 public record KafkaOptions(
         String topic,
         Optional<String> bootstrapServers,
         Optional<String> groupId,
         boolean startsAtLatest,
-        boolean skipsTombstones)
+        boolean skipsTombstones,
+        boolean skipsLostOffsets)
         implements SourceOptions {
     private static final List<String> KEYS =
-            List.of("topic", "bootstrap_servers", "group_id", "start_from", "on_tombstone");
+            List.of("topic", "bootstrap_servers", "group_id", "start_from", "on_tombstone", "on_lost_offsets");
     private static final Pattern TOPIC = Pattern.compile("[A-Za-z0-9._-]{1,249}");
     private static final Pattern SERVER = Pattern.compile("[A-Za-z0-9._%:\\[\\]-]+:\\d{1,5}");
 
@@ -46,7 +49,9 @@ public record KafkaOptions(
                 servers,
                 reader.readText("group_id"),
                 reader.readChoice("start_from", List.of("earliest", "latest")).equals("latest"),
-                reader.readChoice("on_tombstone", List.of("bad_record", "skip")).equals("skip"));
+                reader.readChoice("on_tombstone", List.of("bad_record", "skip")).equals("skip"),
+                reader.readChoice("on_lost_offsets", List.of("fail", "bad_record"))
+                        .equals("bad_record"));
     }
 
     private static boolean isServerList(String text) {

@@ -48,7 +48,8 @@ class SourceSpecsTest {
     @Test
     void appliesKafkaDefaults() throws IOException {
         assertThat(resolveOptions("{type: 'kafka', topic: 'parcels', bootstrap_servers: 'a:1, [::1]:2'}"))
-                .isEqualTo(new KafkaOptions("parcels", Optional.of("a:1, [::1]:2"), Optional.empty(), false, false));
+                .isEqualTo(new KafkaOptions(
+                        "parcels", Optional.of("a:1, [::1]:2"), Optional.empty(), false, false, false));
     }
 
     @ParameterizedTest

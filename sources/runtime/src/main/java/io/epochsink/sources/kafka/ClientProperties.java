@@ -14,6 +14,7 @@ final class ClientProperties {
             ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false",
             ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none",
             ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false",
+            ConsumerConfig.CHECK_CRCS_CONFIG, "true",
             // This consumer updates its metadata on the polling thread, which TopicIdCheck relies on.
             ConsumerConfig.GROUP_PROTOCOL_CONFIG, "classic");
 

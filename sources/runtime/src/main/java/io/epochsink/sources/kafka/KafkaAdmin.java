@@ -13,6 +13,8 @@ import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -23,6 +25,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -43,9 +46,9 @@ final class KafkaAdmin {
     }
 
     /** Returns whether the same request can succeed later without an operator's action. */
-    static boolean isTransient(RuntimeException error) {
-        // Kafka reports a failed DNS lookup of the brokers as a configuration error.
-        return error instanceof RetriableException
+    static boolean isTransient(Throwable error) {
+        // A corrupt record is retriable for a producer only. A failed DNS lookup is reported as a configuration error.
+        return (error instanceof RetriableException && !(error instanceof CorruptRecordException))
                 || (error.getCause() instanceof ConfigException cause
                         && String.valueOf(cause.getMessage()).startsWith("No resolvable bootstrap urls"));
     }
@@ -62,20 +65,38 @@ final class KafkaAdmin {
                         .get(topic));
     }
 
-    /** Blocks, and throws the {@link KafkaException} with which the request failed. */
+    /**
+     * Blocks, and throws the {@link KafkaException} with which the request failed. The latest offset is the last stable
+     * one, at which a {@code read_committed} consumer stops.
+     */
     Map<TopicPartition, Long> fetchOffsets(Collection<TopicPartition> partitions, OffsetSpec spec) {
         Map<TopicPartition, Long> offsets = new HashMap<>();
-        awaitResult(requestOffsets(partitions, spec).all())
+        awaitResult(requestOffsets(partitions, spec, IsolationLevel.READ_COMMITTED)
+                        .all())
                 .forEach((partition, result) -> offsets.put(partition, result.offset()));
         return offsets;
     }
 
-    /** The latest offset is the last stable one, at which a {@code read_committed} consumer stops. */
-    ListOffsetsResult requestOffsets(Collection<TopicPartition> partitions, OffsetSpec spec) {
+    /** Requests the offset that follows each partition's records, including those of open transactions. */
+    ListOffsetsResult requestHighWatermarks(Collection<TopicPartition> partitions) {
+        return requestOffsets(partitions, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
+    }
+
+    private ListOffsetsResult requestOffsets(
+            Collection<TopicPartition> partitions, OffsetSpec spec, IsolationLevel isolation) {
         Map<TopicPartition, OffsetSpec> specs = new HashMap<>();
         partitions.forEach(partition -> specs.put(partition, spec));
+        return getClient().listOffsets(specs, new ListOffsetsOptions(isolation).timeoutMs(TIMEOUT_MS));
+    }
+
+    /** The result maps a partition without a committed offset to null. */
+    KafkaFuture<Map<TopicPartition, OffsetAndMetadata>> requestGroupOffsets(
+            String groupId, Collection<TopicPartition> partitions) {
         return getClient()
-                .listOffsets(specs, new ListOffsetsOptions(IsolationLevel.READ_COMMITTED).timeoutMs(TIMEOUT_MS));
+                .listConsumerGroupOffsets(
+                        Map.of(groupId, new ListConsumerGroupOffsetsSpec().topicPartitions(partitions)),
+                        new ListConsumerGroupOffsetsOptions().timeoutMs(TIMEOUT_MS))
+                .partitionsToOffsetAndMetadata(groupId);
     }
 
     KafkaFuture<Void> commitGroupOffsets(String groupId, Map<TopicPartition, OffsetAndMetadata> offsets) {

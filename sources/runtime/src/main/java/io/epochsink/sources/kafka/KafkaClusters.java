@@ -17,11 +17,11 @@ public final class KafkaClusters implements AutoCloseable {
         this.maxConsumerCount = maxConsumerCount;
     }
 
-    public Source openSource(String jobName, KafkaOptions options) {
+    public Source openSource(String jobName, String jobUuid, KafkaOptions options) {
         KafkaCluster cluster = clustersByServers.computeIfAbsent(
                 properties.resolveBootstrapServers(options.bootstrapServers()),
                 servers -> new KafkaCluster(servers, properties, maxConsumerCount));
-        return new KafkaSource(jobName, options, cluster);
+        return new KafkaSource(jobName, jobUuid, options, cluster);
     }
 
     /** Call it after closing the sources, whose last offsets it still sends. */

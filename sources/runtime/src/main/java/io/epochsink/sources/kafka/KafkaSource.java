@@ -9,7 +9,6 @@ import io.epochsink.writer.SavedEpoch;
 import io.epochsink.writer.SliceWriter;
 import io.epochsink.writer.Writer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,7 +17,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,17 +30,19 @@ final class KafkaSource implements Source {
     private final PartitionFetcher fetcher;
     private final PartitionScanner scanner;
     private final OffsetMirror mirror;
+    private final PositionLoader positionLoader;
     private final SliceDiscovery discovery = new SliceDiscovery();
     private final Map<Integer, PartitionSlice> slicesByIndex = new ConcurrentHashMap<>();
     private final AtomicBoolean isMonitorRequested = new AtomicBoolean();
     private final Future<?> monitorTask;
 
-    KafkaSource(String jobName, KafkaOptions options, KafkaCluster cluster) {
+    KafkaSource(String jobName, String jobUuid, KafkaOptions options, KafkaCluster cluster) {
         this.options = options;
         this.cluster = cluster;
         this.fetcher = cluster.selectFetcher(jobName, options.topic());
         this.scanner = new PartitionScanner(options, cluster.getAdmin());
-        this.mirror = new OffsetMirror(options.groupId().orElse("epochsink-" + jobName), cluster.getAdmin());
+        this.mirror = new OffsetMirror(options.groupId().orElse("epochsink-" + jobName), jobUuid, cluster.getAdmin());
+        this.positionLoader = new PositionLoader(mirror, fetcher);
         long intervalMs = MONITOR_INTERVAL.toMillis();
         this.monitorTask = cluster.getScheduler()
                 .scheduleWithFixedDelay(this::monitorTopic, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
@@ -50,7 +50,6 @@ final class KafkaSource implements Source {
 
     @Override
     public void onAssigned(Writer writer, Assignment assignment) {
-        List<PartitionSlice> addedSlices = new ArrayList<>();
         for (SliceWriter slice : assignment.slices()) {
             PartitionSlice previous = slicesByIndex.get(slice.getSlice());
             if (previous != null && previous.getSlice().equals(slice) && previous.isActive()) {
@@ -61,9 +60,12 @@ final class KafkaSource implements Source {
             }
             PartitionSlice added = new PartitionSlice(writer, slice, options);
             slicesByIndex.put(slice.getSlice(), added);
-            addedSlices.add(added);
+            if (added.tryInheritPosition(previous)) {
+                fetcher.addSlices(List.of(added));
+            } else {
+                positionLoader.addSlice(added);
+            }
         }
-        fetcher.addSlices(addedSlices);
         discovery.onAssigned(writer, assignment);
         if (!isMonitorRequested.getAndSet(true)) {
             cluster.getScheduler().execute(this::monitorTopic);
@@ -75,7 +77,8 @@ final class KafkaSource implements Source {
         for (SliceRange range : epoch.ranges()) {
             PartitionSlice slice = slicesByIndex.get(range.getSlice());
             if (slice != null) {
-                mirror.recordSavedOffset(slice.getPartition(), range.getEndOffset());
+                slice.findPosition(range.getEndOffset())
+                        .ifPresent(saved -> mirror.recordSavedOffset(slice.getPartition(), saved));
             }
         }
     }
@@ -94,6 +97,7 @@ final class KafkaSource implements Source {
 
     private void monitorTopic() {
         isMonitorRequested.set(false);
+        positionLoader.requestPositions();
         try {
             publishSourceErrors();
             markCaughtUpSlices();
@@ -116,7 +120,8 @@ final class KafkaSource implements Source {
 
     /**
      * A partition without records and one whose broker is unreachable look the same to a consumer. Only the first may
-     * become idle for the source-time watermark, so this asks the brokers.
+     * become idle for the source-time watermark, so this asks the brokers. A partition whose records wait behind an open
+     * transaction is not idle either.
      */
     private void markCaughtUpSlices() {
         List<PartitionSlice> slices =
@@ -125,8 +130,8 @@ final class KafkaSource implements Source {
             return;
         }
         ListOffsetsResult endOffsets = cluster.getAdmin()
-                .requestOffsets(
-                        slices.stream().map(PartitionSlice::getPartition).toList(), OffsetSpec.latest());
+                .requestHighWatermarks(
+                        slices.stream().map(PartitionSlice::getPartition).toList());
         for (PartitionSlice slice : slices) {
             var unused = endOffsets.partitionResult(slice.getPartition()).whenComplete((end, error) -> {
                 slice.setRequestError(error);

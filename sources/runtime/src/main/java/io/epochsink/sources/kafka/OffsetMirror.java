@@ -1,34 +1,52 @@
 package io.epochsink.sources.kafka;
 
+import com.google.common.collect.Maps;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies saved offsets to a consumer group, for lag monitoring. The job never reads them, so a failure is only logged;
- * the next saved epoch records every offset again.
+ * Copies saved offsets to a consumer group, for lag monitoring and to pass each one's leader epoch to the partition's
+ * next owner. The group never decides which records a job saves, so a failed copy is only logged and repeated.
  */
 final class OffsetMirror {
     private static final Logger LOG = LoggerFactory.getLogger(OffsetMirror.class);
 
     private final String groupId;
+    /** The metadata of each offset. Another job's leader epoch says nothing about the records that this job has read. */
+    private final String jobUuid;
+
     private final KafkaAdmin admin;
     private final Map<TopicPartition, OffsetAndMetadata> unsentOffsets = new HashMap<>();
     private volatile Future<Void> lastRequest = CompletableFuture.completedFuture(null);
     private volatile boolean isFailing;
 
-    OffsetMirror(String groupId, KafkaAdmin admin) {
+    OffsetMirror(String groupId, String jobUuid, KafkaAdmin admin) {
         this.groupId = groupId;
+        this.jobUuid = jobUuid;
         this.admin = admin;
     }
 
-    synchronized void recordSavedOffset(TopicPartition partition, long offset) {
-        unsentOffsets.put(partition, new OffsetAndMetadata(offset));
+    String getGroupId() {
+        return groupId;
+    }
+
+    /** Requests the offsets that this job has mirrored for {@code partitions}. */
+    KafkaFuture<Map<TopicPartition, OffsetAndMetadata>> requestOffsets(Collection<TopicPartition> partitions) {
+        return admin.requestGroupOffsets(groupId, partitions)
+                .thenApply(offsets ->
+                        Maps.filterValues(offsets, offset -> offset != null && jobUuid.equals(offset.metadata())));
+    }
+
+    synchronized void recordSavedOffset(TopicPartition partition, OffsetAndMetadata saved) {
+        unsentOffsets.put(partition, new OffsetAndMetadata(saved.offset(), saved.leaderEpoch(), jobUuid));
     }
 
     /** Keeps at most one request in flight, so that a retried older one cannot overtake it. */
@@ -46,8 +64,15 @@ final class OffsetMirror {
                     LOG.warn("Cannot mirror saved offsets to consumer group {}: {}", groupId, error.toString());
                 }
                 isFailing = error != null;
+                if (error != null) {
+                    restoreUnsentOffsets(offsets);
+                }
             });
         }
+    }
+
+    private synchronized void restoreUnsentOffsets(Map<TopicPartition, OffsetAndMetadata> offsets) {
+        offsets.forEach(unsentOffsets::putIfAbsent);
     }
 
     private synchronized Map<TopicPartition, OffsetAndMetadata> takeUnsentOffsets() {

@@ -5,22 +5,26 @@ import io.epochsink.sources.spi.SourceException;
 import io.epochsink.sources.spi.SourceThreads;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +35,11 @@ import org.slf4j.LoggerFactory;
  * One consumer on its own thread, which reads partitions for any number of writers and jobs.
  *
  * <p>A partition whose log is full is paused by removing it from the consumer's assignment. Unlike {@link
- * Consumer#pause}, that releases its prefetched records, so memory does not grow with the number of paused partitions.
+ * KafkaConsumer#pause}, that releases its prefetched records, so memory does not grow with the number of paused partitions.
  * Reading always resumes at the slice writer's next offset.
+ *
+ * <p>Most errors of a consumer, such as a corrupt batch, do not identify their partition. A fetcher of several topics then
+ * moves half of them to a new fetcher, until the error recurs on a consumer that reads for one job only.
  */
 final class PartitionFetcher {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionFetcher.class);
@@ -48,8 +55,9 @@ final class PartitionFetcher {
     private final Queue<PartitionSlice> addedSlices = new ConcurrentLinkedQueue<>();
     private final Map<TopicPartition, PartitionSlice> fetchedSlices = new HashMap<>();
     private final Map<PartitionSlice, CompletableFuture<Void>> pausedSlices = new HashMap<>();
+    private final Map<String, PartitionFetcher> fetchersByMovedTopic = new ConcurrentHashMap<>();
     private boolean hasStaleAssignment;
-    private @Nullable Consumer<ByteBuffer, ByteBuffer> consumer;
+    private @Nullable KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
     private volatile boolean isClosed;
 
     PartitionFetcher(String threadName, Map<String, Object> config, KafkaAdmin admin) {
@@ -70,6 +78,7 @@ final class PartitionFetcher {
         isClosed = true;
         LockSupport.unpark(thread);
         Uninterruptibles.joinUninterruptibly(thread, timeout);
+        fetchersByMovedTopic.values().forEach(fetcher -> fetcher.close(timeout));
     }
 
     private void fetchUntilClosed() {
@@ -96,12 +105,11 @@ final class PartitionFetcher {
             }
             consumer = new KafkaConsumer<>(config, topicIdCheck.createDeserializer(), new ByteBufferDeserializer());
         }
-        Consumer<ByteBuffer, ByteBuffer> client = consumer;
+        KafkaConsumer<ByteBuffer, ByteBuffer> client = consumer;
         if (hasStaleAssignment || !startedSlices.isEmpty()) {
             client.assign(Set.copyOf(fetchedSlices.keySet()));
             hasStaleAssignment = false;
-            startedSlices.forEach((partition, slice) ->
-                    client.seek(partition, slice.getSlice().getNextOffset()));
+            startedSlices.forEach((partition, slice) -> client.seek(partition, slice.getSeekPosition()));
         }
         if (fetchedSlices.isEmpty()) {
             LockSupport.parkNanos(POLL_TIMEOUT.toNanos());
@@ -110,7 +118,9 @@ final class PartitionFetcher {
         try {
             appendRecords(client, client.poll(POLL_TIMEOUT));
         } catch (OffsetOutOfRangeException e) {
-            e.offsetOutOfRangePartitions().forEach(this::failOutOfRange);
+            e.offsetOutOfRangePartitions()
+                    .keySet()
+                    .forEach(partition -> updateSlice(partition, slice -> handleOutOfRange(slice, e)));
         }
     }
 
@@ -122,7 +132,11 @@ final class PartitionFetcher {
                         !entry.getKey().isActive() || (entry.getValue().isDone() && addedSlices.add(entry.getKey())));
         Map<TopicPartition, PartitionSlice> startedSlices = new HashMap<>();
         for (PartitionSlice slice = addedSlices.poll(); slice != null; slice = addedSlices.poll()) {
-            if (slice.isActive()) {
+            PartitionFetcher successor =
+                    fetchersByMovedTopic.get(slice.getPartition().topic());
+            if (successor != null) {
+                successor.addSlices(List.of(slice));
+            } else if (slice.isActive()) {
                 startedSlices.put(slice.getPartition(), slice);
             }
         }
@@ -130,65 +144,101 @@ final class PartitionFetcher {
     }
 
     private void appendRecords(
-            Consumer<ByteBuffer, ByteBuffer> client, ConsumerRecords<ByteBuffer, ByteBuffer> records) {
-        records.nextOffsets().forEach((partition, next) -> {
-            PartitionSlice slice = fetchedSlices.get(partition);
-            if (slice == null || !slice.isActive()) {
-                return;
-            }
-            try {
-                topicIdCheck.checkSlice(slice);
-            } catch (SourceException e) {
-                slice.failJob(e);
-                return;
-            }
-            if (!slice.appendRecords(records.records(partition), next.offset())) {
-                fetchedSlices.remove(partition);
-                pausedSlices.put(slice, slice.getSlice().whenWritable());
-                hasStaleAssignment = true;
-            } else if (client.currentLag(partition).orElse(1) <= 0) {
-                slice.getSlice().markCaughtUp();
-            }
-        });
+            KafkaConsumer<ByteBuffer, ByteBuffer> client, ConsumerRecords<ByteBuffer, ByteBuffer> records) {
+        records.nextOffsets()
+                .forEach((partition, next) -> updateSlice(partition, slice -> {
+                    if (!slice.appendRecords(records.records(partition), next)) {
+                        pauseSlice(slice);
+                    } else if (client.currentLag(partition).orElse(1) <= 0) {
+                        if (next.offset() < slice.getSlice().getNextOffset()) {
+                            // The partition seems to end before the slice's next offset. A fetch from there decides
+                            // that.
+                            slice.resetPosition();
+                            pauseSlice(slice);
+                        } else {
+                            slice.getSlice().markCaughtUp();
+                        }
+                    }
+                }));
     }
 
-    private void failOutOfRange(TopicPartition partition, long offset) {
+    /** Applies a poll's result to a partition's slice, if the result is of its topic. A refusal stops only that job. */
+    private void updateSlice(TopicPartition partition, Consumer<PartitionSlice> update) {
         PartitionSlice slice = fetchedSlices.get(partition);
-        if (slice == null) {
+        if (slice == null || !slice.isActive()) {
             return;
         }
         try {
             topicIdCheck.checkSlice(slice);
-            long startOffset = admin.fetchOffsets(List.of(partition), OffsetSpec.earliest())
-                    .getOrDefault(partition, 0L);
-            throw new SourceException(
-                    offset < startOffset
-                            ? "Kafka partition " + partition + " lost offsets " + offset + " to " + (startOffset - 1)
-                                    + " before they were saved: retention or an operator deleted them"
-                            : "Kafka partition " + partition + " was truncated to below offset " + offset
-                                    + ", which the job has reached; an unclean leader election can cause this");
+            update.accept(slice);
         } catch (SourceException e) {
             slice.failJob(e);
         }
     }
 
+    /** The slice starts again at its seek position as soon as its log has space. */
+    private void pauseSlice(PartitionSlice slice) {
+        fetchedSlices.remove(slice.getPartition());
+        pausedSlices.put(slice, slice.getSlice().whenWritable());
+        hasStaleAssignment = true;
+    }
+
+    private void handleOutOfRange(PartitionSlice slice, OffsetOutOfRangeException error) {
+        TopicPartition partition = slice.getPartition();
+        String location = "below";
+        if (error instanceof LogTruncationException truncation) {
+            OffsetAndMetadata divergence = truncation.divergentOffsets().get(partition);
+            if (divergence != null) {
+                location = "offset " + divergence.offset() + ", below";
+            }
+        } else {
+            long logStartOffset = admin.fetchOffsets(List.of(partition), OffsetSpec.earliest())
+                    .getOrDefault(partition, 0L);
+            if (error.offsetOutOfRangePartitions().getOrDefault(partition, 0L) < logStartOffset) {
+                slice.skipDeletedOffsets(logStartOffset);
+                pauseSlice(slice);
+                return;
+            }
+        }
+        throw new SourceException("Kafka partition " + partition + " was truncated to " + location + " offset "
+                + slice.getSlice().getNextOffset()
+                + ", which the job has reached; an unclean leader election can cause this");
+    }
+
     /** The consumer may be past records that were not appended, so every slice starts again at its next offset. */
     private void recoverFrom(RuntimeException error) {
+        List<String> topics = fetchedSlices.keySet().stream()
+                .map(TopicPartition::topic)
+                .distinct()
+                .toList();
         if (KafkaAdmin.isTransient(error)) {
             LOG.warn("Cannot read from Kafka; retrying: {}", error.toString());
+        } else if (error instanceof TopicAuthorizationException denial
+                && !denial.unauthorizedTopics().isEmpty()) {
+            failJobs(denial.unauthorizedTopics(), error);
+        } else if (topics.size() <= 1 || consumer == null || error instanceof AuthenticationException) {
+            failJobs(topics, error);
         } else {
-            Predicate<TopicPartition> isAffected = partition -> !(error instanceof TopicAuthorizationException denial)
-                    || denial.unauthorizedTopics().isEmpty()
-                    || denial.unauthorizedTopics().contains(partition.topic());
-            fetchedSlices.forEach((partition, slice) -> {
-                if (isAffected.test(partition)) {
-                    slice.failJob(KafkaAdmin.describeFailure(partition.topic(), error));
-                }
-            });
+            List<String> movedTopics = topics.subList(0, topics.size() / 2);
+            LOG.warn(
+                    "Moving the topics {} to another consumer, to find the cause of: {}",
+                    movedTopics,
+                    error.toString());
+            PartitionFetcher successor =
+                    new PartitionFetcher(thread.getName() + "." + fetchersByMovedTopic.size(), config, admin);
+            movedTopics.forEach(topic -> fetchersByMovedTopic.put(topic, successor));
         }
         addedSlices.addAll(fetchedSlices.values());
         fetchedSlices.clear();
         hasStaleAssignment = true;
         LockSupport.parkNanos(RETRY_DELAY.toNanos());
+    }
+
+    private void failJobs(Collection<String> topics, RuntimeException error) {
+        fetchedSlices.forEach((partition, slice) -> {
+            if (topics.contains(partition.topic())) {
+                slice.failJob(KafkaAdmin.describeFailure(partition.topic(), error));
+            }
+        });
     }
 }

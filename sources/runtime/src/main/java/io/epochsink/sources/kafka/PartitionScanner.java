@@ -13,6 +13,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +53,10 @@ final class PartitionScanner {
     }
 
     private List<Slice> createNewSlices(TopicDescription topic, List<Slice> jobSlices) {
+        if (Uuid.ZERO_UUID.equals(topic.topicId())) {
+            throw new SourceException("Kafka topic " + topic.name() + " has no topic id, without which a recreated"
+                    + " topic cannot be detected; the brokers must be Kafka 3.1 or later");
+        }
         String topicId = topic.topicId().toString();
         jobSlices.forEach(slice -> TopicIdCheck.checkTopicId(topic.name(), slice.getIdentity(), topicId));
         Set<String> knownNames = jobSlices.stream().map(Slice::getName).collect(Collectors.toSet());

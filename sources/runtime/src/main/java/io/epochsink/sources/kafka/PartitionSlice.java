@@ -9,27 +9,38 @@ import io.epochsink.writer.SliceWriter;
 import io.epochsink.writer.Writer;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A Kafka partition and the slice writer that receives its records. A slice is named {@code TOPIC-PARTITION}. */
 final class PartitionSlice {
+    private static final Logger LOG = LoggerFactory.getLogger(PartitionSlice.class);
     private static final String TOMBSTONE_REASON =
             "The record is a tombstone, whose key is shown as its bytes; set source.on_tombstone: skip to ignore these";
 
     private final Writer writer;
     private final SliceWriter slice;
     private final TopicPartition partition;
-    private final boolean skipsTombstones;
+    private final KafkaOptions options;
     private volatile boolean isStopped;
     private volatile @Nullable Throwable requestError;
+    /** Why the slice waits for its mirrored position; empty if it does not. */
+    private volatile String groupError = "";
+
+    /** Null until the slice is given to a fetcher. */
+    private volatile @Nullable ReadPosition position;
 
     PartitionSlice(Writer writer, SliceWriter slice, KafkaOptions options) {
         this.writer = writer;
         this.slice = slice;
         this.partition = parseSliceName(options.topic(), slice.getName());
-        this.skipsTombstones = options.skipsTombstones();
+        this.options = options;
     }
 
     static String formatSliceName(TopicPartition partition) {
@@ -56,7 +67,40 @@ final class PartitionSlice {
     /** Returns why the latest request failed; empty if it succeeded. */
     String describeRequestError() {
         Throwable error = requestError;
-        return error == null ? "" : "Kafka partition " + partition + " is unavailable: " + error.getMessage();
+        return error == null ? groupError : "Kafka partition " + partition + " is unavailable: " + error.getMessage();
+    }
+
+    void setGroupError(String message) {
+        groupError = message;
+    }
+
+    /** Takes a position that the job has reached, which may be before or after the slice's next offset. */
+    void setPosition(ReadPosition newPosition) {
+        position = newPosition;
+    }
+
+    /** Makes the consumer start at the slice's next offset, without checking the leader epoch. */
+    void resetPosition() {
+        position = new ReadPosition(slice.getNextOffset(), Optional.empty());
+    }
+
+    /** Continues from the position of {@code previous}, if that is known and belongs to the same slice writer. */
+    boolean tryInheritPosition(@Nullable PartitionSlice previous) {
+        if (previous != null && previous.slice.equals(slice)) {
+            position = previous.position;
+        }
+        return position != null;
+    }
+
+    /** Returns where the consumer starts. That is before the slice's next offset if only there the leader epoch is known. */
+    OffsetAndMetadata getSeekPosition() {
+        return Objects.requireNonNull(position).limitOffset(slice.getNextOffset());
+    }
+
+    /** Returns {@code offset} with its leader epoch, or nothing if this process has not read that far. */
+    Optional<OffsetAndMetadata> findPosition(long offset) {
+        ReadPosition known = position;
+        return known == null || known.offset() < offset ? Optional.empty() : Optional.of(known.limitOffset(offset));
     }
 
     SliceWriter getSlice() {
@@ -86,17 +130,44 @@ final class PartitionSlice {
     /**
      * Appends one poll's records of this partition.
      *
-     * @param nextOffset the consumer's position, which is past transaction markers and aborted records
+     * @param next the consumer's position, which is past transaction markers and aborted records
      * @return false if the slice writer refused a record
      */
-    boolean appendRecords(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, long nextOffset) {
+    boolean appendRecords(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, OffsetAndMetadata next) {
+        position = ReadPosition.fromOffset(next);
+        long startOffset = slice.getNextOffset();
         for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
-            boolean isSkipped = record.value() == null && skipsTombstones;
+            boolean isSkipped = record.offset() < startOffset || (record.value() == null && options.skipsTombstones());
             if (!isSkipped && slice.tryAppend(record.offset(), createPayload(record)) != AppendResult.APPENDED) {
                 return false;
             }
         }
-        return slice.tryAdvance(nextOffset) == AppendResult.APPENDED;
+        return slice.tryAdvance(next.offset()) == AppendResult.APPENDED;
+    }
+
+    /**
+     * Handles that the partition now starts at {@code logStartOffset}, after the consumer's position. If the log is
+     * full, nothing changes, and the next fetch fails in the same way.
+     *
+     * @throws SourceException if offsets are lost, and the job is not configured to continue without them
+     */
+    void skipDeletedOffsets(long logStartOffset) {
+        long nextOffset = slice.getNextOffset();
+        if (nextOffset >= logStartOffset) {
+            resetPosition();
+            return;
+        }
+        String loss = "Kafka partition " + partition + " lost offsets " + nextOffset + " to " + (logStartOffset - 1)
+                + " before they were saved: retention or an operator deleted them";
+        if (!options.skipsLostOffsets()) {
+            throw new SourceException(loss + ". To record that as a bad record and continue, delete the job and submit"
+                    + " it again with source.on_lost_offsets: bad_record");
+        }
+        if (slice.tryAppend(nextOffset, logStartOffset, Payload.ofRejected(loss, new byte[0], 0, 0))
+                == AppendResult.APPENDED) {
+            LOG.warn("Job {}: {}", writer.getJobName(), loss);
+            resetPosition();
+        }
     }
 
     private static Payload createPayload(ConsumerRecord<ByteBuffer, ByteBuffer> record) {

@@ -1,6 +1,7 @@
 package io.epochsink.sources.spi;
 
-import io.epochsink.protocol.Limits;
+import com.google.common.collect.Iterables;
+import io.epochsink.protocol.SliceLists;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.writer.Assignment;
 import io.epochsink.writer.Writer;
@@ -31,11 +32,10 @@ public final class SliceDiscovery {
         }
         try {
             List<Slice> newSlices = finder.apply(member.jobSlices);
-            int sliceCount = member.jobSlices.size() + newSlices.size();
-            if (sliceCount > Limits.MAX_SLICES_PER_JOB) {
-                throw new SourceException(
-                        "The source has " + sliceCount + " slices; the limit of a job is " + Limits.MAX_SLICES_PER_JOB);
-            }
+            SliceLists.findExceededLimit(Iterables.concat(member.jobSlices, newSlices))
+                    .ifPresent(reason -> {
+                        throw new SourceException(reason);
+                    });
             if (!newSlices.isEmpty()) {
                 member.writer.addSlices(newSlices);
             }

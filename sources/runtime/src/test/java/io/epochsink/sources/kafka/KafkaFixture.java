@@ -1,9 +1,16 @@
 package io.epochsink.sources.kafka;
 
+import static org.awaitility.Awaitility.await;
+
 import io.epochsink.kafkabroker.KafkaBroker;
+import io.epochsink.protocol.v1.RoundId;
+import io.epochsink.protocol.v1.SliceRange;
 import io.epochsink.sources.options.KafkaOptions;
 import io.epochsink.sources.spi.Source;
+import io.epochsink.writer.SavedEpoch;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,10 +20,12 @@ import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** One test's topic, and the sources that read it. */
@@ -46,10 +55,29 @@ final class KafkaFixture implements AutoCloseable {
     }
 
     Source openSource(String jobName, boolean startsAtLatest, boolean skipsTombstones) {
-        Source source = clusters.openSource(
-                jobName, new KafkaOptions(topic, Optional.empty(), Optional.empty(), startsAtLatest, skipsTombstones));
+        return openSource(
+                jobName,
+                new KafkaOptions(topic, Optional.empty(), Optional.empty(), startsAtLatest, skipsTombstones, false));
+    }
+
+    Source openSource(String jobName, KafkaOptions options) {
+        Source source = clusters.openSource(jobName, "uuid-of-" + jobName, options);
         sources.add(source);
         return source;
+    }
+
+    /** Reports {@code offset} of partition 0 as saved, and returns the consumer group's entry once it has that offset. */
+    OffsetAndMetadata saveOffset(Source source, String jobName, long offset) {
+        SliceRange range = SliceRange.newBuilder().setEndOffset(offset).build();
+        source.onSaved(new SavedEpoch(RoundId.getDefaultInstance(), 1, List.of(range), Instant.EPOCH));
+        return await().atMost(Duration.ofMinutes(2))
+                .until(
+                        () -> broker.getAdmin()
+                                .listConsumerGroupOffsets("epochsink-" + jobName)
+                                .partitionsToOffsetAndMetadata()
+                                .get()
+                                .get(new TopicPartition(topic, 0)),
+                        mirrored -> mirrored != null && mirrored.offset() == offset);
     }
 
     Producer<String, String> openProducer(Map<String, Object> settings) {

@@ -5,24 +5,22 @@ import static io.epochsink.writer.FakeWriter.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.kafkabroker.KafkaBroker;
-import io.epochsink.protocol.v1.RoundId;
-import io.epochsink.protocol.v1.SliceRange;
+import io.epochsink.sources.options.KafkaOptions;
 import io.epochsink.sources.spi.Source;
 import io.epochsink.writer.FakeSliceWriter;
 import io.epochsink.writer.FakeSliceWriter.Appended;
 import io.epochsink.writer.FakeWriter;
-import io.epochsink.writer.SavedEpoch;
 import io.epochsink.writer.staging.RecordEncoding;
+import java.io.RandomAccessFile;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
@@ -30,6 +28,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The source against a real broker, with the test in the coordinator's role. */
 class KafkaSourceTest {
@@ -121,6 +121,117 @@ class KafkaSourceTest {
         writer.assignSlices(source, List.of(slice));
         assertThat(writer.waitForFailure()).contains(kafka.topic + "-0 lost offsets 40 to 69");
         assertThat(slice.getRecords()).isEmpty();
+    }
+
+    @Test
+    void recordsLostOffsetsAsOneBadRecordIfTheJobAllowsIt() throws Exception {
+        kafka.createTopic(1);
+        kafka.produceValues(0, createValues(0, 100));
+        Source source = kafka.openSource(
+                "parcels", new KafkaOptions(kafka.topic, Optional.empty(), Optional.empty(), false, false, true));
+        writer.discoverSlices(source, 1);
+        deleteRecordsBefore(70);
+        FakeSliceWriter slice = writer.createSliceWriter(0, 40);
+        slice.setCapacity(0);
+        writer.assignSlices(source, List.of(slice));
+        waitUntil(() -> slice.getRefusalCount() > 0);
+        slice.setCapacity(100);
+        waitUntil(() -> slice.getNextOffset() == 100);
+
+        assertThat(slice.getRecords().get(0))
+                .extracting(Appended::offset, Appended::nextOffset, Appended::encoding)
+                .containsExactly(40L, 70L, RecordEncoding.REJECTED);
+        assertThat(slice.getTexts().get(0)).contains(kafka.topic + "-0 lost offsets 40 to 69");
+        assertThat(slice.getTexts().subList(1, 31)).isEqualTo(createValues(70, 100));
+        assertThat(writer.getFailures()).isEmpty();
+    }
+
+    @ParameterizedTest(name = "the mirrored offset is deleted: {0}")
+    @ValueSource(booleans = {false, true})
+    void resumesAtTheSavedOffsetIfTheMirroredOneIsOlder(boolean isDeleted) throws Exception {
+        kafka.createTopic(1);
+        kafka.produceValues(0, createValues(0, 100));
+        Source source = kafka.openSource();
+        waitForValues(readTopic(source, 1).get(0), createValues(0, 100));
+        kafka.saveOffset(source, "parcels", 10);
+        deleteRecordsBefore(isDeleted ? 40 : 0);
+        FakeSliceWriter successor = writer.createSliceWriter(0, 40);
+        writer.assignSlices(source, List.of(successor));
+        waitForValues(successor, createValues(40, 100));
+    }
+
+    @Test
+    void stopsTheJobIfThePartitionEndsBetweenTheMirroredAndTheSavedOffset() throws Exception {
+        kafka.createTopic(1);
+        kafka.produceValues(0, createValues(0, 20));
+        Source source = kafka.openSource();
+        waitForValues(readTopic(source, 1).get(0), createValues(0, 20));
+        kafka.saveOffset(source, "parcels", 10);
+        writer.assignSlices(source, List.of(writer.createSliceWriter(0, 40)));
+        assertThat(writer.waitForFailure()).contains("was truncated to below offset 40");
+    }
+
+    @Test
+    void partitionIsNotCaughtUpWhileAnOpenTransactionHidesRecords() throws Exception {
+        kafka.createTopic(2);
+        try (Producer<String, String> producer =
+                kafka.openProducer(Map.of("transactional.id", kafka.topic, "transaction.timeout.ms", 600_000))) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            kafka.sendValues(producer, 0, "key", createValues(0, 1));
+            kafka.produceValues(0, createValues(1, 2));
+            List<FakeSliceWriter> slices = readTopic(kafka.openSource(), 2);
+            waitUntil(() -> slices.get(1).getCaughtUpCount() >= 2);
+            assertThat(slices.get(0).getCaughtUpCount()).isZero();
+            producer.commitTransaction();
+            waitForValues(slices.get(0), createValues(0, 2));
+        }
+    }
+
+    @Test
+    void recordLargerThanAFetchAndTheRecordLimitIsABadRecord() throws Exception {
+        broker.createTopic(kafka.topic, 1, Map.of("max.message.bytes", "8000000"));
+        try (Producer<String, String> producer = kafka.openProducer(Map.of("max.request.size", 8_000_000))) {
+            kafka.sendValues(producer, 0, "key", List.of("x".repeat(6_000_000), "{}"));
+        }
+        FakeSliceWriter slice = readTopic(kafka.openSource(), 1).get(0);
+        waitUntil(() -> slice.getNextOffset() == 2);
+        assertThat(slice.getRecords())
+                .extracting(Appended::encoding)
+                .containsExactly(RecordEncoding.REJECTED, RecordEncoding.JSON);
+    }
+
+    /** Byte 16 of a batch is its format version, whose error names no partition. Byte 70 is covered by the checksum. */
+    @ParameterizedTest
+    @ValueSource(ints = {16, 70})
+    void corruptBatchStopsOnlyItsOwnJob(int corruptByteIndex) throws Exception {
+        kafka.createTopic(1);
+        kafka.produceValues(0, createValues(0, 10));
+        Path segment =
+                broker.getLogDirectory(new TopicPartition(kafka.topic, 0)).resolve("0".repeat(20) + ".log");
+        try (RandomAccessFile file = new RandomAccessFile(segment.toFile(), "rw")) {
+            file.seek(corruptByteIndex);
+            file.write(0x7f);
+        }
+        try (KafkaFixture healthy = new KafkaFixture(broker, Map.of())) {
+            healthy.createTopic(1);
+            FakeSliceWriter healthySlice = readTopic(
+                            kafka.openSource(
+                                    "healthy",
+                                    new KafkaOptions(
+                                            healthy.topic, Optional.empty(), Optional.empty(), false, false, false)),
+                            1)
+                    .get(0);
+            healthy.produceValues(0, createValues(0, 10));
+            waitForValues(healthySlice, createValues(0, 10));
+            FakeWriter affectedWriter = new FakeWriter();
+            Source source = kafka.openSource();
+            affectedWriter.assignSlices(source, affectedWriter.discoverSlices(source, 1));
+
+            assertThat(affectedWriter.waitForFailure()).contains("Cannot read Kafka topic " + kafka.topic);
+            healthy.produceValues(0, createValues(10, 20));
+            waitForValues(healthySlice, createValues(0, 20));
+        }
     }
 
     @Test
@@ -249,13 +360,7 @@ class KafkaSourceTest {
         kafka.produceValues(0, createValues(0, 10));
         Source source = kafka.openSource("mirrored", false, false);
         waitForValues(readTopic(source, 1).get(0), createValues(0, 10));
-        SliceRange range = SliceRange.newBuilder().setEndOffset(6).build();
-        source.onSaved(new SavedEpoch(RoundId.getDefaultInstance(), 1, List.of(range), Instant.EPOCH));
-        waitUntil(() -> broker.getAdmin()
-                .listConsumerGroupOffsets("epochsink-mirrored")
-                .partitionsToOffsetAndMetadata()
-                .get()
-                .equals(Map.of(new TopicPartition(kafka.topic, 0), new OffsetAndMetadata(6))));
+        assertThat(kafka.saveOffset(source, "mirrored", 6).leaderEpoch()).isPresent();
     }
 
     @Test

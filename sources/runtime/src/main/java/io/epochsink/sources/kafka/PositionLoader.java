@@ -1,0 +1,87 @@
+package io.epochsink.sources.kafka;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives a slice the {@link ReadPosition} that its previous owner mirrored, and then passes it to the fetcher. */
+final class PositionLoader {
+    private static final Logger LOG = LoggerFactory.getLogger(PositionLoader.class);
+
+    private final OffsetMirror mirror;
+    private final PartitionFetcher fetcher;
+    private final Queue<PartitionSlice> waitingSlices = new ConcurrentLinkedQueue<>();
+
+    PositionLoader(OffsetMirror mirror, PartitionFetcher fetcher) {
+        this.mirror = mirror;
+        this.fetcher = fetcher;
+    }
+
+    void addSlice(PartitionSlice slice) {
+        if (slice.getSlice().getNextOffset() == 0) {
+            startSlices(List.of(slice), Map.of());
+        } else {
+            waitingSlices.add(slice);
+        }
+    }
+
+    /** Sends one request for all waiting slices. After a transient failure they wait for the next call. */
+    void requestPositions() {
+        List<PartitionSlice> slices = Stream.generate(waitingSlices::poll)
+                .takeWhile(Objects::nonNull)
+                .filter(PartitionSlice::isActive)
+                .toList();
+        if (slices.isEmpty()) {
+            return;
+        }
+        try {
+            var unused = mirror.requestOffsets(
+                            slices.stream().map(PartitionSlice::getPartition).toList())
+                    .whenComplete((offsets, error) -> {
+                        if (error == null) {
+                            startSlices(slices, offsets);
+                        } else {
+                            handleFailure(
+                                    slices,
+                                    error instanceof CompletionException
+                                            ? Objects.requireNonNull(error.getCause())
+                                            : error);
+                        }
+                    });
+        } catch (RuntimeException e) {
+            handleFailure(slices, e);
+        }
+    }
+
+    private void handleFailure(List<PartitionSlice> slices, Throwable error) {
+        String message = "Cannot read the leader epochs in consumer group " + mirror.getGroupId() + ": " + error;
+        if (KafkaAdmin.isTransient(error)) {
+            slices.forEach(slice -> slice.setGroupError(message));
+            waitingSlices.addAll(slices);
+        } else {
+            LOG.warn("{}; a truncation before the saved offsets may go unnoticed", message);
+            startSlices(slices, Map.of());
+        }
+    }
+
+    private void startSlices(List<PartitionSlice> slices, Map<TopicPartition, OffsetAndMetadata> offsets) {
+        for (PartitionSlice slice : slices) {
+            OffsetAndMetadata mirrored = offsets.get(slice.getPartition());
+            if (mirrored == null || mirrored.leaderEpoch().isEmpty()) {
+                slice.resetPosition();
+            } else {
+                slice.setPosition(ReadPosition.fromOffset(mirrored));
+            }
+            slice.setGroupError("");
+        }
+        fetcher.addSlices(slices);
+    }
+}

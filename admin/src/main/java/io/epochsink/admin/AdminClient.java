@@ -21,6 +21,7 @@ import io.grpc.Status;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -44,7 +45,12 @@ public final class AdminClient implements AutoCloseable {
      * @param addresses the {@code HOST:PORT} of one or more nodes
      */
     public AdminClient(List<String> addresses, TransportSecurity security, Duration timeout) {
-        this(new FailoverCaller(addresses, security), timeout);
+        this(addresses, security, timeout, failures -> {});
+    }
+
+    /** {@code onRetry} receives the causes when a call has failed on every address, and again when they change. */
+    AdminClient(List<String> addresses, TransportSecurity security, Duration timeout, Consumer<String> onRetry) {
+        this(new FailoverCaller(addresses, security, onRetry), timeout);
     }
 
     private AdminClient(FailoverCaller caller, Duration timeout) {

@@ -5,9 +5,12 @@ import io.epochsink.sources.options.DurationConverter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The picocli mixin of every administration command. */
 final class ConnectionOptions {
@@ -30,16 +33,26 @@ final class ConnectionOptions {
     @Mixin
     private SecurityOptions security = new SecurityOptions();
 
+    @Spec(Spec.Target.MIXEE)
+    @SuppressWarnings("NullAway.Init") // picocli injects it.
+    private CommandSpec command;
+
+    /** A change outlasts a failover or a restart of the catalog, and prints at once why it waits. */
     AdminClient openForChange() {
-        return openClient(Duration.ofSeconds(30));
+        Duration changeTimeout = Objects.requireNonNullElse(timeout, Duration.ofSeconds(30));
+        return new AdminClient(
+                addresses,
+                security.load(),
+                changeTimeout,
+                failures -> command.commandLine()
+                        .getErr()
+                        .printf(
+                                "Retrying for up to %s: %s%n",
+                                Formats.formatDuration(changeTimeout), Formats.removeControlCharacters(failures)));
     }
 
     /** An operator who asks for the status of a cluster that is down should learn that quickly. */
     AdminClient openForQuery() {
-        return openClient(Duration.ofSeconds(5));
-    }
-
-    private AdminClient openClient(Duration defaultTimeout) {
-        return new AdminClient(addresses, security.load(), timeout == null ? defaultTimeout : timeout);
+        return new AdminClient(addresses, security.load(), Objects.requireNonNullElse(timeout, Duration.ofSeconds(5)));
     }
 }

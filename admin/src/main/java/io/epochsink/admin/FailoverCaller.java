@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLException;
@@ -30,14 +31,16 @@ final class FailoverCaller implements AutoCloseable {
 
     private final List<String> addresses;
     private final TransportSecurity security;
+    private final Consumer<String> onRetry;
     private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
     private final AtomicInteger preferredIndex = new AtomicInteger();
 
-    FailoverCaller(List<String> addresses, TransportSecurity security) {
+    FailoverCaller(List<String> addresses, TransportSecurity security, Consumer<String> onRetry) {
         checkArgument(!addresses.isEmpty(), "at least one coordinator address is required");
         addresses.forEach(security::checkAddress);
         this.addresses = List.copyOf(addresses);
         this.security = security;
+        this.onRetry = onRetry;
     }
 
     /**
@@ -48,6 +51,7 @@ final class FailoverCaller implements AutoCloseable {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         Map<String, String> failures = new LinkedHashMap<>();
         Duration retryDelay = MIN_RETRY_DELAY;
+        String reportedFailures = "";
         while (true) {
             int firstIndex = preferredIndex.get();
             int handshakeFailureCount = 0;
@@ -73,6 +77,10 @@ final class FailoverCaller implements AutoCloseable {
             if (handshakeFailureCount == addresses.size()) {
                 throw new AdminException(
                         Status.Code.UNAUTHENTICATED, "TLS handshake failed: " + formatFailures(failures));
+            }
+            if (!formatFailures(failures).equals(reportedFailures)) {
+                reportedFailures = formatFailures(failures);
+                onRetry.accept(reportedFailures);
             }
             attemptTimeout = Comparators.min(timeout, attemptTimeout.multipliedBy(2));
             Uninterruptibles.sleepUninterruptibly(retryDelay);

@@ -1,6 +1,7 @@
 package io.epochsink.admin;
 
 import io.epochsink.monitoring.StatusJson;
+import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobStatus;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -38,8 +39,15 @@ public final class JobCommand {
 
     @Command(name = "validate", description = "Check a job file, without a cluster or a catalog.")
     void validateJob(@Parameters(paramLabel = "FILE") Path file) {
-        getOut().print(JobFile.read(file).buildSpec(Instant.EPOCH));
-        getOut().flush();
+        JobSpec spec = JobFile.read(file).buildSpec(Instant.EPOCH);
+        getOut().printf(
+                        "%s is valid: job %s writes its %s source to %s with %d writers, every %s.%n",
+                        file,
+                        spec.getName(),
+                        spec.getSource().getType(),
+                        spec.getTable(),
+                        spec.getWriterCount(),
+                        Formats.formatMillis(spec.getEpochIntervalMs()));
     }
 
     @Command(name = "status", description = "Show a job, and what blocks it.")

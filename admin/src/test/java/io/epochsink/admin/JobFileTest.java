@@ -86,6 +86,14 @@ class JobFileTest {
     }
 
     @Test
+    void readsTheSourceTypeInAnyLetterCase() throws IOException {
+        String template = "{name: a, table: a.b, writers: 1, source: {type: %s, path: events}}";
+
+        assertThat(readSpec(template.formatted("JSONL"), StandardCharsets.UTF_8))
+                .isEqualTo(readSpec(template.formatted("jsonl"), StandardCharsets.UTF_8));
+    }
+
+    @Test
     void keepsATransformWithTwoArgumentsTogetherInAFlowList() throws IOException {
         String text = TEXT.replace("[hour(event_time)]", "[bucket(16, event_id), day(event_time)]");
 

@@ -2,8 +2,11 @@ package io.epochsink.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsink.ports.PortAllocator;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -32,6 +35,25 @@ class MainTest {
 
         assertThat(runCommand("job", "validate", file.toString())).isEqualTo(1);
         assertThat(err.toString().lines()).containsExactly("epochsink job validate: " + file + ": no such file");
+    }
+
+    @Test
+    void summarizesAValidJobFile(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("job.yaml"), "{name: a, table: b.c, writers: 2, source: {type: jsonl, path: d}}");
+
+        assertThat(runCommand("job", "validate", file.toString())).isZero();
+        assertThat(out.toString().lines())
+                .containsExactly(file + " is valid: job a writes its jsonl source to b.c with 2 writers, every 1.0 s.");
+    }
+
+    @Test
+    void printsWhyAChangeIsRetried(@TempDir Path directory) {
+        String address = new PortAllocator(directory).getAddress("closed");
+
+        assertThat(runCommand("job", "pause", "a", "--coordinators", address, "--timeout", "1s"))
+                .isEqualTo(1);
+        assertThat(err.toString()).startsWith("Retrying for up to 1.0 s: " + address);
     }
 
     @Test

@@ -5,6 +5,7 @@ import io.epochsink.admin.AdminClient;
 import io.epochsink.admin.JobFile;
 import io.epochsink.harness.cluster.ClusterFile;
 import io.epochsink.harness.cluster.ClusterOptions;
+import io.epochsink.harness.cluster.ClusterPlanner;
 import io.epochsink.harness.cluster.ClusterProcess;
 import io.epochsink.harness.cluster.ClusterStartup;
 import io.epochsink.harness.cluster.JobFailedException;
@@ -97,8 +98,11 @@ public final class ClusterUpCommand implements Callable<Integer> {
         previous.ifPresent(previousCluster -> stopReplacedProcesses(previousCluster, cluster));
         startCluster(cluster, jobFiles);
         System.out.printf(
-                "Coordinators: %s%nDetails: %s%n",
-                String.join(",", cluster.getFile().coordinators()), ClusterFile.getPath(realDirectory));
+                "Coordinators: %s%nStatus page: http://%s/%nDetails: %s%n",
+                String.join(",", cluster.getFile().coordinators()),
+                ports.getAddress(ClusterPlanner.getHttpPortName(
+                        cluster.getProcesses(Role.COORDINATOR).get(0).getId())),
+                ClusterFile.getPath(realDirectory));
         return 0;
     }
 
@@ -155,7 +159,8 @@ public final class ClusterUpCommand implements Callable<Integer> {
                 catalog,
                 Map.of(),
                 /* recordsHistory= */ false,
-                /* proxied= */ false);
+                /* proxied= */ false,
+                /* servesStatusPage= */ true);
     }
 
     private void startCluster(LocalCluster cluster, List<JobFile> jobFiles) {

@@ -42,7 +42,8 @@ class BenchPartIT {
                 Map.of(),
                 Map.of(),
                 /* recordsHistory= */ true,
-                /* proxied= */ false);
+                /* proxied= */ false,
+                /* servesStatusPage= */ false);
         LocalCluster cluster = LocalCluster.createCluster(options, new PortAllocator(directory));
         String coordinators =
                 "--coordinators=" + cluster.getFile().coordinators().get(0);

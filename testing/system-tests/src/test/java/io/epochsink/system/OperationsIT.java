@@ -110,6 +110,8 @@ class OperationsIT {
     @Test
     void writerProcessIsReadyOnceItsCoordinatorHasAnswered() throws Exception {
         cluster.startJobs(1, JOB);
+        assertThat(fetchPath(cluster.getStatusPageAddress(), "/api/cluster").body())
+                .contains("test." + JOB);
         cluster.killProcess("c0");
         PortAllocator ports = new PortAllocator(directory);
         String address = ports.getAddress("http");

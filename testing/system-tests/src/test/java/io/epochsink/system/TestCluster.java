@@ -86,6 +86,10 @@ final class TestCluster implements AutoCloseable {
         getSimulator().updateSettings(settings -> settings.withCommitLatency(Latency.NONE));
     }
 
+    String getStatusPageAddress() {
+        return "127.0.0.1:" + description.get("ports").get("c0-http").asInt();
+    }
+
     String runClusterDown() throws IOException {
         return runLauncher("cluster", "down", "--dir=" + getClusterDirectory());
     }

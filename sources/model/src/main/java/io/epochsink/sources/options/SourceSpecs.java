@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Locale;
 
 /**
  * Converts a job file's source section to a {@link SourceSpec}, and that to typed options. Invalid input causes an
@@ -29,7 +30,7 @@ public final class SourceSpecs {
         if (!(section.deepCopy() instanceof ObjectNode options)) {
             throw new IllegalArgumentException("source: expected a mapping with the key type");
         }
-        String type = options.path("type").asText("");
+        String type = options.path("type").asText("").toLowerCase(Locale.ROOT);
         options.remove("type");
         if (type.equals("generator") && !options.hasNonNull(GeneratorOptions.START_TIME)) {
             Instant startTime = defaultStartTime.truncatedTo(ChronoUnit.MILLIS);

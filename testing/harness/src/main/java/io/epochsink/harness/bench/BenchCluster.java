@@ -69,7 +69,8 @@ final class BenchCluster implements AutoCloseable {
                         Role.WRITER, writerArguments),
                 /* recordsHistory= */ true,
                 FaultSchedule.expandFaults(scenario).stream()
-                        .anyMatch(fault -> fault.type().getCategory() == FaultType.Category.NETWORK));
+                        .anyMatch(fault -> fault.type().getCategory() == FaultType.Category.NETWORK),
+                /* servesStatusPage= */ false);
         cluster = LocalCluster.createCluster(options, ports);
         cluster.getProcesses(Role.COORDINATOR).forEach(ClusterProcess::enableGcLog);
         if (usesMinio) {

@@ -12,6 +12,7 @@ import java.util.Map;
  * @param catalog properties that override the simulator's; if they name a catalog, no simulator is started
  * @param extraArguments appended to the command of each process of a role
  * @param proxied whether processes reach each other through the ports of {@link ClusterPlanner#getProxyName}
+ * @param servesStatusPage whether each coordinator listens on the port of {@link ClusterPlanner#getHttpPortName}
  */
 public record ClusterOptions(
         Path directory,
@@ -22,7 +23,8 @@ public record ClusterOptions(
         Map<String, String> catalog,
         Map<Role, List<String>> extraArguments,
         boolean recordsHistory,
-        boolean proxied) {
+        boolean proxied,
+        boolean servesStatusPage) {
 
     /** How the writers of several jobs are divided among processes. */
     public enum Placement {

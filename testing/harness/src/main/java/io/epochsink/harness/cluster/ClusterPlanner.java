@@ -26,6 +26,10 @@ public final class ClusterPlanner {
         return coordinatorId + "-raft";
     }
 
+    public static String getHttpPortName(String coordinatorId) {
+        return coordinatorId + "-http";
+    }
+
     /** Returns the name of the port at which the other processes of a proxied cluster reach {@code portName}. */
     public static String getProxyName(String portName) {
         return portName + "-proxy";
@@ -101,6 +105,9 @@ public final class ClusterPlanner {
                 List.of("--bootstrap", "--catalog-properties", getCatalogFile().toString()));
         if (options.proxied()) {
             arguments.addAll(List.of("--advertise", getAdvertisedAddress(id)));
+        }
+        if (options.servesStatusPage()) {
+            arguments.addAll(List.of("--http-listen", ports.getAddress(getHttpPortName(id))));
         }
         return planProcess(Role.COORDINATOR, id, arguments);
     }

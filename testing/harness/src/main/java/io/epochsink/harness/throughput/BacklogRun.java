@@ -38,7 +38,8 @@ final class BacklogRun {
                 Map.of(),
                 Map.of(),
                 /* recordsHistory= */ false,
-                /* proxied= */ false);
+                /* proxied= */ false,
+                /* servesStatusPage= */ false);
         LocalCluster cluster = LocalCluster.createCluster(options, new PortAllocator(directory));
         try (var admin = new AdminClient(
                 cluster.getFile().coordinators(), TransportSecurity.LOOPBACK_PLAINTEXT, Duration.ofSeconds(30))) {

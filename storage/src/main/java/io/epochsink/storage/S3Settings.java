@@ -23,19 +23,11 @@ record S3Settings(
         boolean usesDirectRequests,
         @Nullable String region,
         boolean pathStyleAccess,
+        boolean followsRegionRedirects,
         @Nullable AccessKeys staticKeys,
         Map<String, String> putHeaders) {
     /** False sends every request through the AWS SDK, at several times the CPU; see journal/s3-client.md. */
     static final String DIRECT_REQUESTS = "s3.direct-requests-enabled";
-
-    /** Ignoring one of these would access objects under another identity than the user configured. */
-    private static final List<String> UNSUPPORTED_PROPERTIES = List.of(
-            "client.factory",
-            "client.credentials-provider",
-            "client.assume-role.arn",
-            "s3.client-factory-impl",
-            "s3.role-arn",
-            "s3.signer.uri");
 
     private static final String ENCRYPTION_HEADER = "x-amz-server-side-encryption";
 
@@ -50,12 +42,7 @@ record S3Settings(
     }
 
     static S3Settings parseProperties(Map<String, String> properties) {
-        for (String name : UNSUPPORTED_PROPERTIES) {
-            if (properties.containsKey(name)) {
-                throw new IllegalArgumentException("The property " + name + " is not supported; use s3.access-key-id"
-                        + " and s3.secret-access-key, or the AWS credential chain (a profile can assume a role)");
-            }
-        }
+        UnsupportedProperties.checkProperties(properties);
         String endpointText = properties.get("s3.endpoint");
         URI endpoint = endpointText == null ? null : parseEndpoint("s3.endpoint", endpointText);
         String endpointList = properties.get("s3.endpoints");
@@ -73,6 +60,7 @@ record S3Settings(
                 properties.getOrDefault("s3.region", properties.get("client.region")),
                 // As in PyIceberg, a custom endpoint is addressed by path unless the user says otherwise.
                 parseBoolean(properties, "s3.path-style-access", endpoint != null),
+                parseBoolean(properties, "s3.cross-region-access-enabled", false),
                 parseAccessKeys(properties),
                 createPutHeaders(properties));
     }
@@ -120,6 +108,10 @@ record S3Settings(
     private static Map<String, String> createPutHeaders(Map<String, String> properties) {
         Map<String, String> headers = new LinkedHashMap<>();
         String encryption = properties.getOrDefault("s3.sse.type", "none").toLowerCase(Locale.ROOT);
+        if (properties.containsKey("s3.sse.key") && List.of("none", "s3").contains(encryption)) {
+            throw new IllegalArgumentException(
+                    "s3.sse.key requires s3.sse.type kms or dsse-kms, but that is " + encryption);
+        }
         switch (encryption) {
             case "none" -> {}
             case "s3" -> headers.put(ENCRYPTION_HEADER, "AES256");

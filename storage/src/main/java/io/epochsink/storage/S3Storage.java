@@ -63,7 +63,7 @@ final class S3Storage implements ObjectStorage {
         }
         try {
             Response response = bucket.putObject(target.key(), content, settings.putHeaders());
-            if (response.status() != HttpStatus.SC_OK) {
+            if (response.status() != HttpStatus.SC_OK || response.body().length > 0) {
                 getSdkStorage().putObject(location, content);
             }
             recordSuccess(target, response);

@@ -1,5 +1,6 @@
 package io.epochsink.storage;
 
+import com.google.common.base.Throwables;
 import com.google.common.io.ByteStreams;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
@@ -29,7 +31,10 @@ import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Error;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** S3 through the AWS SDK, with the SDK's standard retry strategy: exponential backoff, jitter and a retry quota. */
 final class SdkS3Storage implements ObjectStorage {
@@ -53,7 +58,8 @@ final class SdkS3Storage implements ObjectStorage {
                         .expectContinueEnabled(false))
                 .credentialsProvider(credentials.getProvider())
                 .forcePathStyle(settings.pathStyleAccess())
-                // Many S3-compatible stores lack trailing checksums. TLS or the signed payload hash protects a body.
+                .crossRegionAccessEnabled(settings.followsRegionRedirects())
+                // Many S3-compatible stores lack trailing checksums, so uploads carry Content-MD5.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                 .addPlugin(LegacyMd5Plugin.create())
@@ -92,12 +98,20 @@ final class SdkS3Storage implements ObjectStorage {
         PutObjectRequest request = PutObjectRequest.builder()
                 .bucket(target.bucket())
                 .key(target.key())
+                .contentMD5(Md5Utils.md5AsBase64(content))
                 .overrideConfiguration(override -> {
                     settings.putHeaders().forEach(override::putHeader);
                     override.apiCallAttemptTimeout(S3Timeouts.getUploadTimeout(content.length));
                 })
                 .build();
-        callService("write", location, () -> client.putObject(request, createBody(content)));
+        PutObjectResponse response =
+                callService("write", location, () -> client.putObject(request, createBody(content)));
+        // S3 acknowledges a PUT without a body, but the SDK also accepts a page from a proxy or a web console.
+        if (response.eTag() == null
+                && !response.sdkHttpResponse().matchingHeaders("Content-Length").contains("0")) {
+            throw createFailure(
+                    "Cannot write " + location + ": the response has a body and no ETag, so it is not from S3");
+        }
     }
 
     @Override
@@ -115,9 +129,8 @@ final class SdkS3Storage implements ObjectStorage {
                 .build();
         byte[] content = callService("read", location, () -> client.getObject(request, SdkS3Storage::readBody));
         if (content.length != length) {
-            String message =
-                    "Cannot read " + location + ": " + request.range() + " returned " + content.length + " bytes";
-            throw new UncheckedIOException(message, new IOException(message));
+            throw createFailure(
+                    "Cannot read " + location + ": " + request.range() + " returned " + content.length + " bytes");
         }
         return content;
     }
@@ -145,6 +158,14 @@ final class SdkS3Storage implements ObjectStorage {
                             .contentLength()));
         } catch (NotFoundException e) {
             return OptionalLong.empty();
+        } catch (UncheckedIOException e) {
+            if (Throwables.getRootCause(e) instanceof S3Exception refusal
+                    && refusal.statusCode() == HttpStatusCode.FORBIDDEN) {
+                throw new UncheckedIOException(
+                        e.getMessage() + ". Without s3:ListBucket, a missing object also has this status",
+                        e.getCause());
+            }
+            throw e;
         }
     }
 
@@ -196,8 +217,8 @@ final class SdkS3Storage implements ObjectStorage {
                                 .delete(delete -> delete.objects(keys).quiet(true)))
                         .errors());
         if (!errors.isEmpty()) {
-            String message = "Cannot delete " + errors.size() + " objects of " + bucket + ", first " + errors.get(0);
-            throw new UncheckedIOException(message, new IOException(message));
+            throw createFailure(
+                    "Cannot delete " + errors.size() + " objects of " + bucket + ", first " + errors.get(0));
         }
     }
 
@@ -210,6 +231,10 @@ final class SdkS3Storage implements ObjectStorage {
     static RequestBody createBody(byte[] content) {
         return RequestBody.fromContentProvider(
                 () -> new ByteArrayInputStream(content), content.length, "application/octet-stream");
+    }
+
+    private static UncheckedIOException createFailure(String message) {
+        return new UncheckedIOException(message, new IOException(message));
     }
 
     static <T> T callService(String action, String location, Supplier<T> call) {

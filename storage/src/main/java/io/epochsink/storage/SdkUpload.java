@@ -7,6 +7,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** An S3 multipart upload. */
 final class SdkUpload implements ObjectUpload {
@@ -44,6 +45,7 @@ final class SdkUpload implements ObjectUpload {
                                         .key(target.key())
                                         .uploadId(uploadId)
                                         .partNumber(partNumber)
+                                        .contentMD5(Md5Utils.md5AsBase64(content))
                                         .overrideConfiguration(override -> override.apiCallAttemptTimeout(
                                                 S3Timeouts.getUploadTimeout(content.length))),
                                 SdkS3Storage.createBody(content))

@@ -41,12 +41,27 @@ class CatalogOptionsTest {
         "s3.path-style-access, yes",
         "s3.access-key-id, without-secret",
         "s3.sse.type, custom",
-        "client.assume-role.arn, role"
+        "client.assume-role.arn, role",
+        "client.role-arn, role",
+        "s3.profile-name, other",
+        "s3.remote-signing-enabled, TRUE",
+        "s3.sse.key, without-type",
+        "s3.delete-enabled, false",
+        "s3.delete.tags.state, deleted",
+        "s3.write.tags.team, parcels",
+        "s3.access-points.bucket, alias",
+        "http-client.proxy-endpoint, http://localhost:1"
     })
     void refusesAStoragePropertyThatItCannotApply(String name, String value) {
         assertThatThrownBy(() -> ObjectStorage.create(Map.of(name, value)))
                 .isInstanceOf(IllegalArgumentException.class)
                 .hasMessageContaining(name);
+    }
+
+    @Test
+    void acceptsTheDefaultOfAnUnsupportedSwitch() {
+        Map<String, String> properties = Map.of("s3.delete-enabled", "true", "s3.remote-signing-enabled", "false");
+        assertThat(S3Settings.parseProperties(properties)).isEqualTo(S3Settings.parseProperties(Map.of()));
     }
 
     private static Map<String, String> loadProperties(String... arguments) {

@@ -1,0 +1,45 @@
+package io.epochsink.storage;
+
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** The S3 properties of Iceberg and PyIceberg that this package does not apply, and that it would be unsafe to ignore. */
+final class UnsupportedProperties {
+    private static final String USE_OWN_CREDENTIALS =
+            "use s3.access-key-id and s3.secret-access-key, or the AWS credential chain (a profile can assume a role)";
+
+    private static final List<Rule> RULES = List.of(
+            new Rule(
+                    "client\\.(factory|credentials-provider|assume-role\\.arn|access-key-id)=.*"
+                            + "|s3\\.(client-factory-impl|signer\\.uri)=.*"
+                            + "|(s3|client)\\.(role-arn|profile-name)=.*"
+                            + "|s3\\.(remote-signing-enabled|access-grants\\.enabled|anonymous)=true",
+                    USE_OWN_CREDENTIALS),
+            new Rule(
+                    "s3\\.(delete-enabled=false|delete\\.tags\\..*)",
+                    "maintenance deletes unreferenced files; enable versioning on the bucket to retain them"),
+            new Rule("s3\\.write\\.(tags\\..*|(table|namespace)-tag-enabled=true)", "objects are written without tags"),
+            new Rule("s3\\.access-points\\..*", "requests go to the bucket that a location names"),
+            new Rule("(http-client\\.proxy-endpoint|s3\\.proxy-uri)=.*", "set the environment variable HTTPS_PROXY"));
+
+    /** {@code setting} matches {@code NAME=VALUE}. */
+    private record Rule(Pattern setting, String advice) {
+        Rule(String regex, String advice) {
+            this(Pattern.compile(regex, Pattern.CASE_INSENSITIVE | Pattern.DOTALL), advice);
+        }
+    }
+
+    private UnsupportedProperties() {}
+
+    /** The message omits the value, which may be a secret. */
+    static void checkProperties(Map<String, String> properties) {
+        properties.forEach((name, value) -> {
+            for (Rule rule : RULES) {
+                if (rule.setting().matcher(name + "=" + value.strip()).matches()) {
+                    throw new IllegalArgumentException("The property " + name + " is not supported; " + rule.advice());
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,164 @@
+package io.epochsink.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Responses that the S3 API documents and that the simulator does not produce, from a scripted server. */
+class S3ResponsesTest {
+    private static final String LOCATION = "s3://bucket/key";
+    private static final byte[] CONTENT = {'a', 'b', 'c'};
+    private static final String CONTENT_MD5 = "kAFQmDzST7DWlj99KOF/cg==";
+    private static final Reply EMPTY_REPLY = new Reply(200, "");
+
+    private record Reply(int status, String body) {}
+
+    private final List<HttpExchange> requests = new CopyOnWriteArrayList<>();
+    private HttpServer server;
+
+    @BeforeEach
+    void startServer() throws IOException {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.start();
+    }
+
+    @AfterEach
+    void stopServer() {
+        server.stop(0);
+    }
+
+    @ParameterizedTest(name = "direct requests: {0}")
+    @ValueSource(strings = {"true", "false"})
+    void pageWithStatus200IsNoAcknowledgement(String usesDirectRequests) {
+        try (ObjectStorage storage = createStorage(
+                Map.of(S3Settings.DIRECT_REQUESTS, usesDirectRequests),
+                request -> new Reply(200, "<html>Sign in</html>"))) {
+            assertThatThrownBy(() -> storage.putObject(LOCATION, CONTENT))
+                    .isInstanceOf(UncheckedIOException.class)
+                    .hasMessageContaining("not from S3");
+        }
+    }
+
+    @Test
+    void uploadThroughTheSdkCarriesAChecksum() {
+        try (ObjectStorage storage =
+                createStorage(Map.of(S3Settings.DIRECT_REQUESTS, "false"), request -> EMPTY_REPLY)) {
+            storage.putObject(LOCATION, CONTENT);
+        }
+        assertThat(requests)
+                .extracting(request -> getHeader(request, "content-md5"))
+                .containsExactly(CONTENT_MD5);
+    }
+
+    @Test
+    void completionWithStatus200AndAnErrorBodyFailsAndAbortsTheUpload() {
+        Function<HttpExchange, Reply> script = request -> {
+            if (!request.getRequestMethod().equals("POST")) {
+                return EMPTY_REPLY;
+            }
+            return request.getRequestURI().getQuery().equals("uploads")
+                    ? new Reply(
+                            200,
+                            "<InitiateMultipartUploadResult><UploadId>7</UploadId></InitiateMultipartUploadResult>")
+                    : new Reply(200, "  " + formatError("InternalError"));
+        };
+        try (ObjectStorage storage = createStorage(Map.of(), script);
+                ObjectUpload upload = storage.startUpload(LOCATION)) {
+            upload.writePart(CONTENT);
+            assertThatThrownBy(upload::completeUpload).isInstanceOf(UncheckedIOException.class);
+        }
+        assertThat(requests.get(requests.size() - 1).getRequestMethod()).isEqualTo("DELETE");
+        assertThat(getHeader(requests.get(1), "content-md5")).isEqualTo(CONTENT_MD5);
+    }
+
+    @Test
+    void errorOfOneKeyFailsADeletionWithStatus200() {
+        String body = "<DeleteResult><Error><Key>key</Key><Code>AccessDenied</Code></Error></DeleteResult>";
+        try (ObjectStorage storage = createStorage(Map.of(), request -> new Reply(200, body))) {
+            assertThatThrownBy(() -> storage.deleteObjects(List.of(LOCATION, LOCATION + "2")))
+                    .hasMessageContaining("AccessDenied");
+        }
+    }
+
+    @Test
+    void forbiddenObjectIsNotReportedAsMissing() {
+        try (ObjectStorage storage = createStorage(Map.of(), request -> new Reply(403, ""))) {
+            assertThatThrownBy(() -> storage.getObjectSize(LOCATION))
+                    .isInstanceOf(UncheckedIOException.class)
+                    .hasMessageContaining("s3:ListBucket");
+        }
+    }
+
+    @Test
+    void truncatedListingIsAnErrorAndNotAShortList() {
+        String body = "<ListBucketResult><Contents><Key>key</Key><Size>1</Size></Contents><Cont";
+        try (ObjectStorage storage = createStorage(Map.of(), request -> new Reply(200, body))) {
+            assertThatThrownBy(() -> storage.listObjects(LOCATION).hasNext()).isInstanceOf(UncheckedIOException.class);
+        }
+    }
+
+    @Test
+    void followsARegionRedirectIfThatIsEnabled() {
+        Function<HttpExchange, Reply> script = request -> {
+            request.getResponseHeaders().add("x-amz-bucket-region", "eu-west-1");
+            return getHeader(request, "authorization").contains("/eu-west-1/")
+                    ? EMPTY_REPLY
+                    : new Reply(301, formatError("PermanentRedirect"));
+        };
+        try (ObjectStorage storage = createStorage(Map.of("s3.cross-region-access-enabled", "true"), script)) {
+            storage.putObject(LOCATION, CONTENT);
+        }
+        assertThat(getHeader(requests.get(requests.size() - 1), "authorization"))
+                .contains("/eu-west-1/");
+    }
+
+    @Test
+    void refusesADirectoryBucket() {
+        assertThatThrownBy(() -> S3Location.parseLocation("s3://parcels--use1-az4--x-s3/key"))
+                .hasMessageContaining("directory bucket");
+    }
+
+    private ObjectStorage createStorage(Map<String, String> extraProperties, Function<HttpExchange, Reply> script) {
+        server.createContext("/", exchange -> {
+            exchange.getRequestBody().readAllBytes();
+            requests.add(exchange);
+            Reply reply = script.apply(exchange);
+            byte[] body = reply.body().getBytes(UTF_8);
+            exchange.sendResponseHeaders(reply.status(), body.length == 0 ? -1 : body.length);
+            exchange.getResponseBody().write(body);
+            exchange.close();
+        });
+        Map<String, String> properties = new HashMap<>(Map.of(
+                "s3.endpoint", "http://127.0.0.1:" + server.getAddress().getPort(),
+                "s3.region", "us-east-1",
+                "s3.access-key-id", "id",
+                "s3.secret-access-key", "secret"));
+        properties.putAll(extraProperties);
+        return ObjectStorage.create(properties);
+    }
+
+    private static String getHeader(HttpExchange request, String name) {
+        return request.getRequestHeaders().getFirst(name);
+    }
+
+    private static String formatError(String code) {
+        return "<Error><Code>" + code + "</Code></Error>";
+    }
+}

@@ -1,5 +1,6 @@
 package io.epochsink.coordinator.cluster;
 
+import com.google.common.io.MoreFiles;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.Transition;
 import io.epochsink.protocol.v1.ApplyResult;
@@ -10,8 +11,10 @@ import io.epochsink.protocol.v1.cluster.LogBatch;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -19,6 +22,7 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -50,20 +54,23 @@ final class ClusterStateMachine extends BaseStateMachine {
     @Override
     public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
         super.initialize(server, groupId, raftStorage);
+        // Ratis creates it only when it formats the storage, and a backup may have omitted it while it was empty.
+        Files.createDirectories(raftStorage.getStorageDir().getStateMachineDir().toPath());
         storage.init(raftStorage);
         loadSnapshot();
         SnapshotInfo snapshot = getLatestSnapshot();
-        if (snapshot != null) {
-            LogSegments.deleteSegmentsBefore(raftStorage, snapshot.getIndex());
-        }
+        LogSegments.deleteSegmentsBefore(
+                raftStorage, snapshot == null ? RaftLog.INVALID_LOG_INDEX : snapshot.getIndex());
     }
 
     /** Ratis pauses the state machine before it publishes a snapshot from the leader, and then reinitializes it. */
     @Override
     public void pause() {
         try {
-            LogSegments.waitUntilFlushed(
-                    getServer().join().getDivision(getGroupId()).getRaftLog());
+            RaftServer.Division division = getServer().join().getDivision(getGroupId());
+            LogSegments.waitUntilFlushed(division.getRaftLog());
+            syncReceivedSnapshot(
+                    division.getRaftStorage().getStorageDir().getTmpDir().toPath());
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }
@@ -112,6 +119,17 @@ final class ClusterStateMachine extends BaseStateMachine {
         FileInfo fileInfo = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
         storage.updateLatestSnapshot(new SingleFileSnapshotInfo(fileInfo, applied));
         return applied.getIndex();
+    }
+
+    /** Ratis does not sync a snapshot from the leader, although it then deletes the log that the snapshot replaces. */
+    private static void syncReceivedSnapshot(Path directory) throws IOException {
+        for (Path file : MoreFiles.fileTraverser().breadthFirst(directory)) {
+            if (Files.isRegularFile(file)) {
+                try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+                    channel.force(true);
+                }
+            }
+        }
     }
 
     /** An exception from here stops the Ratis server, so that no later entry is applied without this one. */

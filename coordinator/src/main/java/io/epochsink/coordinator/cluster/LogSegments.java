@@ -23,7 +23,8 @@ final class LogSegments {
 
     /**
      * Deletes the segments that end before the snapshot, while the log is closed. Ratis would keep an open one, as a crash
-     * during the installation of a snapshot leaves it, and then reject every new entry for the gap after it.
+     * during the installation of a snapshot leaves it, and then reject every new entry for the gap after it. It also
+     * accepts a purged log whose snapshot is missing, and then never applies an entry.
      */
     static void deleteSegmentsBefore(RaftStorage storage, long snapshotIndex) throws IOException {
         for (LogSegmentPath segment : LogSegmentPath.getLogSegmentPaths(storage)) {
@@ -36,8 +37,9 @@ final class LogSegments {
                     null,
                     entry -> indexes.accept(entry.getIndex()));
             if (indexes.getCount() > 0 && indexes.getMin() > snapshotIndex + 1) {
-                throw new IOException("the entries between the snapshot at index %d and %s are missing or corrupt"
-                        .formatted(snapshotIndex, segment.getPath()));
+                throw new IOException(
+                        "the entries from index %d to the start of %s are in no snapshot and no readable segment"
+                                .formatted(snapshotIndex + 1, segment.getPath()));
             }
             if (indexes.getMax() >= snapshotIndex) {
                 return;

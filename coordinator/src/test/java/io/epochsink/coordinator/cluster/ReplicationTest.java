@@ -24,6 +24,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -86,14 +88,29 @@ class ReplicationTest {
                         () -> cluster.getMember("c0").append(largeRecord).get());
             }
 
-            cluster.startAll();
+            Path recordingFile = directory.resolve("syncs.jfr");
+            try (Recording recording = new Recording()) {
+                recording.enable("jdk.FileForce").withoutThreshold();
+                recording.start();
+                cluster.startAll();
+                recording.dump(recordingFile);
+            }
             assertThat(cluster.getDeliveredStates("c2").get(0).getJobsMap()).containsKey("early");
+            assertThat(RecordingFile.readAllEvents(recordingFile))
+                    .extracting(event -> String.valueOf(event.getString("path")))
+                    .as("the synced files")
+                    .anyMatch(path -> path.matches(".*/c2/.*/tmp/.*/snapshot\\.\\d+_\\d+"));
 
             cluster.stopAll();
             for (String id : List.of("c0", "c1", "c2")) {
                 assertThat(cluster.listFiles(id, "log_.*")).hasSizeLessThanOrEqualTo(6);
                 assertThat(cluster.listFiles(id, "log_0-.*")).isEmpty();
             }
+            for (Path file : cluster.listFiles("c0", "snapshot\\..*")) {
+                Files.move(file, directory.resolve(file.getFileName()));
+            }
+            assertThatThrownBy(() -> cluster.start("c0")).hasMessageContaining("are in no snapshot");
+            cluster.wipeDisk("c0");
             cluster.startAll();
             assertThat(cluster.readState("c2").getJobsMap()).containsOnlyKeys("early");
         }

@@ -196,6 +196,24 @@ class RestartTest {
         }
     }
 
+    @Test
+    void backupWithoutTheEmptySnapshotDirectoryTakesSnapshots() throws Exception {
+        try (TestCluster cluster = new TestCluster(directory, 1)) {
+            cluster.startAll();
+            cluster.stop("c0");
+            Files.delete(cluster.listFiles("c0", "raft-meta").get(0).getParent().resolveSibling("sm"));
+            cluster.setSnapshotInterval(2);
+
+            cluster.startAll();
+            for (int index = 0; index < 5; index++) {
+                cluster.submitJob("c0", "job" + index);
+            }
+            cluster.stop("c0");
+
+            assertThat(cluster.listFiles("c0", "snapshot\\.\\d+_\\d+")).isNotEmpty();
+        }
+    }
+
     /** Commits a record on c0 and c1 while c2 is down, stops both, and rolls c1's disk back to before the record. */
     private static void leaveOnlyC0WithTheRecord(TestCluster cluster) throws Exception {
         cluster.startAll();

@@ -12,16 +12,24 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Finds the {@code *.jsonl} files of a directory that are not slices yet. */
+/** Finds the {@code *.jsonl} and {@code *.ndjson} files of a directory that are not slices yet. */
 final class DirectoryScanner {
+    private static final Logger LOG = LoggerFactory.getLogger(DirectoryScanner.class);
+    private static final Pattern FILE_NAME = Pattern.compile("(?is).*\\.(jsonl|ndjson)");
+    private static final int MAX_WARNING_COUNT = 100;
+
+    private final Set<String> reportedNames = new HashSet<>();
     private final Path directory;
     private final GracePeriod unreadablePeriod;
 
@@ -98,8 +106,13 @@ final class DirectoryScanner {
         try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory)) {
             for (Path path : paths) {
                 String name = String.valueOf(path.getFileName());
-                if (!name.startsWith(".") && name.toLowerCase(Locale.ROOT).endsWith(".jsonl")) {
+                if (name.startsWith(".")) {
+                    continue;
+                }
+                if (FILE_NAME.matcher(name).matches()) {
                     pathsByName.put(name, path);
+                } else if (reportedNames.size() < MAX_WARNING_COUNT && reportedNames.add(name)) {
+                    LOG.warn("Ignoring {}: the source reads only files named *.jsonl or *.ndjson", path);
                 }
             }
         }

@@ -134,8 +134,11 @@ class JsonlSourceTest {
         Files.writeString(directory.resolve("notes.txt"), FIRST);
         followFile(FIRST);
         Files.writeString(directory.resolve("B.JSONL"), SECOND);
-        writer.waitForSlices(2);
-        assertThat(writer.getAddedSlices()).extracting(Slice::getName).containsExactly("a.jsonl", "B.JSONL");
+        Files.writeString(directory.resolve("c.ndjson"), SECOND);
+        writer.waitForSlices(3);
+        assertThat(writer.getAddedSlices())
+                .extracting(Slice::getName)
+                .containsExactlyInAnyOrder("a.jsonl", "B.JSONL", "c.ndjson");
     }
 
     @Test

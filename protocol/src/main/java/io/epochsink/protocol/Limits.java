@@ -9,6 +9,9 @@ public final class Limits {
     public static final int MAX_FILES_PER_REPORT = 1_000;
     public static final int MAX_JOBS = 1_000;
     public static final int MAX_SLICES_PER_JOB = 20_000;
+    /** All slices of a job. One record of the replicated log must hold them, with their offsets and the table's layout. */
+    public static final int MAX_SLICE_LIST_BYTES = 3_000_000;
+
     public static final int MAX_WRITERS_PER_JOB = 10_000;
     /** Members and standbys together. */
     public static final int MAX_SESSIONS_PER_JOB = 2 * MAX_WRITERS_PER_JOB;

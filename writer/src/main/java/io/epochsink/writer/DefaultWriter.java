@@ -1,5 +1,6 @@
 package io.epochsink.writer;
 
+import io.epochsink.protocol.SliceLists;
 import io.epochsink.protocol.runtime.EventLoop;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.writer.log.LogStatistics;
@@ -47,7 +48,9 @@ final class DefaultWriter implements Writer {
     @Override
     public void addSlices(List<Slice> slices) {
         List<Slice> copy = List.copyOf(slices);
-        loop.execute(() -> session.addSlices(copy));
+        // A list past the limits may not even fit a message.
+        SliceLists.findExceededLimit(copy)
+                .ifPresentOrElse(this::failJob, () -> loop.execute(() -> session.addSlices(copy)));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.epochsink.coordinator.commit;
 
 import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.runtime.Alarm;
 import io.epochsink.protocol.runtime.EventLoop;
 import io.epochsink.protocol.v1.CommitterRecord;
@@ -29,12 +30,24 @@ final class CommitContext {
         loader = new TableLoader(table, store, loop, alarm);
     }
 
+    /** Omits the last updates if they exceed a record, as several adoptions can. The next plan holds them again. */
     LogRecord createRecord(List<JobUpdate> updates) {
         return ClusterTransitions.newRecord()
                 .setCommitterRecord(CommitterRecord.newBuilder()
                         .setTable(table)
                         .setTerm(term)
-                        .addAllUpdates(updates))
+                        .addAllUpdates(limitUpdates(updates)))
                 .build();
+    }
+
+    static List<JobUpdate> limitUpdates(List<JobUpdate> updates) {
+        long sizeBytes = 0;
+        for (int index = 0; index < updates.size(); index++) {
+            sizeBytes += updates.get(index).getSerializedSize();
+            if (index > 0 && sizeBytes > Limits.MAX_SLICE_LIST_BYTES) {
+                return updates.subList(0, index);
+            }
+        }
+        return updates;
     }
 }

@@ -1,9 +1,11 @@
 package io.epochsink.coordinator.job;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
 import io.epochsink.coordinator.job.WriterSession.Role;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.Limits;
+import io.epochsink.protocol.SliceLists;
 import io.epochsink.protocol.v1.AddSlices;
 import io.epochsink.protocol.v1.AppendSlices;
 import io.epochsink.protocol.v1.CoordinatorRecord;
@@ -217,10 +219,12 @@ public final class JobCoordinator {
         if (newSlices.isEmpty() || !Jobs.isRunnable(context.job)) {
             return false;
         }
-        context.propose(
-                round,
-                CoordinatorRecord.newBuilder()
-                        .setAppendSlices(AppendSlices.newBuilder().addAllSlices(newSlices.values())));
+        CoordinatorRecord.Builder record = CoordinatorRecord.newBuilder();
+        SliceLists.findExceededLimit(Iterables.concat(context.job.getSlicesList(), newSlices.values()))
+                .ifPresentOrElse(
+                        record::setFailJob,
+                        () -> record.setAppendSlices(AppendSlices.newBuilder().addAllSlices(newSlices.values())));
+        context.propose(round, record);
         return true;
     }
 

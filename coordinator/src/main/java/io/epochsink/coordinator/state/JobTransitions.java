@@ -2,7 +2,8 @@ package io.epochsink.coordinator.state;
 
 import static io.epochsink.coordinator.state.RejectedRecordException.require;
 
-import io.epochsink.protocol.Limits;
+import com.google.common.collect.Iterables;
+import io.epochsink.protocol.SliceLists;
 import io.epochsink.protocol.v1.AdoptWatermark;
 import io.epochsink.protocol.v1.AssignRound;
 import io.epochsink.protocol.v1.ChangeLayout;
@@ -19,6 +20,7 @@ import io.epochsink.protocol.v1.RoundStatus;
 import io.epochsink.protocol.v1.Slice;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** The changes of one job's state. A change to anything on which an assignment depends ends the round. */
@@ -119,12 +121,9 @@ final class JobTransitions {
         job.getSlicesList().forEach(slice -> names.add(slice.getName()));
         List<Slice> newSlices =
                 slices.stream().filter(slice -> names.add(slice.getName())).toList();
-        if (names.size() > Limits.MAX_SLICES_PER_JOB) {
-            // Continuing without the new slices would omit their records silently.
-            return fail(
-                    job,
-                    "The source has %d slices, more than the limit of %d"
-                            .formatted(names.size(), Limits.MAX_SLICES_PER_JOB));
+        Optional<String> exceededLimit = SliceLists.findExceededLimit(Iterables.concat(job.getSlicesList(), newSlices));
+        if (exceededLimit.isPresent()) {
+            return fail(job, exceededLimit.get());
         }
         return newSlices.isEmpty() ? job : endRound(job).addAllSlices(newSlices).build();
     }

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.epochsink.protocol.v1.AddSlices;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.CoordinatorMessage;
 import io.epochsink.protocol.v1.Refusal;
 import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.Report;
+import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.WriterMessage;
 import java.time.Duration;
 import java.util.Random;
@@ -42,6 +44,19 @@ class JobCoordinatorTest {
 
         assertThat(job.getJob().getPrepared(0).getCheckpoint().hasSourceTimeMicros())
                 .isFalse();
+    }
+
+    @Test
+    void slicesThatExceedOneLogRecordStopTheJobWithTheirSize() {
+        job.clearFixedSliceCount();
+        AddSlices.Builder slices = AddSlices.newBuilder();
+        for (int index = 0; index < 20_000; index++) {
+            slices.addSlices(Slice.newBuilder().setName("x".repeat(200) + index));
+        }
+
+        job.first.sendMessage(WriterMessage.newBuilder().setAddSlices(slices).build());
+
+        assertThat(job.getJob().getFailure()).contains("20000 slices take", "limit of 3000000");
     }
 
     @Test

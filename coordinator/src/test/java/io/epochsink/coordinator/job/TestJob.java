@@ -32,6 +32,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** A job of four slices whose writers "a" and "b" are aligned, with epoch 1 closed. Nothing commits its epochs. */
 final class TestJob implements Warehouse {
+    /** The limit of the replicated log. */
+    private static final int MAX_RECORD_BYTES = 4_000_000;
+
     /** A process with one writer. */
     final class WriterProcess implements WriterStream {
         final List<CoordinatorMessage> received = new ArrayList<>();
@@ -168,6 +171,14 @@ final class TestJob implements Warehouse {
         loop.runDueTasks();
     }
 
+    /** Makes the job one that discovers its slices. */
+    void clearFixedSliceCount() {
+        JobState.Builder job = getJob().toBuilder();
+        job.getSpecBuilder().clearFixedSliceCount();
+        state = state.toBuilder().putJobs("job", job.build()).build();
+        coordinator.onJobState(getJob(), false);
+    }
+
     @Override
     public CompletableFuture<Void> createOrValidateTable(JobSpec spec) {
         throw new AssertionError("A job coordinator does not create tables");
@@ -184,6 +195,9 @@ final class TestJob implements Warehouse {
     }
 
     private CompletableFuture<ApplyResult> appendRecord(LogRecord record) {
+        if (record.getSerializedSize() > MAX_RECORD_BYTES) {
+            return CompletableFuture.failedFuture(new IllegalArgumentException("The record is too large"));
+        }
         Transition transition = ClusterTransitions.apply(state, record);
         state = transition.state();
         loop.execute(() -> coordinator.onJobState(getJob(), false));

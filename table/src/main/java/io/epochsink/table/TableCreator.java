@@ -2,12 +2,14 @@ package io.epochsink.table;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Maps;
 import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.catalog.CatalogClient;
 import io.epochsink.table.catalog.CatalogException;
 import io.epochsink.table.catalog.CatalogTable;
+import io.epochsink.table.definition.MaintenanceSettings;
 import io.epochsink.table.definition.TableChecks;
 import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.format.TableLocations;
@@ -38,6 +40,14 @@ final class TableCreator {
         TableChecks.checkJobColumns(definition, table);
         TableChecks.checkEventTimeColumn(job, table.schema());
         TableLocations.readFrom(table);
+        // Otherwise the default retention would delete what the job asks to keep. The table's own values win.
+        setProperties(
+                definition.identifier(),
+                table,
+                Map.copyOf(Maps.filterKeys(
+                        job.getTablePropertiesMap(),
+                        key -> MaintenanceSettings.isSetting(key)
+                                && !table.properties().containsKey(key))));
         if (job.getBadRecordPolicy() == BadRecordPolicy.BAD_RECORD_POLICY_DEAD_LETTER) {
             linkDeadLetterTable(definition.identifier(), table);
         }
@@ -48,20 +58,27 @@ final class TableCreator {
         TableDefinition definition = TableDefinition.defineDeadLetterTable(identifier.toString());
         TableMetadata deadLetters = loadOrCreateTable(definition);
         TableChecks.checkDeadLetterTable(definition.identifier().toString(), deadLetters);
-        String locations = TableLocations.readFrom(deadLetters).toJson();
-        if (locations.equals(table.properties().get(TableLocations.DEAD_LETTER_PROPERTY))) {
+        setProperties(
+                identifier,
+                table,
+                Map.of(
+                        TableLocations.DEAD_LETTER_PROPERTY,
+                        TableLocations.readFrom(deadLetters).toJson()));
+    }
+
+    private void setProperties(TableIdentifier identifier, TableMetadata table, Map<String, String> properties) {
+        if (table.properties().entrySet().containsAll(properties.entrySet())) {
             return;
         }
         catalog.updateTable(
                 identifier,
                 new UpdateTableRequest(
                         List.of(new UpdateRequirement.AssertTableUUID(table.uuid())),
-                        List.of(new MetadataUpdate.SetProperties(
-                                Map.of(TableLocations.DEAD_LETTER_PROPERTY, locations)))));
+                        List.of(new MetadataUpdate.SetProperties(properties))));
         checkState(
-                locations.equals(loadTable(identifier).properties().get(TableLocations.DEAD_LETTER_PROPERTY)),
-                "The catalog acknowledged property %s of table %s, but did not store it",
-                TableLocations.DEAD_LETTER_PROPERTY,
+                loadTable(identifier).properties().entrySet().containsAll(properties.entrySet()),
+                "The catalog acknowledged properties %s of table %s, but did not store them",
+                properties.keySet(),
                 identifier);
     }
 

@@ -8,6 +8,7 @@ import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitRequest;
 import io.epochsink.table.commit.LoadedTable;
+import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.maintenance.OrphanRemover;
 import io.epochsink.tablesim.api.Fault;
@@ -18,7 +19,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.junit.jupiter.api.Test;
 
@@ -60,6 +63,41 @@ class CleanupTest extends SimulatedTableTest {
                 .forEach(snapshot ->
                         assertThat(fixture.readIds(snapshot.snapshotId())).isNotEmpty());
         assertTableHolds(job, stalled.ids.toArray(Long[]::new));
+    }
+
+    @Test
+    void keepsTheMetadataOfARenamedTableAtTheSameLocation() {
+        TestJob predecessor = startJob();
+        TableIdentifier renamed = TableIdentifier.of("analytics", "archived");
+        String location = fixture.loadTable().location();
+        fixture.externalCatalog.renameTable(TableIdentifier.parse(TableFixture.TABLE), renamed);
+        fixture.externalCatalog
+                .buildTable(
+                        TableIdentifier.parse(TableFixture.TABLE),
+                        TableDefinition.parse(predecessor.getState().getSpec()).schema())
+                .withLocation(location)
+                .withProperty("write.metadata.previous-versions-max", "1")
+                .create();
+        replaceCommitter();
+        TestJob job = startJob();
+        long firstCommitMillis = fixture.loadTable().currentSnapshot().timestampMillis();
+        // Storage reports times in whole seconds.
+        TableFixture.repeatUntil(
+                "a second has passed", () -> {}, () -> System.currentTimeMillis() > firstCommitMillis + 1_000);
+        fixture.externalCatalog
+                .loadTable(renamed)
+                .updateProperties()
+                .set("comment", "archive")
+                .commit();
+        String renamedMetadata = getMetadataLocation(fixture.externalCatalog.loadTable(renamed));
+        committer.commitEpoch(job);
+        String oldMetadata = getMetadataLocation(fixture.loadTable());
+        committer.commitEpochs(job, 8);
+
+        runPass(Duration.ZERO);
+
+        assertThat(fixture.hasObject(oldMetadata)).isFalse();
+        assertThat(fixture.hasObject(renamedMetadata)).isTrue();
     }
 
     @Test
@@ -145,6 +183,10 @@ class CleanupTest extends SimulatedTableTest {
                 "epochsink.expiry.history-retention-ms", "0",
                 "epochsink.rewrite.interval-ms", "0",
                 "epochsink.orphan-removal.grace-period-ms", gracePeriodMillis);
+    }
+
+    private static String getMetadataLocation(Table table) {
+        return ((HasTableOperations) table).operations().current().metadataFileLocation();
     }
 
     private void runPass(Duration gracePeriod) {

@@ -145,6 +145,37 @@ class ExpiryTest extends SimulatedTableTest {
         assertTableHolds(job, 1L);
     }
 
+    @ParameterizedTest
+    @CsvSource({"remove-snapshots, 400", "remove-snapshots, 403", "epochsink-history-guard, 406"})
+    void catalogThatRefusesAnOptionalUpdateStillGetsEpochs(String update, int status) {
+        TestJob job = startJobWithExpiry();
+        fixture.appendExternalRow(1);
+        fixture.simulator.addFault(Fault.error(Target.COMMIT, status).forSubstring(update));
+
+        for (int index = 0; index < 6; index++) {
+            committer.settleEpoch(job, job.prepareEpoch());
+        }
+
+        assertTableHolds(job, 1L);
+    }
+
+    @Test
+    void incrementalScanAndTimeTravelFailAcrossAGap() {
+        TestJob job = startJobWithExpiry();
+        fixture.appendExternalRow(1);
+        Snapshot beforeGap = fixture.loadTable().currentSnapshot();
+        committer.commitEpoch(job);
+        long gapMillis = fixture.loadTable().currentSnapshot().timestampMillis();
+        committer.commitEpochs(job, 8);
+        Table table = fixture.loadTable();
+
+        assertThatThrownBy(() -> table.newIncrementalAppendScan()
+                        .fromSnapshotExclusive(beforeGap.snapshotId())
+                        .planFiles())
+                .hasMessageContaining("is not a parent ancestor");
+        assertThatThrownBy(() -> table.newScan().asOfTime(gapMillis)).hasMessageContaining("Cannot find a snapshot");
+    }
+
     @Test
     void correctionThatOutlastsTheConsecutiveSnapshotsFailsAndChangesNothing() {
         TestJob job = startJobWithExpiry();

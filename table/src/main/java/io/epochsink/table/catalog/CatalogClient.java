@@ -12,7 +12,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
 import org.apache.iceberg.CatalogProperties;
@@ -34,10 +36,14 @@ public final class CatalogClient implements AutoCloseable {
     private static final Duration CONNECT_LOCK_TIMEOUT = Duration.ofSeconds(15);
     private static final int MAX_CAUSE_LENGTH = 1_000;
 
+    private static final Set<Integer> EXPIRED_TOKEN_STATUSES = Set.of(401, 419);
+    private static final Duration MIN_RECONNECT_INTERVAL = Duration.ofSeconds(2);
+
     private final Map<String, String> properties;
     private final SecretRedactor redactor;
     private final ReentrantLock connectLock = new ReentrantLock();
-    private volatile @Nullable CatalogConnection connection;
+    private final AtomicReference<@Nullable CatalogConnection> connection = new AtomicReference<>();
+    private volatile long connectedNanos;
     private volatile boolean closed;
 
     /**
@@ -71,7 +77,7 @@ public final class CatalogClient implements AutoCloseable {
             if (getHttpStatus(e) == CatalogConnection.NOT_FOUND) {
                 return Optional.empty();
             }
-            throw describeFailure("load table " + table + " from", e);
+            throw handleFailure(catalog, "load table " + table + " from", e);
         }
     }
 
@@ -92,7 +98,7 @@ public final class CatalogClient implements AutoCloseable {
                 runCreation(() -> catalog.createTable(namespace, request));
             }
         } catch (RuntimeException e) {
-            throw describeFailure("create table " + namespace + "." + request.name() + " in", e);
+            throw handleFailure(catalog, "create table " + namespace + "." + request.name() + " in", e);
         }
     }
 
@@ -102,31 +108,45 @@ public final class CatalogClient implements AutoCloseable {
         try {
             catalog.updateTable(table, request);
         } catch (RuntimeException e) {
-            throw describeFailure("commit to table " + table + " in", e);
+            throw handleFailure(catalog, "commit to table " + table + " in", e);
         }
     }
 
     /** Returns the time on the catalog's clock, against which it validates snapshot timestamps. */
     public long getCurrentTimeMillis() {
-        CatalogConnection catalog = connection;
+        CatalogConnection catalog = connection.get();
         return System.currentTimeMillis() + (catalog == null ? 0 : catalog.getClockOffsetMillis());
     }
 
     @Override
     public void close() {
         closed = true;
-        CatalogConnection catalog = connection;
+        CatalogConnection catalog = connection.get();
+        if (catalog != null) {
+            closeConnection(catalog);
+        }
+    }
+
+    /** Iceberg's client stops refreshing its token for good after one failed refresh, so only a new one recovers. */
+    private CatalogException handleFailure(CatalogConnection catalog, String action, RuntimeException failure) {
+        if (EXPIRED_TOKEN_STATUSES.contains(getHttpStatus(failure))
+                && System.nanoTime() - connectedNanos >= MIN_RECONNECT_INTERVAL.toNanos()
+                && connection.compareAndSet(catalog, null)) {
+            closeConnection(catalog);
+        }
+        return describeFailure(action, failure);
+    }
+
+    private void closeConnection(CatalogConnection catalog) {
         try {
-            if (catalog != null) {
-                catalog.close();
-            }
+            catalog.close();
         } catch (IOException e) {
             LOG.warn("{}", describeFailure("close", e).getMessage());
         }
     }
 
     private CatalogConnection getConnection() {
-        CatalogConnection catalog = connection;
+        CatalogConnection catalog = connection.get();
         if (catalog != null) {
             return catalog;
         }
@@ -148,11 +168,12 @@ public final class CatalogClient implements AutoCloseable {
     }
 
     private CatalogConnection connectOnce() throws IOException {
-        CatalogConnection catalog = connection;
+        CatalogConnection catalog = connection.get();
         if (catalog == null) {
             checkState(!closed, "the client is closed");
             catalog = isRestCatalog() ? RestConnection.connect(properties) : new EmbeddedConnection(properties);
-            connection = catalog;
+            connectedNanos = System.nanoTime();
+            connection.set(catalog);
             if (closed) {
                 catalog.close();
             }

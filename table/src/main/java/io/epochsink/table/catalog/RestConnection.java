@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -86,11 +87,16 @@ final class RestConnection implements CatalogConnection {
     private final RESTClient readClient;
     private final RESTClient writeClient;
     private final ResourcePaths paths;
+    private final AuthManager authManager;
+    private final AuthSession catalogSession;
+    /** The response to a load can hold a token for the table's commits. */
+    private final Map<TableIdentifier, AuthSession> tableSessions = new ConcurrentHashMap<>();
+
     private volatile long clockOffsetMillis;
 
     private RestConnection(Map<String, String> localProperties, CloseableGroup resources) throws IOException {
         this.resources = resources;
-        AuthManager authManager = AuthManagers.loadAuthManager("epochsink", localProperties);
+        authManager = AuthManagers.loadAuthManager("epochsink", localProperties);
         resources.addCloseable(authManager);
         Map<String, String> properties =
                 fetchConfig(authManager, localProperties).merge(localProperties);
@@ -99,10 +105,10 @@ final class RestConnection implements CatalogConnection {
         resources.addCloseable(reads);
         RESTClient writes = createClient(properties, WRITE_TIMEOUT);
         resources.addCloseable(writes);
-        AuthSession session = authManager.catalogSession(reads, properties);
-        resources.addCloseable(session);
-        readClient = reads.withAuthSession(session);
-        writeClient = writes.withAuthSession(session);
+        catalogSession = authManager.catalogSession(reads, properties);
+        resources.addCloseable(catalogSession);
+        readClient = reads.withAuthSession(catalogSession);
+        writeClient = writes.withAuthSession(catalogSession);
     }
 
     static RestConnection connect(Map<String, String> properties) throws IOException {
@@ -117,9 +123,10 @@ final class RestConnection implements CatalogConnection {
 
     @Override
     public CatalogTable loadTable(TableIdentifier table, @Nullable CatalogTable previous) {
-        Map<String, String> requestHeaders = previous == null || previous.entityTag() == null
-                ? Map.of()
-                : Map.of("If-None-Match", previous.entityTag());
+        Map<String, String> requestHeaders =
+                previous == null || previous.entityTag() == null || !tableSessions.containsKey(table)
+                        ? Map.of()
+                        : Map.of("If-None-Match", previous.entityTag());
         Map<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         LoadTableResponse response = readClient.get(
                 paths.table(table), Map.of(), LoadTableResponse.class, requestHeaders, ERROR_HANDLER, headers::putAll);
@@ -127,6 +134,7 @@ final class RestConnection implements CatalogConnection {
         if (response == null) {
             return requireNonNull(previous, "The catalog returned no table metadata");
         }
+        tableSessions.put(table, authManager.tableSession(table, response.config(), catalogSession));
         return new CatalogTable(response.tableMetadata(), headers.get("ETag"));
     }
 
@@ -144,7 +152,9 @@ final class RestConnection implements CatalogConnection {
 
     @Override
     public void updateTable(TableIdentifier table, UpdateTableRequest request) {
-        writeClient.post(paths.table(table), request, null, Map.of(), ERROR_HANDLER);
+        writeClient
+                .withAuthSession(tableSessions.getOrDefault(table, catalogSession))
+                .post(paths.table(table), request, null, Map.of(), ERROR_HANDLER);
     }
 
     @Override

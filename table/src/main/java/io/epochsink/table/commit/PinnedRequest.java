@@ -1,15 +1,16 @@
 package io.epochsink.table.commit;
 
 import io.epochsink.table.api.CommitRequest;
+import java.util.function.IntConsumer;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 
 /** A request whose metadata files are stored. Its requirements hold for at most one commit. */
 public final class PinnedRequest implements CommitRequest {
 
     private final UpdateTableRequest body;
-    private final Runnable onRefusal;
+    private final IntConsumer onRefusal;
 
-    PinnedRequest(UpdateTableRequest body, Runnable onRefusal) {
+    PinnedRequest(UpdateTableRequest body, IntConsumer onRefusal) {
 
         this.body = body;
         this.onRefusal = onRefusal;
@@ -20,7 +21,7 @@ public final class PinnedRequest implements CommitRequest {
     }
 
     /** The catalog answered with an error that may mean that it does not support a request of this form. */
-    void markRefused() {
-        onRefusal.run();
+    void markRefused(int httpStatus) {
+        onRefusal.accept(httpStatus);
     }
 }

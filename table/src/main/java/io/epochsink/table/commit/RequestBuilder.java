@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.IntConsumer;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.HistoryEntry;
 import org.apache.iceberg.MetadataUpdate;
@@ -53,7 +54,7 @@ public final class RequestBuilder {
     private final Map<String, SnapshotRef> restoredReferences = new TreeMap<>();
     private List<Snapshot> expiredSnapshots = List.of();
     private @Nullable String headTag;
-    private @Nullable Runnable onRefusal;
+    private @Nullable IntConsumer onRefusal;
     private @Nullable Snapshot head;
     private List<ManifestInfo> headManifests;
     private long dataSequenceNumber;
@@ -127,6 +128,10 @@ public final class RequestBuilder {
         expiredSnapshots = expired.subList(0, Math.min(expired.size(), MAX_REMOVALS));
     }
 
+    public boolean hasExpiredSnapshots() {
+        return !expiredSnapshots.isEmpty();
+    }
+
     /**
      * Creates the reference on a copy of its snapshot, beside the chain. A catalog accepts only new sequence numbers, so
      * the original cannot be added again; the manifests keep theirs, so the copy has the same rows.
@@ -150,10 +155,10 @@ public final class RequestBuilder {
     }
 
     /**
-     * Sets what to call when the catalog answers with an error that may mean that it refuses the request's form. Only
+     * Sets what to call with the HTTP status of an error that may mean that the catalog refuses the request's form. Only
      * the first listener is called, so that optional forms are given up one at a time.
      */
-    public void setRefusalListenerIfAbsent(Runnable listener) {
+    public void setRefusalListenerIfAbsent(IntConsumer listener) {
         if (onRefusal == null) {
             onRefusal = listener;
         }
@@ -193,7 +198,7 @@ public final class RequestBuilder {
                 .keySet()
                 .forEach(name -> requirements.add(new UpdateRequirement.AssertRefSnapshotID(name, null)));
         return new PinnedRequest(
-                new UpdateTableRequest(requirements, updates), onRefusal == null ? () -> {} : onRefusal);
+                new UpdateTableRequest(requirements, updates), onRefusal == null ? status -> {} : onRefusal);
     }
 
     private static MetadataUpdate createReferenceUpdate(String name, SnapshotRef reference) {

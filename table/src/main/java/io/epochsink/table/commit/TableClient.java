@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class TableClient {
     private static final int CONFLICT = 409;
     private static final Set<Integer> THROTTLING_STATUSES = Set.of(429, 503);
-    private static final Set<Integer> REFUSAL_STATUSES = Set.of(400, 422, 500, 501);
+    private static final Set<Integer> REFUSAL_STATUSES = Set.of(400, 403, 406, 422, 500, 501);
 
     private final CatalogClient catalog;
     private final TableIdentifier identifier;
@@ -88,7 +88,7 @@ public final class TableClient {
                 return new CallOutcome.Throttled(Duration.ZERO);
             }
             if (REFUSAL_STATUSES.contains(e.getHttpStatus())) {
-                request.markRefused();
+                request.markRefused(e.getHttpStatus());
             }
             return new CallOutcome.Failed(String.valueOf(e.getMessage()));
         }

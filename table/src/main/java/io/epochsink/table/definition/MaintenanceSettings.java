@@ -3,7 +3,9 @@ package io.epochsink.table.definition;
 import com.google.common.primitives.Longs;
 import io.epochsink.table.api.InvalidJobException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.apache.iceberg.TableProperties;
 
 /** The maintenance settings in a table's properties. docs/maintenance.md describes each. */
@@ -40,9 +42,19 @@ public record MaintenanceSettings(Expiry expiry, Rewrites rewrites, Cleanup clea
     public record Cleanup(
             boolean removesOrphans, Duration gracePeriod, boolean trimsLedger, Duration ledgerRetention) {}
 
+    /** Returns whether {@code key} is a property that {@link #parseProperties} reads. */
+    public static boolean isSetting(String key) {
+        PropertyReader reader = new PropertyReader(Map.of(), new HashSet<>());
+        readSettings(reader);
+        return reader.readKeys().contains(key);
+    }
+
     /** Throws {@link InvalidJobException} if a value is invalid. */
     public static MaintenanceSettings parseProperties(Map<String, String> properties) {
-        PropertyReader reader = new PropertyReader(properties);
+        return readSettings(new PropertyReader(properties, new HashSet<>()));
+    }
+
+    private static MaintenanceSettings readSettings(PropertyReader reader) {
         boolean enabled = reader.readFlag("epochsink.maintenance.enabled");
         boolean mayDelete = reader.readFlag(TableProperties.GC_ENABLED) && enabled;
         return new MaintenanceSettings(
@@ -70,13 +82,13 @@ public record MaintenanceSettings(Expiry expiry, Rewrites rewrites, Cleanup clea
                         reader.readDuration("epochsink.ledger-trimming.retention-ms", Duration.ofDays(7), 0)));
     }
 
-    private record PropertyReader(Map<String, String> properties) {
+    private record PropertyReader(Map<String, String> properties, Set<String> readKeys) {
         /** Far above any useful value, and low enough that no sum or difference overflows. */
         private static final long MAX_NUMBER = Long.MAX_VALUE / 16;
 
         /** Every flag is true by default. */
         boolean readFlag(String key) {
-            String value = properties.getOrDefault(key, "true").strip();
+            String value = readText(key, "true");
             if (!value.matches("(?i)true|false")) {
                 throw refuseValue(key, "true or false");
             }
@@ -84,8 +96,7 @@ public record MaintenanceSettings(Expiry expiry, Rewrites rewrites, Cleanup clea
         }
 
         long readNumber(String key, long defaultValue, long minimum) {
-            Long value = Longs.tryParse(
-                    properties.getOrDefault(key, Long.toString(defaultValue)).strip());
+            Long value = Longs.tryParse(readText(key, Long.toString(defaultValue)));
             if (value == null || value < minimum) {
                 throw refuseValue(key, "an integer of at least " + minimum);
             }
@@ -94,6 +105,11 @@ public record MaintenanceSettings(Expiry expiry, Rewrites rewrites, Cleanup clea
 
         Duration readDuration(String key, Duration defaultValue, long minimumMillis) {
             return Duration.ofMillis(readNumber(key, defaultValue.toMillis(), minimumMillis));
+        }
+
+        private String readText(String key, String defaultValue) {
+            readKeys.add(key);
+            return properties.getOrDefault(key, defaultValue).strip();
         }
 
         private InvalidJobException refuseValue(String key, String expected) {

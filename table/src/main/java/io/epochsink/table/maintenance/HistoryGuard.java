@@ -35,11 +35,13 @@ final class HistoryGuard {
     private long missingSinceSequenceNumber = NOT_MISSING;
 
     HistoryGuard(String table) {
-        tagging = new Suspension(duration -> LOG.warn(
-                "Table {}: the catalog refused a request that sets tag {}; it is set again in {} min. A table that cannot have the tag keeps only its latest snapshots",
-                table,
-                TAG,
-                duration.toMinutes()));
+        tagging = new Suspension(
+                Suspension.CONSTANT,
+                duration -> LOG.warn(
+                        "Table {}: the catalog refused a request that sets tag {}; it is set again in {} min. A table that cannot have the tag keeps only its latest snapshots",
+                        table,
+                        TAG,
+                        duration.toMinutes()));
     }
 
     /** Creates the tag before the first gap, and moves it to the head when its snapshot expires. */
@@ -95,7 +97,7 @@ final class HistoryGuard {
             return false;
         }
         request.tagHead(TAG);
-        request.setRefusalListenerIfAbsent(tagging::recordRefusal);
+        request.setRefusalListenerIfAbsent(status -> tagging.recordRefusal());
         return true;
     }
 

@@ -152,12 +152,18 @@ public final class OrphanRemover {
                         < table.getLineage().firstCommitUnixMs();
     }
 
-    /** Only the versions since our first commit, of which we cause one a second, and that have left the log. */
+    /**
+     * Only the versions since our first commit, of which we cause one a second, and that have left the log. A renamed
+     * table can share the directory, and only a file's content tells to which table it belongs.
+     */
     private boolean isOldMetadataFile(StoredObject file, CollectionMarker marker) {
         return file.location().lastIndexOf('/')
                         == table.getLocations().metadata().length()
                 && parseMetadataVersion(file.location()).orElse(Long.MAX_VALUE) < marker.getOldestMetadataVersion()
-                && file.modifiedAt().toEpochMilli() > table.getLineage().firstCommitUnixMs();
+                && file.modifiedAt().toEpochMilli() > table.getLineage().firstCommitUnixMs()
+                && MetadataFiles.readMetadata(storage, file.location())
+                        .filter(version -> table.getMetadata().uuid().equals(version.uuid()))
+                        .isPresent();
     }
 
     private long deleteObjects(String prefix, Predicate<StoredObject> isOrphan) {

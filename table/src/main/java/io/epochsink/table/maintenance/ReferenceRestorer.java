@@ -20,9 +20,7 @@ import java.util.Optional;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.exceptions.NotFoundException;
-import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,11 +80,13 @@ final class ReferenceRestorer {
 
     ReferenceRestorer(String table, ObjectStorage storage) {
         this.storage = storage;
-        restoring = new Suspension(duration -> LOG.warn(
-                "Table {}: the catalog refused a request that restores {}; it is sent again in {} min",
-                table,
-                pending.references().keySet(),
-                duration.toMinutes()));
+        restoring = new Suspension(
+                Suspension.CONSTANT,
+                duration -> LOG.warn(
+                        "Table {}: the catalog refused a request that restores {}; it is sent again in {} min",
+                        table,
+                        pending.references().keySet(),
+                        duration.toMinutes()));
     }
 
     /** Performs no I/O. */
@@ -129,13 +129,15 @@ final class ReferenceRestorer {
                 ? List.of()
                 : getPendingReferences(base.getMetadata()).values().stream()
                         .filter(removed -> base.getMetadata().ref(removed.name()) == null)
+                        .filter(removed -> removed.manifests().stream()
+                                .allMatch(manifest -> base.getMetadata().spec(manifest.getSpecId()) != null))
                         .toList();
     }
 
     void restoreReferences(RequestBuilder request) {
         for (RemovedReference removed : listRestorable(request.getBase())) {
             request.restoreReference(removed);
-            request.setRefusalListenerIfAbsent(restoring::recordRefusal);
+            request.setRefusalListenerIfAbsent(status -> restoring.recordRefusal());
         }
     }
 
@@ -158,15 +160,9 @@ final class ReferenceRestorer {
     /** Returns nothing if the catalog has deleted the file, or keeps it elsewhere. */
     private Optional<Version> readVersion(String location) {
         Version cached = versions.getIfPresent(location);
-        if (cached != null) {
-            return Optional.of(cached);
-        }
-        try {
-            return Optional.of(Version.extractFrom(
-                    TableMetadataParser.read(new InMemoryInputFile(location, storage.getObject(location)))));
-        } catch (NotFoundException | IllegalArgumentException e) {
-            return Optional.empty();
-        }
+        return cached != null
+                ? Optional.of(cached)
+                : MetadataFiles.readMetadata(storage, location).map(Version::extractFrom);
     }
 
     private void collectRemoved(

@@ -4,17 +4,24 @@ import io.epochsink.protocol.runtime.ExponentialBackoff;
 import java.time.Duration;
 import java.util.function.Consumer;
 
-/** Suspends an optional form of request that a catalog may not support, for twice as long after each refusal. */
+/** Suspends an optional form of request that a catalog may not support. */
 final class Suspension {
-    private static final ExponentialBackoff BACKOFF =
-            new ExponentialBackoff(Duration.ofMinutes(1), Duration.ofMinutes(1_024));
+    /** For a form without which the table loses history or its metadata grows. */
+    static final ExponentialBackoff CONSTANT = new ExponentialBackoff(Duration.ofMinutes(1), Duration.ofMinutes(1));
+    /** For a form that only saves calls, since each attempt costs one. */
+    static final ExponentialBackoff DOUBLING = new ExponentialBackoff(Duration.ofMinutes(1), Duration.ofMinutes(1_024));
 
+    /** A form that was accepted for this long is supported, so unrelated errors do not add up to a long suspension. */
+    private static final Duration RESET_INTERVAL = Duration.ofMinutes(10);
+
+    private final ExponentialBackoff backoff;
     private final Consumer<Duration> onStart;
     private long endNanos = System.nanoTime();
     private int refusalCount;
 
     /** {@code onStart} receives the duration of each suspension. */
-    Suspension(Consumer<Duration> onStart) {
+    Suspension(ExponentialBackoff backoff, Consumer<Duration> onStart) {
+        this.backoff = backoff;
         this.onStart = onStart;
     }
 
@@ -24,7 +31,10 @@ final class Suspension {
 
     synchronized void recordRefusal() {
         if (!isActive()) {
-            Duration duration = BACKOFF.getDelay(refusalCount++);
+            if (System.nanoTime() - endNanos > RESET_INTERVAL.toNanos()) {
+                refusalCount = 0;
+            }
+            Duration duration = backoff.getDelay(refusalCount++);
             endNanos = System.nanoTime() + duration.toNanos();
             onStart.accept(duration);
         }

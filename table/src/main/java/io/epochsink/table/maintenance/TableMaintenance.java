@@ -15,6 +15,7 @@ import io.epochsink.table.definition.MaintenanceSettings.Cleanup;
 import io.epochsink.table.format.JobWatermark;
 import io.epochsink.table.format.Lineage;
 import io.epochsink.table.ledger.Ledger;
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -47,6 +48,7 @@ public final class TableMaintenance implements AutoCloseable {
     private final BackgroundTask planning;
     private final BackgroundTask cleanup;
     private final Suspension chaining;
+    private final Suspension expiring;
     private final HistoryGuard historyGuard;
     private final ReferenceRestorer references;
     private final BackgroundTask referenceSearch;
@@ -65,10 +67,18 @@ public final class TableMaintenance implements AutoCloseable {
         this.client = client;
         this.firstNeededLedgerEpoch = firstNeededLedgerEpoch;
         storage = resources.storage();
-        chaining = new Suspension(duration -> LOG.info(
-                "Table {}: the catalog refused a request with several snapshots, so rewrites get their own requests for {} min",
-                client.getName(),
-                duration.toMinutes()));
+        chaining = new Suspension(
+                Suspension.DOUBLING,
+                duration -> LOG.info(
+                        "Table {}: the catalog refused a request with several snapshots, so rewrites get their own requests for {} min",
+                        client.getName(),
+                        duration.toMinutes()));
+        expiring = new Suspension(
+                Suspension.CONSTANT,
+                duration -> LOG.warn(
+                        "Table {}: the catalog refused a request that removes snapshots, so none expires for {} min",
+                        client.getName(),
+                        duration.toMinutes()));
         historyGuard = new HistoryGuard(client.getName());
         references = new ReferenceRestorer(client.getName(), storage);
         referenceSearch = new BackgroundTask(
@@ -121,7 +131,7 @@ public final class TableMaintenance implements AutoCloseable {
     public synchronized void chainRewrites(RequestBuilder request) {
         epochRequestNanos = System.nanoTime();
         if (canChain() && rewrites.isCommitDue(settings.rewrites()) && addRewrites(request)) {
-            request.setRefusalListenerIfAbsent(chaining::recordRefusal);
+            request.setRefusalListenerIfAbsent(status -> chaining.recordRefusal());
         }
     }
 
@@ -147,8 +157,16 @@ public final class TableMaintenance implements AutoCloseable {
     public void addExpiry(RequestBuilder request) {
         references.restoreReferences(request);
         MaintenanceSettings.Expiry expiry = settings.expiry();
-        if (expiry.enabled()) {
+        if (expiry.enabled() && !expiring.isActive()) {
             historyGuard.expireSnapshots(request, expiry);
+        }
+        if (request.hasExpiredSnapshots()) {
+            // Nearly every request removes a snapshot, so a transient server error would often stop expiry.
+            request.setRefusalListenerIfAbsent(status -> {
+                if (status != HttpURLConnection.HTTP_INTERNAL_ERROR) {
+                    expiring.recordRefusal();
+                }
+            });
         }
     }
 

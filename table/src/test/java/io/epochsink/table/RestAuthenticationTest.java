@@ -1,0 +1,121 @@
+package io.epochsink.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.epochsink.table.catalog.CatalogClient;
+import io.epochsink.table.catalog.CatalogTable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A REST catalog that accepts only the latest OAuth token, and commits only with the token of the table. */
+class RestAuthenticationTest {
+    private static final TableIdentifier TABLE = TableIdentifier.of("analytics", "events");
+    private static final UpdateTableRequest UPDATE = new UpdateTableRequest(List.of(), List.of());
+    private static final String METADATA = TableMetadataParser.toJson(TableMetadata.newTableMetadata(
+            new Schema(Types.NestedField.optional(1, "id", Types.LongType.get())),
+            PartitionSpec.unpartitioned(),
+            "s3://warehouse/events",
+            Map.of()));
+
+    private final AtomicInteger tokenVersion = new AtomicInteger();
+    private final AtomicInteger commitCount = new AtomicInteger();
+    private volatile int refusalStatus = 401;
+    private HttpServer server;
+    private CatalogClient client;
+
+    @BeforeEach
+    void startCatalog() throws IOException {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext(
+                "/tokens",
+                exchange -> sendJson(
+                        exchange,
+                        200,
+                        "{\"token_type\": \"bearer\", \"access_token\": \"catalog-%d\"}"
+                                .formatted(tokenVersion.get())));
+        server.createContext("/v1/config", exchange -> sendJson(exchange, 200, "{\"defaults\":{},\"overrides\":{}}"));
+        server.createContext("/v1/namespaces", this::handleTableRequest);
+        server.start();
+        String uri = "http://localhost:" + server.getAddress().getPort();
+        client = new CatalogClient(Map.of("uri", uri, "oauth2-server-uri", uri + "/tokens", "credential", "id:secret"));
+    }
+
+    @AfterEach
+    void stopCatalog() {
+        client.close();
+        server.stop(0);
+    }
+
+    @Test
+    void commitUsesTheTokenThatTheLoadReturned() {
+        client.loadTable(TABLE, null);
+
+        client.updateTable(TABLE, UPDATE);
+
+        assertThat(commitCount).hasValue(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {401, 419})
+    void expiredTokenIsReplaced(int status) {
+        refusalStatus = status;
+        CatalogTable previous = client.loadTable(TABLE, null).orElseThrow();
+        tokenVersion.incrementAndGet();
+        assertThatThrownBy(() -> client.loadTable(TABLE, previous)).hasMessageContaining("HTTP " + status);
+
+        TableFixture.repeatUntil(
+                "a load succeeds", () -> {}, () -> catchThrowable(() -> client.loadTable(TABLE, previous)) == null);
+
+        client.updateTable(TABLE, UPDATE);
+        assertThat(commitCount).hasValue(1);
+    }
+
+    private void handleTableRequest(HttpExchange exchange) throws IOException {
+        boolean isCommit = exchange.getRequestMethod().equals("POST");
+        String expected = (isCommit ? "Bearer table-" : "Bearer catalog-") + tokenVersion.get();
+        if (!expected.equals(exchange.getRequestHeaders().getFirst("Authorization"))) {
+            sendJson(exchange, refusalStatus, "{}");
+        } else if (isCommit) {
+            commitCount.incrementAndGet();
+            sendJson(exchange, 200, "{}");
+        } else if (exchange.getRequestHeaders().containsKey("If-None-Match")) {
+            exchange.sendResponseHeaders(304, -1);
+            exchange.close();
+        } else {
+            exchange.getResponseHeaders().set("ETag", "\"1\"");
+            sendJson(
+                    exchange,
+                    200,
+                    "{\"metadata\": %s, \"config\": {\"token\": \"table-%d\"}}"
+                            .formatted(METADATA, tokenVersion.get()));
+        }
+    }
+
+    private static void sendJson(HttpExchange exchange, int status, String json) throws IOException {
+        byte[] body = json.getBytes(UTF_8);
+        exchange.sendResponseHeaders(status, body.length);
+        exchange.getResponseBody().write(body);
+        exchange.close();
+    }
+}

@@ -1,7 +1,6 @@
 package io.epochsink.coordinator.commit;
 
 import com.google.common.collect.Comparators;
-import io.epochsink.coordinator.state.Pipelining;
 import io.epochsink.protocol.runtime.ExponentialBackoff;
 import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.table.api.BuildResult;
@@ -10,7 +9,6 @@ import io.epochsink.table.api.CommitBatch;
 import io.epochsink.table.api.CommitRequest;
 import io.epochsink.table.api.TableView;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,7 +39,6 @@ final class CallScheduler {
         final long baseSnapshotId;
         final long startNanos;
         boolean building;
-        boolean resendDue;
         int callsInFlight;
         int endedCount;
         long lastCallNanos;
@@ -65,7 +62,6 @@ final class CallScheduler {
     private final CallPolicy policy;
     private final Consumer<BuildResult> onUnbuilt;
     private @Nullable Attempt attempt;
-    private @Nullable Attempt pipelinedAttempt;
     private long throttledUntilNanos;
     private String error = "";
 
@@ -85,15 +81,7 @@ final class CallScheduler {
         }
         if (current.baseSnapshotId != view.getHeadSnapshotId()) {
             current.settledNanos = context.loop.getNanoTime();
-            Attempt next = pipelinedAttempt;
-            pipelinedAttempt = null;
             attempt = null;
-            if (next != null
-                    && next.baseSnapshotId == view.getHeadSnapshotId()
-                    && (next.building || next.callsInFlight > 0)) {
-                next.resendDue = Pipelining.MODE == Pipelining.RESEND && !next.building;
-                attempt = next;
-            }
             error = "";
         } else if (current.callsInFlight > 0) {
             policy.findPollInterval().ifPresent(interval -> {
@@ -132,22 +120,6 @@ final class CallScheduler {
         return true;
     }
 
-    /** Returns the view on which a pipelined call may be sent now. */
-    Optional<TableView> findPipelineBase() {
-        return Pipelining.MODE == Pipelining.OFF
-                        || pipelinedAttempt != null
-                        || attempt == null
-                        || attempt.callsInFlight == 0
-                        || attempt.lastRequest == null
-                ? Optional.empty()
-                : attempt.lastRequest.request().predictView();
-    }
-
-    void sendPipelined(TableView base, CommitBatch batch) {
-        pipelinedAttempt = new Attempt(base.getHeadSnapshotId(), context.loop.getNanoTime());
-        buildRequest(pipelinedAttempt, base, batch);
-    }
-
     void describe(TableStatus.Builder status) {
         status.setCallsInFlight(policy.getCallsInFlight())
                 .setRequestCount(policy.getCallCount())
@@ -164,7 +136,6 @@ final class CallScheduler {
 
     /** Prevents a request that is being built from being sent. */
     void close() {
-        pipelinedAttempt = null;
         attempt = null;
     }
 
@@ -173,7 +144,7 @@ final class CallScheduler {
                 && context.loader.hasLoaded(current.settlingLoadNumber)
                 && context.alarm.checkDeadline(throttledUntilNanos)
                 && context.alarm.checkDeadline(current.retryNanos)
-                && (current.callsInFlight == 0 ? isCatalogFree() : current.resendDue || isHedgeDue(current));
+                && (current.callsInFlight == 0 ? isCatalogFree() : isHedgeDue(current));
     }
 
     private boolean isCatalogFree() {
@@ -196,7 +167,7 @@ final class CallScheduler {
                     current.building = false;
                     if (!(result instanceof BuildResult.Built built)) {
                         onUnbuilt.accept(result);
-                    } else if (attempt == current || pipelinedAttempt == current) {
+                    } else if (attempt == current) {
                         current.lastRequest =
                                 new BuiltRequest(view, batch, built.request(), context.loop.getNanoTime());
                         sendRequest(current, built.request());
@@ -211,8 +182,7 @@ final class CallScheduler {
     }
 
     private void sendRequest(Attempt current, CommitRequest request) {
-        CallPolicy.Call call = policy.startCall(current.callsInFlight > 0 && !current.resendDue);
-        current.resendDue = false;
+        CallPolicy.Call call = policy.startCall(current.callsInFlight > 0);
         current.lastCallNanos = call.startNanos();
         current.callsInFlight++;
         context.loop.whenComplete(
@@ -233,10 +203,6 @@ final class CallScheduler {
             throttledUntilNanos = context.loop.getNanoTime()
                     + Comparators.min(throttled.retryAfter(), MAX_THROTTLE_DELAY)
                             .toNanos();
-        }
-        if (pipelinedAttempt == current) {
-            context.loader.requestLoad();
-            return;
         }
         if (attempt != current) {
             if (current.endedCount++ == 0) {

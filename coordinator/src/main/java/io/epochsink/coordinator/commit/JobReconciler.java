@@ -99,17 +99,6 @@ final class JobReconciler {
         }
     }
 
-    void planPipelinedEpoch(TableView predicted, CommitPlan plan) {
-        if (adoption == null
-                && failure == null
-                && !Jobs.isFailed(job)
-                && Comparison.compare(job, predicted) instanceof Comparison.Consistent consistent
-                && !consistent.remaining().isEmpty()) {
-            plan.addEpochs(new CommitBatch.JobEpochs(
-                    getName(), job.getUuid(), consistent.remaining().subList(0, 1)));
-        }
-    }
-
     private void planNextStep(TableView view, CommitPlan plan) {
         Comparison comparison = Comparison.compare(job, view);
         if (comparison instanceof Comparison.Consistent consistent) {

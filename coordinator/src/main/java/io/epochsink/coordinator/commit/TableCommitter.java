@@ -132,18 +132,6 @@ public final class TableCommitter {
         } else {
             batch.ifPresent(content -> sendBatch(view, content));
         }
-        calls.findPipelineBase().ifPresent(this::sendPipelinedBatch);
-    }
-
-    private void sendPipelinedBatch(TableView predicted) {
-        CommitPlan plan = new CommitPlan();
-        reconcilers.values().forEach(reconciler -> reconciler.planPipelinedEpoch(predicted, plan));
-        plan.findBatch().ifPresent(batch -> {
-            if (context.alarm.checkTimeout(batchNanos, minBatchInterval)) {
-                batchNanos = context.loop.getNanoTime();
-                calls.sendPipelined(predicted, batch);
-            }
-        });
     }
 
     private void sendBatch(TableView view, CommitBatch batch) {

@@ -1,7 +1,6 @@
 package io.epochsink.coordinator.job;
 
 import io.epochsink.coordinator.state.Jobs;
-import io.epochsink.coordinator.state.Pipelining;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.CoordinatorMessage;
 import io.epochsink.protocol.v1.CoordinatorRecord;
@@ -217,7 +216,7 @@ final class EpochPipeline {
      */
     private int getWindow() {
         int chainLength = alignedJob.getSpec().getMaxSnapshotsPerRequest();
-        return chainLength > 1 || context.tableShared || Pipelining.MODE != Pipelining.OFF ? 2 * chainLength : 1;
+        return chainLength > 1 || context.tableShared ? 2 * chainLength : 1;
     }
 
     private void sendProgress() {

@@ -10,14 +10,12 @@ import io.epochsink.simulation.runtime.SimulatedProcess;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitBatch;
 import io.epochsink.table.api.CommitRequest;
-import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -28,24 +26,8 @@ import java.util.random.RandomGenerator;
  */
 public final class SimulatedTable {
     /** A request, with the process that built it. */
-    record Request(TableState base, long snapshotId, CommitBatch batch, SimulatedProcess sender)
-            implements CommitRequest {
-        @Override
-        public Optional<TableView> predictView() {
-            if (!(batch instanceof CommitBatch.Epochs epochs)) {
-                return Optional.empty();
-            }
-            Map<String, Watermark> watermarks = new HashMap<>(base.watermarks());
-            for (CommitBatch.JobEpochs job : epochs.jobs()) {
-                Checkpoint last = job.epochs().get(job.epochs().size() - 1).getCheckpoint();
-                watermarks.put(
-                        job.job(),
-                        new Watermark(job.jobUuid(), last.getEpoch(), last.getDigest(), "", last.getEpoch()));
-            }
-            return Optional.of(
-                    new TableState(base.name(), snapshotId, base.schemaId(), base.branchCommitCount(), watermarks));
-        }
-    }
+    record Request(long baseSnapshotId, long baseBranchCommitCount, CommitBatch batch, SimulatedProcess sender)
+            implements CommitRequest {}
 
     private static final List<CallOutcome> ERRORS = List.of(
             new CallOutcome.Conflict(),
@@ -76,10 +58,6 @@ public final class SimulatedTable {
         this.onEpochAdded = onEpochAdded;
         latencyRandom = scheduler.splitRandom();
         state = new TableState(name, -1, 0, 0, Map.of());
-    }
-
-    long allocateSnapshotId() {
-        return nextSnapshotId++;
     }
 
     TableState load() {
@@ -220,8 +198,8 @@ public final class SimulatedTable {
     }
 
     private boolean applyRequest(Request request) {
-        if (request.base().headSnapshotId() != state.headSnapshotId()
-                || request.base().branchCommitCount() != state.branchCommitCount()) {
+        if (request.baseSnapshotId() != state.headSnapshotId()
+                || request.baseBranchCommitCount() != state.branchCommitCount()) {
             scheduler.countBranch("request lost the compare-and-swap");
             return false;
         }
@@ -238,12 +216,7 @@ public final class SimulatedTable {
             scheduler.countBranch("maintenance applied");
             maintenancePending = false;
         }
-        state = new TableState(
-                state.name(),
-                request.snapshotId(),
-                state.schemaId(),
-                state.branchCommitCount(),
-                Map.copyOf(watermarks));
+        addSnapshot(watermarks);
         return true;
     }
 

@@ -111,8 +111,8 @@ public record SimulatedWarehouse(
                     }
                 }
                 jobs.forEach(job -> listFileLocations(job).forEach(objects::markRequested));
-                return new BuildResult.Built(
-                        new SimulatedTable.Request((TableState) base, table.allocateSnapshotId(), batch, process));
+                return new BuildResult.Built(new SimulatedTable.Request(
+                        base.getHeadSnapshotId(), ((TableState) base).branchCommitCount(), batch, process));
             });
         }
 

@@ -72,6 +72,25 @@ Closing all jobs at once was dropped because 24,000 uploads would start in the s
 
 ## Pipelining
 
-Not built. It would send epoch N+1 on top of N's unconfirmed snapshot. A chain of snapshots delivers N+1 at least as
-early, without the risk that N+1 reaches the compare-and-swap first, and a chain gained at most 2% even in the slow
-store (journal/epoch-closing.md).
+A pipelined call sends epoch N+1 on top of N's unconfirmed snapshot, so it needs a window of two unsaved epochs. Commit
+5d34f28 has it in the production committer, against the simulated store only (`-Depochsink.pipelining=WAIT` or `RESEND` in
+`EPOCHSINK_JAVA_OPTS`); the next commit removes it. A pipelined request that reaches the compare-and-swap before its base
+does loses, and pays its whole latency. `WAIT` treats it as the first call on its base, and `RESEND` sends another as soon
+as the base is confirmed.
+
+| Store | Other policies | No pipelining | `WAIT` | `RESEND` |
+|---|---|---|---|---|
+| 300 ms / 2 s, independent | None | 0.93 / 2.47 | 0.93 / 2.34 | 0.93 / 2.26 |
+| | Defaults | 0.74 / 1.42 | 0.74 / 1.42 | 0.74 / 1.42 |
+| The same, serialized | None | 0.94 / 2.70 | 0.96 / 2.78 | 1.00 / 3.48 |
+| | Defaults | 0.80 / 2.51 | 0.81 / 2.73 | 0.84 / 3.30 |
+| 1.5 s / 10 s, independent | None | 2.57 / 9.86 | 3.47 / 12.03 | 2.42 / 10.52 |
+| | Defaults | 1.56 / 4.22 | 1.90 / 4.92 | 1.59 / 4.63 |
+| The same, serialized | Defaults | 3.42 / 14.65 | 5.74 / 20.75 | 11.20 / 26.90 |
+| 60 jobs, independent | Defaults | 0.96 / 1.73 | 0.97 / 1.76 | 0.96 / 1.77 |
+| 60 jobs, serialized | Defaults | 1.15 / 3.19 | 1.21 / 3.73 | 3.05 / 8.71 |
+
+By itself it gains 5 to 9% of p99 in the first store. With hedging a call almost never outlasts an epoch there, so nothing
+is pipelined. Everywhere else it loses. The likely causes were not measured apart: the second unsaved epoch makes later
+records wait for one more call (journal/epoch-closing.md), and a serialized store queues the extra requests. It was
+therefore not built for Iceberg.

@@ -62,6 +62,22 @@ class CommitTest extends SimulatedTableTest {
     }
 
     @Test
+    void addsMissingRetryPropertiesAndKeepsExistingOnes() throws IOException {
+        TestJob job = startJob();
+        fixture.loadTable()
+                .updateProperties()
+                .remove("commit.retry.num-retries")
+                .set("commit.retry.max-wait-ms", "7")
+                .commit();
+
+        committer.commitEpochs(job, 1);
+
+        assertThat(fixture.loadTable().properties())
+                .containsEntry("commit.retry.num-retries", "20")
+                .containsEntry("commit.retry.max-wait-ms", "7");
+    }
+
+    @Test
     void writesStatisticsAndPartitionsThatPruneScans() throws IOException {
         TestJob job = startJob();
         committer.commitEpochs(job, 3);

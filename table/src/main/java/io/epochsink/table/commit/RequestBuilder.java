@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
+import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.format.JobWatermark;
 import io.epochsink.table.format.Lineage;
 import io.epochsink.table.format.ManifestLists;
@@ -245,7 +246,8 @@ public final class RequestBuilder {
     }
 
     private Map<String, String> createProperties(Snapshot last) {
-        Map<String, String> properties = new TreeMap<>();
+        Map<String, String> properties = new TreeMap<>(TableDefinition.RETRY_PROPERTIES);
+        properties.keySet().removeAll(base.getMetadata().properties().keySet());
         watermarks.forEach((job, watermark) -> properties.put(JobWatermark.PROPERTY_PREFIX + job, watermark.toJson()));
         properties.put(Lineage.PROPERTY, createLineage(last).toJson());
         return properties;

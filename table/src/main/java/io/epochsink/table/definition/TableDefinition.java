@@ -3,6 +3,7 @@ package io.epochsink.table.definition;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMap;
 import io.epochsink.protocol.v1.Column;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.storage.DeadLetterTable;
@@ -33,12 +34,15 @@ import org.apache.iceberg.types.Types;
  */
 public record TableDefinition(
         TableIdentifier identifier, Schema schema, PartitionSpec spec, Map<String, String> properties) {
-    private static final Map<String, String> DEFAULT_PROPERTIES = Map.of(
-            TableProperties.FORMAT_VERSION, Integer.toString(Manifests.TABLE_FORMAT_VERSION),
-            // Other clients' commits must land between several of ours a second.
-            TableProperties.COMMIT_NUM_RETRIES, "20",
-            TableProperties.COMMIT_MAX_RETRY_WAIT_MS, "1000",
-            TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED, "true");
+    /** Other clients' commits must land between several of ours a second, which Iceberg's 4 retries do not ensure. */
+    public static final Map<String, String> RETRY_PROPERTIES =
+            Map.of(TableProperties.COMMIT_NUM_RETRIES, "20", TableProperties.COMMIT_MAX_RETRY_WAIT_MS, "1000");
+
+    private static final Map<String, String> DEFAULT_PROPERTIES = ImmutableMap.<String, String>builder()
+            .put(TableProperties.FORMAT_VERSION, Integer.toString(Manifests.TABLE_FORMAT_VERSION))
+            .put(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED, "true")
+            .putAll(RETRY_PROPERTIES)
+            .buildOrThrow();
 
     /**
      * Parses and checks the table section of a job, without I/O.

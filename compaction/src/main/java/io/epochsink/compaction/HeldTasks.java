@@ -5,6 +5,7 @@ import io.epochsink.compaction.v1.PollRequest;
 import io.epochsink.compaction.v1.PollResponse;
 import io.epochsink.compaction.v1.TaskOutcome;
 import io.epochsink.protocol.Limits;
+import io.epochsink.protocol.runtime.Futures;
 import io.epochsink.table.rewrite.RewriteExecutor;
 import io.epochsink.table.v1.RewriteResult;
 import java.util.HashSet;
@@ -85,8 +86,6 @@ final class HeldTasks {
     }
 
     private static String describeFailure(Throwable failure) {
-        Throwable cause =
-                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
-        return Ascii.truncate(cause.toString(), Limits.MAX_TEXT_LENGTH, "...");
+        return Ascii.truncate(Futures.unwrapError(failure).toString(), Limits.MAX_TEXT_LENGTH, "...");
     }
 }

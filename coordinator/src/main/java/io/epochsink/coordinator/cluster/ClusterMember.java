@@ -123,7 +123,6 @@ public final class ClusterMember implements ReplicatedLog, AutoCloseable {
         return new ClusterStatus(
                 status.getId(),
                 status.getLeaderId(),
-                status.getTerm(),
                 status.getAppliedIndex(),
                 isReady() ? "" : controller.getBlockedBy(),
                 members);

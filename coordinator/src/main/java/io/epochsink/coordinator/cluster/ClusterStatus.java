@@ -9,8 +9,7 @@ import java.util.List;
  * @param blockedBy why this node is not serving, or empty if it is
  * @param members the voters and listeners, ordered by id
  */
-public record ClusterStatus(
-        String nodeId, String leaderId, long raftTerm, long appliedIndex, String blockedBy, List<Member> members) {
+public record ClusterStatus(String nodeId, String leaderId, long appliedIndex, String blockedBy, List<Member> members) {
 
     public ClusterStatus {
         members = List.copyOf(members);

@@ -9,6 +9,7 @@ import io.epochsink.coordinator.cluster.RequestRefusedException;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.monitoring.ErrorMessages;
 import io.epochsink.protocol.Limits;
+import io.epochsink.protocol.runtime.Futures;
 import io.epochsink.protocol.security.TransportSecurity;
 import io.epochsink.protocol.v1.Acknowledgement;
 import io.epochsink.protocol.v1.AddNodeRequest;

@@ -6,6 +6,7 @@ import io.epochsink.coordinator.cluster.ClusterMember;
 import io.epochsink.coordinator.node.CoordinatorNode;
 import io.epochsink.coordinator.node.NodeEnvironment;
 import io.epochsink.monitoring.MonitoringServer;
+import io.epochsink.protocol.runtime.Futures;
 import io.epochsink.protocol.security.TransportSecurity;
 import io.epochsink.protocol.v1.NodeState;
 import io.epochsink.table.api.Warehouse;

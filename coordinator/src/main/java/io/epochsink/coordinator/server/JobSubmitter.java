@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.monitoring.ErrorMessages;
+import io.epochsink.protocol.runtime.Futures;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.LogRecord;

@@ -2,6 +2,7 @@ package io.epochsink.coordinator.server;
 
 import io.epochsink.coordinator.node.CoordinatorNode;
 import io.epochsink.protocol.runtime.EventLoop;
+import io.epochsink.protocol.runtime.Futures;
 import io.epochsink.protocol.runtime.ThreadEventLoop;
 import io.epochsink.protocol.v1.ClusterState;
 import java.time.Duration;

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import io.epochsink.coordinator.cluster.ClusterMember;
 import io.epochsink.coordinator.cluster.ClusterStatus.Member;
 import io.epochsink.coordinator.state.Jobs;
+import io.epochsink.protocol.runtime.Futures;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.ClusterStatus;
 import io.epochsink.protocol.v1.JobDetails;

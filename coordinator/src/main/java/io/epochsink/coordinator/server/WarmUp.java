@@ -13,6 +13,7 @@ import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.Transition;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.StagedFileNames;
+import io.epochsink.protocol.runtime.Futures;
 import io.epochsink.protocol.runtime.ThreadEventLoop;
 import io.epochsink.protocol.v1.ApplyResult;
 import io.epochsink.protocol.v1.ClusterState;

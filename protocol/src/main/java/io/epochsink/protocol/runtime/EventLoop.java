@@ -2,7 +2,6 @@ package io.epochsink.protocol.runtime;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -34,8 +33,7 @@ public interface EventLoop extends Executor {
             if (error == null) {
                 onSuccess.accept(value);
             } else {
-                Throwable cause = error.getCause();
-                onFailure.accept(error instanceof CompletionException && cause != null ? cause : error);
+                onFailure.accept(Futures.unwrapError(error));
             }
         }));
     }

@@ -3,6 +3,7 @@ package io.epochsink.table.audit;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import io.epochsink.protocol.runtime.Futures;
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ThreadPools;
@@ -15,7 +16,6 @@ import io.epochsink.table.commit.TableClient;
 import io.epochsink.table.format.JobWatermark;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
@@ -62,7 +62,7 @@ public final class TableAuditor {
             }
             return Optional.empty();
         } catch (RuntimeException e) {
-            Throwable cause = e instanceof CompletionException ? e.getCause() : e;
+            Throwable cause = Futures.unwrapError(e);
             if (cause instanceof DiscrepancyException
                     || cause instanceof InvalidJobException
                     || cause instanceof NotFoundException) {

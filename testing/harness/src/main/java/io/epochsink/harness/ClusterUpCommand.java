@@ -11,11 +11,11 @@ import io.epochsink.harness.cluster.ClusterStartup;
 import io.epochsink.harness.cluster.JobFailedException;
 import io.epochsink.harness.cluster.LocalCluster;
 import io.epochsink.harness.cluster.Role;
-import io.epochsink.harness.util.DurationFormat;
 import io.epochsink.ports.PortAllocator;
 import io.epochsink.protocol.security.TransportSecurity;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobStatus;
+import io.epochsink.sources.options.DurationConverter;
 import io.epochsink.sources.options.JsonlOptions;
 import io.epochsink.sources.options.SourceSpecs;
 import io.epochsink.storage.CatalogOptions;
@@ -72,7 +72,7 @@ public final class ClusterUpCommand implements Callable<Integer> {
     @Option(
             names = "--timeout",
             defaultValue = "120s",
-            converter = DurationFormat.class,
+            converter = DurationConverter.class,
             paramLabel = "DURATION",
             description = "For each step of the start (default: ${DEFAULT-VALUE}).")
     private Duration timeout;

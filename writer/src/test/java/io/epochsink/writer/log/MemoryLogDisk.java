@@ -1,7 +1,5 @@
 package io.epochsink.writer.log;
 
-import java.io.EOFException;
-import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -45,27 +43,7 @@ public final class MemoryLogDisk implements LogDisk {
 
     @Override
     public FileReader openFile(String name) throws IOException {
-        byte[] content = files.get(name);
-        if (content == null) {
-            throw new FileNotFoundException(name);
-        }
-        return new FileReader() {
-            @Override
-            public long getSize() {
-                return content.length;
-            }
-
-            @Override
-            public void readFully(long position, byte[] target, int length) throws IOException {
-                if (position + length > content.length) {
-                    throw new EOFException(name);
-                }
-                System.arraycopy(content, (int) position, target, 0, length);
-            }
-
-            @Override
-            public void close() {}
-        };
+        return new MemoryFileReader(files, name);
     }
 
     @Override

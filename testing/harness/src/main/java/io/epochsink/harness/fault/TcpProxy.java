@@ -1,7 +1,7 @@
 package io.epochsink.harness.fault;
 
-import io.epochsink.harness.util.Threads;
 import io.epochsink.harness.util.WallClock;
+import io.epochsink.protocol.runtime.DaemonThreads;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -35,7 +35,7 @@ final class TcpProxy implements AutoCloseable {
     private final int serverPort;
     private final String serverId;
     private final Links links;
-    private final ExecutorService threads = Executors.newCachedThreadPool(Threads.createFactory("proxy"));
+    private final ExecutorService threads = Executors.newCachedThreadPool(DaemonThreads.createFactory("proxy"));
     private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
 
     /** The state of the links between processes, by their ids. */

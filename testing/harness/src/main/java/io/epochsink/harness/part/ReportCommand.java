@@ -8,8 +8,8 @@ import io.epochsink.harness.history.InjectedFault;
 import io.epochsink.harness.history.Observation;
 import io.epochsink.harness.measure.ResourceUsage;
 import io.epochsink.harness.part.RecordCommand.CatalogRecord;
-import io.epochsink.harness.util.DurationFormat;
 import io.epochsink.harness.util.Json;
+import io.epochsink.sources.options.DurationConverter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,7 +69,7 @@ public final class ReportCommand implements Callable<Integer> {
     @Option(
             names = "--max-clock-skew",
             defaultValue = "0s",
-            converter = DurationFormat.class,
+            converter = DurationConverter.class,
             paramLabel = "DURATION",
             description =
                     "Between the machines, after --clock-offsets; the checks of order allow for it (default: ${DEFAULT-VALUE}).")

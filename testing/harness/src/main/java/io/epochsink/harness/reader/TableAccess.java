@@ -1,7 +1,7 @@
 package io.epochsink.harness.reader;
 
-import io.epochsink.harness.util.Threads;
 import io.epochsink.harness.util.WallClock;
+import io.epochsink.protocol.runtime.DaemonThreads;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
 import java.io.IOException;
@@ -43,7 +43,7 @@ public final class TableAccess implements AutoCloseable {
         catalog.initialize("harness", properties);
         storage = ObjectStorage.create(properties);
         fileIo = new ObjectStorageFileIO(storage);
-        readers = Executors.newFixedThreadPool(threadCount, Threads.createFactory("table-reader"));
+        readers = Executors.newFixedThreadPool(threadCount, DaemonThreads.createFactory("table-reader"));
     }
 
     public Optional<Table> findTable(String name) {

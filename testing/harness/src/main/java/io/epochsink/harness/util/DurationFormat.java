@@ -11,14 +11,10 @@ import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import java.io.IOException;
 import java.time.Duration;
-import picocli.CommandLine.ITypeConverter;
 
-/** Reads and writes durations as scenario files and flags write them: "300ms", "1.5s", "10m" or "1h". */
-public final class DurationFormat implements ITypeConverter<Duration> {
-    @Override
-    public Duration convert(String text) {
-        return parseDuration(text);
-    }
+/** Reads and writes durations as scenario files write them: "300ms", "1.5s", "10m" or "1h". */
+public final class DurationFormat {
+    private DurationFormat() {}
 
     public static String formatDuration(Duration duration) {
         return duration.toMillis() % 1_000 == 0 ? duration.toSeconds() + "s" : duration.toMillis() + "ms";

@@ -1,20 +1,11 @@
 package io.epochsink.harness.util;
 
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadFactory;
 import java.util.function.Supplier;
 
 /** Daemon threads, so that a failed run cannot keep the JVM alive. */
 public final class Threads {
     private Threads() {}
-
-    public static ThreadFactory createFactory(String name) {
-        return new ThreadFactoryBuilder()
-                .setDaemon(true)
-                .setNameFormat(name + "-%d")
-                .build();
-    }
 
     private static void startThread(String name, Runnable task) {
         Thread thread = new Thread(task, name);

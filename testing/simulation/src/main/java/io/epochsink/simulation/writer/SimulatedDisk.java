@@ -3,9 +3,8 @@ package io.epochsink.simulation.writer;
 import com.google.common.primitives.Bytes;
 import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.writer.log.LogDisk;
-import java.io.EOFException;
+import io.epochsink.writer.log.MemoryFileReader;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -81,27 +80,7 @@ public final class SimulatedDisk implements LogDisk {
 
     @Override
     public FileReader openFile(String name) throws IOException {
-        byte[] content = files.get(name);
-        if (content == null) {
-            throw new NoSuchFileException(name);
-        }
-        return new FileReader() {
-            @Override
-            public long getSize() {
-                return content.length;
-            }
-
-            @Override
-            public void readFully(long position, byte[] target, int length) throws IOException {
-                if (position + length > content.length) {
-                    throw new EOFException(name);
-                }
-                System.arraycopy(content, (int) position, target, 0, length);
-            }
-
-            @Override
-            public void close() {}
-        };
+        return new MemoryFileReader(files, name);
     }
 
     @Override

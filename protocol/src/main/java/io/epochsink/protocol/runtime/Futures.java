@@ -1,4 +1,4 @@
-package io.epochsink.coordinator.server;
+package io.epochsink.protocol.runtime;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -12,14 +12,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Operations on futures that the JDK lacks. */
-final class Futures {
+public final class Futures {
     private static final Logger LOG = LoggerFactory.getLogger(Futures.class);
 
     private Futures() {}
 
     /** Blocks until {@code future} completes or {@code timeout} passes, and returns whether it succeeded. */
     @CanIgnoreReturnValue
-    static boolean awaitSuccess(CompletableFuture<?> future, Duration timeout) {
+    public static boolean awaitSuccess(CompletableFuture<?> future, Duration timeout) {
         try {
             Uninterruptibles.getUninterruptibly(future, timeout);
             return true;
@@ -29,13 +29,13 @@ final class Futures {
         }
     }
 
-    static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
+    public static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
         return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
                 .thenApply(done -> futures.stream().map(CompletableFuture::join).toList());
     }
 
     /** Returns the exception that a stage has thrown, without the wrapper that dependent stages add. */
-    static Throwable unwrapError(Throwable error) {
+    public static Throwable unwrapError(Throwable error) {
         Throwable cause = error.getCause();
         return error instanceof CompletionException && cause != null ? cause : error;
     }

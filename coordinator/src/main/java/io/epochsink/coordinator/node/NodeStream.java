@@ -150,7 +150,7 @@ public final class NodeStream implements WriterStream {
             onHello(message);
         } else if (!Limits.NAME.matcher(message.getJob()).matches()) {
             refuse(message, RefusalCode.REFUSAL_CODE_INVALID_MESSAGE, "The job name must match " + Limits.NAME);
-        } else if (!connection.isAuthorized(message.getJob())) {
+        } else if (!connection.authorizeJob(message.getJob())) {
             refuse(
                     message,
                     RefusalCode.REFUSAL_CODE_PERMISSION_DENIED,

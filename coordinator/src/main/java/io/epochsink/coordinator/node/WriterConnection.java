@@ -7,8 +7,8 @@ public interface WriterConnection {
     /** Sends the batch after all earlier ones. A transport that cannot buffer it closes the stream. */
     void send(CoordinatorBatch batch);
 
-    /** Returns whether the peer's credential covers {@code job}. */
-    boolean isAuthorized(String job);
+    /** Returns whether the peer's credential covers {@code job}, and records a rejection if not. */
+    boolean authorizeJob(String job);
 
     /** Closes the stream after the batches sent so far. */
     void close(String reason);

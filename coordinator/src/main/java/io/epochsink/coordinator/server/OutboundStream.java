@@ -51,8 +51,15 @@ final class OutboundStream implements WriterConnection {
     }
 
     @Override
-    public boolean isAuthorized(String job) {
-        return peer.permissions().canWriteJob(job);
+    public boolean authorizeJob(String job) {
+        boolean authorized = peer.permissions().canWriteJob(job);
+        if (!authorized) {
+            rejections.recordRejection(
+                    RejectionLog.Reason.PERMISSION,
+                    Authorizer.describeClient(call, peer),
+                    "its credential does not cover job " + job);
+        }
+        return authorized;
     }
 
     @Override

@@ -128,7 +128,7 @@ final class WarmUp implements WriterConnection {
     }
 
     @Override
-    public boolean isAuthorized(String job) {
+    public boolean authorizeJob(String job) {
         return true;
     }
 

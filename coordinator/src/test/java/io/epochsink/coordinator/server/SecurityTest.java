@@ -19,6 +19,7 @@ import io.grpc.util.AdvancedTlsX509KeyManager;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.http.HttpClient;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -81,6 +82,7 @@ class SecurityTest {
 
     @Test
     void writerJoinsOnlyItsOwnJobs() throws Exception {
+        double previousRejectionCount = fetchPermissionRejectionCount();
         try (TestStream stream = openStream(credentials.createSecurity(Role.WRITER, "parcels"))) {
             stream.sendMessages(
                     List.of(createJoin("billing", "w-0"), createJoin("parcels", "w-0"), createJoin("parcels", "w-1")));
@@ -91,6 +93,7 @@ class SecurityTest {
             assertThat(stream.awaitMessage(CoordinatorMessage::hasAlign).getJob())
                     .isEqualTo("parcels");
         }
+        assertThat(fetchPermissionRejectionCount()).isGreaterThan(previousRejectionCount);
     }
 
     @ParameterizedTest
@@ -268,14 +271,27 @@ class SecurityTest {
         }
     }
 
-    /** Returns nothing if the handshake fails. */
-    private static Optional<Integer> fetchStatusCode(KeyManager[] keyManagers, String path) throws Exception {
+    private static double fetchPermissionRejectionCount() throws Exception {
+        String prefix = "epochsink_transport_rejections_total{reason=\"permission\"} ";
+        return fetchPath(loadKeyManagers(credentials.issueCredentials(VALIDITY, Role.MONITOR)), "/metrics")
+                .body()
+                .lines()
+                .filter(line -> line.startsWith(prefix))
+                .mapToDouble(line -> Double.parseDouble(line.substring(prefix.length())))
+                .sum();
+    }
+
+    private static HttpResponse<String> fetchPath(KeyManager[] keyManagers, String path) throws Exception {
         HttpClient client =
                 HttpClient.newBuilder().sslContext(createContext(keyManagers)).build();
+        return TestHttp.fetchUrl(
+                client, "https://127.0.0.1:" + servers.getPorts(0).http() + path);
+    }
+
+    /** Returns nothing if the handshake fails. */
+    private static Optional<Integer> fetchStatusCode(KeyManager[] keyManagers, String path) throws Exception {
         try {
-            return Optional.of(TestHttp.fetchUrl(
-                            client, "https://127.0.0.1:" + servers.getPorts(0).http() + path)
-                    .statusCode());
+            return Optional.of(fetchPath(keyManagers, path).statusCode());
         } catch (IOException refusal) {
             return Optional.empty();
         }

@@ -84,7 +84,7 @@ final class SimulatedStream implements Transport.Stream, WriterConnection {
     }
 
     @Override
-    public boolean isAuthorized(String job) {
+    public boolean authorizeJob(String job) {
         return true;
     }
 

@@ -1,9 +1,9 @@
 # Specification review
 
-A model that wrote none of the code read the table layer, compaction, storage, staging, the sources, the writer and the
-coordinator's state machines, and looked for loss, duplicates, wrong answers and stalls. Iceberg's snapshot expiry was
-compared with the source of 1.9.2 and 1.12.0. The other assumptions about Iceberg, S3 and Kafka were checked by reading
-our code only, and the Raft member only for its record size limit. Unless noted, each test below failed before its fix.
+Two reviews, each by a model that wrote none of the code. The first read the table layer, compaction, storage, staging, the
+sources, the writer and the coordinator's state machines for loss, duplicates, wrong answers and stalls. The
+[second](#comparison-with-iceberg) compared the table layer and the Parquet writer with Iceberg's specifications and source.
+[upstream-review.md](upstream-review.md) does that for S3, Kafka and Ratis. Unless noted, each test below failed before its fix.
 
 ## Findings
 
@@ -39,8 +39,6 @@ snapshots first. The test runs Iceberg 1.12's cleanup classes, chosen by the rul
 | Merge no manifest of an older snapshot | Other clients' own merges still do |
 | A second reference, so that old clients choose `ReachableFileCleanup` | Chosen. The tag moves once per retention window, and retains no additional snapshot. |
 
-A catalog that refuses the tag gets requests without it, and a warning is logged.
-
 ### A recreated dead-letter table
 
 Stopping the job was the alternative. It needs a load of the second table on the commit path, or else loses the dead
@@ -48,16 +46,91 @@ letters of the epochs before the drop is noticed. A successor of a *renamed* tab
 so orphan removal in a dead-letter table spares the staged files from before its first commit, plus 15 minutes for clock
 skew.
 
+## Comparison with Iceberg
+
+The sources were the Java library 1.12.0, `format/spec.md` and `open-api/rest-catalog-open-api.yaml` at Iceberg's commit
+7f879b1, and PyIceberg 0.11.1. No catalog product was run: the tests use the simulator, which applies requests with Iceberg's own
+code, the JDBC catalog, and a small HTTP server for OAuth.
+
+| Effect | Cause | Fix | Test |
+|---|---|---|---|
+| **Readers with unsigned order skip manifests of a table that is partitioned by a `uuid`** | [Signed bounds](#uuid-order) | No summaries for a range of UUIDs | `UuidPartitionTest`; `test_opens_the_manifest_of_every_uuid_partition` came with the fix |
+| **Another client's expiry deletes live files if the catalog refuses the guard tag** | We left gaps anyway, with a warning | [No gap without the tag](#expiry-without-the-guard-tag) | `ExpiryTest.catalogThatRefusesTheTagGetsNoGap`, `catalogThatKeepsRefusingTheTagGetsBoundedHistory` |
+| **A new tag or branch vanishes** | [It raced with our expiry](#references-that-expiry-removes) | It is restored | `ReferenceTest` |
+| **Orphan removal deletes the current `metadata.json` of a renamed table** | Its successor can have the same directory, and the files were chosen by version number and age | The file must hold our table's UUID | `CleanupTest.keepsTheMetadataOfARenamedTableAtTheSameLocation` |
+| **Snapshots expire although the job file retains them** | `table_properties` were ignored for an existing table | It gets the maintenance settings that it lacks | `TableEvolutionTest.retentionInTheJobAppliesToAnExistingTableUnlessThatSetsItsOwn` |
+| A job overlooks lost epochs after `main` is replaced by a branch | Another client's snapshot was taken to descend from all of ours with lower sequence numbers, which a branch's does not | Follow the parents while they exist | `CommitTest.replacingMainByABranchThatForkedEarlierIsARollback` |
+| Every job stalls until its coordinator restarts | `OAuth2Util.AuthSession` schedules no further refresh after one that fails | Connect again after 401 or 419 | `RestAuthenticationTest.expiredTokenIsReplaced` |
+| Commits are refused | The `token` in a load's `config` was ignored | It is used for that table's commits | `RestAuthenticationTest.commitUsesTheTokenThatTheLoadReturned` |
+| Ingestion stalls at the first expiry or tag | A refusal of `remove-snapshots` had no fallback, and 403 and 406 did not count as refusals | Send the request without that update, and try again each minute | `ExpiryTest.catalogThatRefusesAnOptionalUpdateStillGetsEpochs` |
+| Unrelated server errors turn off chained rewrites for up to 17 hours (read; no test) | The backoff never started over | It does after 10 minutes without a refusal | |
+
+### UUID order
+
+Java compares two signed longs, and PyIceberg compares bytes. The specification names no order.
+
+| Option | Result |
+|---|---|
+| Absent bounds | Wrong: the specification and both readers take them for "all values are null" |
+| Bounds that hold in both orders | None exist once the first bit differs, which is the usual case for two random UUIDs |
+| No summaries for the manifest | Chosen. Both readers then open it. Its other partition fields lose manifest pruning too. |
+
+The rule is applied to each manifest list that we write, so it also corrects manifests into which another client merged our files.
+
+An end-to-end scan with PyIceberg 0.11.1 still found nothing. Its manifest evaluator now passes, but it decodes a partition value to
+a `UUID` and compares that with a literal of bytes. Only an Avro type without the logical type that the specification requires would
+avoid that, so the manual names the limit.
+
+### Expiry without the guard tag
+
+The tag is created first, and a gap is left only on a base that has it, so a catalog that accepts the update and drops it is
+covered too. Until then only a prefix of the ancestry expires. That stops at another client's snapshot or at the sparse history,
+and the metadata would grow by 78 MB a day. So after 1,200 commits without the tag those expire as well. The delay keeps a
+transient error from costing a table its history. A user's own reference still stops the prefix.
+
+### References that expiry removes
+
+`TableMetadata.Builder.removeSnapshots` drops every reference to a removed snapshot. `assert-ref-snapshot-id` needs a name, so
+no request can exclude an unknown one, and Iceberg's own expiry through a REST catalog has the same race. Announcing an expiry
+first does not help, since other clients would not read the announcement.
+
+Our requests never remove a reference on purpose, so one that is in a metadata version and not in the next, which we committed,
+was lost. Most versions were loaded anyway; the others are read from storage in the background. `add-snapshot` refuses an old
+sequence number, so the reference gets a copy of the snapshot, with the same manifests. The original id was not reused: old
+clients' incremental cleanup would take the copy for the snapshot that added its files. The grace period keeps the files.
+
+### Corrections from Spark
+
+`MergingSnapshotProducer.validationHistory` fails unless the ancestry reaches the statement's first snapshot, so a statement that
+outlasts the retention fails and changes nothing (`ExpiryTest.correctionThatOutlastsTheConsecutiveSnapshotsFailsAndChangesNothing`,
+with the validations of a copy-on-write `UPDATE`; it passed before too).
+
+The default stays. A longer retention costs 0.9 KB a snapshot in every commit and load, and would not make a long statement land:
+under serializable isolation each attempt reads the manifest list of every snapshot since the statement began, one after another, and
+then needs a `main` that has not moved. At 20 ms a read, 50 snapshots take longer than an epoch (arithmetic, not measured).
+Pausing the table's jobs works for any duration, and is what the manual says (`test_spark.py` lands an `UPDATE` that way).
+
+### Compared, with no mismatch
+
+| Topic | Finding |
+|---|---|
+| Format versions | 1 and 3 are refused, so row lineage and deletion vectors do not arise. A request in flight during an upgrade to 3 is refused by the catalog, and a table upgraded from 1 keeps sequence number 0 through a merge (`TableEvolutionTest`). |
+| Manifests, lists, sequence numbers | Required fields, inheritance, and explicit numbers on existing and deleted entries. A dropped source column of an old spec does not stop compaction (`TableEvolutionTest`). |
+| Statistics, transforms | NaN is counted and left out of bounds, -0.0 sorts first, truncated upper bounds are incremented. Transforms are Iceberg's, except the arithmetic for non-negative hours and days. |
+| Delete files | Equality deletes apply to a strictly lower data sequence number, and position deletes to an equal one too. |
+| Readers across a gap | Incremental scans and time travel by timestamp fail; they skip nothing (`ExpiryTest.incrementalScanAndTimeTravelFailAcrossAGap`). |
+| Retries | The HTTP client resends a POST after 429, and after 503 with `Retry-After`. A pinned request is applied once at most. |
+| `Idempotency-Key` | Optional, and not sent: the outcome is read from the table, and a key would turn on more of the client's own retries. |
+| Loads | All snapshots are loaded, because expiry needs them, so `snapshots=refs` is not used. `If-None-Match` is sent. No call that we make is paged. |
+
 ## Not changed
 
-- An unexpected error of a shared Kafka consumer, such as a corrupt batch, stops every job on that consumer. They resume.
-- A job cannot skip offsets that Kafka's retention has deleted; a job under a new name reads the retained rows again.
-- Slice names and identities must fit one log record, or the job waits without naming the cause. 20,000 files with names
-  of over about 150 bytes reach that limit.
-- A tag that is created on a snapshot while a request that expires it is in flight is lost. No REST requirement prevents it.
-- Readers order UUIDs differently, so the manifest summaries of an identity partition on a `uuid` are right for Iceberg's Java
-  library only, as those of its own writer are.
 - A writer is trusted for the content and the existence of the files that it reports.
+- Vended credentials and remote signing are not used. Writers never call the catalog, and need storage credentials of their own.
+- A lost reference is not restored if the catalog keeps no earlier metadata files, if more than 8 versions pass between two
+  committers, or if no job of the table runs within the grace period.
+- If another client removes a partition spec while a request with the first files of that spec is in flight, the request lands.
+  No requirement asserts that an old spec exists, and Iceberg's own append has the same race.
 
 ## The corrected fault tests
 

@@ -6,6 +6,8 @@ from decimal import Decimal
 from uuid import UUID
 
 import pytest
+from pyiceberg.expressions import EqualTo
+from pyiceberg.expressions.visitors import manifest_evaluator
 from pyiceberg.schema import Schema
 from pyiceberg.types import LongType, NestedField
 
@@ -122,6 +124,24 @@ def test_reads_every_type_from_minio_with_credentials_from_the_aws_chain(
     cluster.environment["AWS_ACCESS_KEY_ID"] = minio_properties.pop("s3.access-key-id")
     cluster.environment["AWS_SECRET_ACCESS_KEY"] = minio_properties.pop("s3.secret-access-key")
     check_round_trip(cluster, create_jdbc_properties(cluster, "s3://warehouse") | minio_properties)
+
+
+def test_opens_the_manifest_of_every_uuid_partition(cluster: Cluster) -> None:
+    # Iceberg's Java library sorts the second of these before the first, and PyIceberg after it.
+    tenants = ["10000000-0000-4000-8000-000000000000", "f0000000-0000-4000-8000-000000000000"]
+    cluster.append_rows("events.jsonl", ({"id": index, "tenant": tenant} for index, tenant in enumerate(tenants)))
+    cluster.start(cluster.write_job({"id": "int", "tenant": "uuid"}, partition_by=["tenant"]))
+
+    table = cluster.wait_for_rows(len(tenants))
+
+    # PyIceberg 0.11 compares a file's UUID partition value with bytes, so a filtered scan finds no file of any writer.
+    manifests = table.current_snapshot().manifests(table.io)
+    for tenant in tenants:
+        may_match = manifest_evaluator(table.spec(), table.schema(), EqualTo("tenant", tenant))
+        entries = [
+            entry for manifest in filter(may_match, manifests) for entry in manifest.fetch_manifest_entry(table.io)
+        ]
+        assert UUID(tenant) in [entry.data_file.partition[0] for entry in entries]
 
 
 def test_refuses_an_unsupported_format_version_at_submit(cluster: Cluster) -> None:

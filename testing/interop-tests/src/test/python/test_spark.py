@@ -7,9 +7,10 @@ from dataclasses import dataclass
 from datetime import timedelta
 
 import pytest
+from py4j.protocol import Py4JJavaError
 from pyspark.sql import Row, SparkSession
 
-from cluster import REPOSITORY, TABLE, Cluster
+from cluster import JOB, REPOSITORY, TABLE, Cluster, wait_until
 from feeder import COLUMNS, DEPOT_COUNT, ROWS_PER_HOUR, START_TIME, Feeder, assert_prefixes
 
 EVENTS = f"lake.{TABLE}"
@@ -114,3 +115,27 @@ def test_lands_a_correction(ingestion: Ingestion, mode: str, depot: int) -> None
     assert [tuple(row) for row in rows if row.amount_cents != 100] == [(4, 55)]
     scan = ingestion.cluster.load_table().scan(f"depot = {depot} and sequence < 5")
     assert scan.to_arrow().sort_by("sequence")["amount_cents"].to_pylist() == [100, 100, 100, 55]
+
+
+def test_lands_a_correction_that_conflicts_with_every_epoch_while_the_job_is_paused(ingestion: Ingestion) -> None:
+    def try_correction() -> bool:
+        try:
+            # Column bounds cannot exclude a file by this filter, so each new epoch would fail the validation.
+            ingestion.run_query(f"UPDATE {EVENTS} SET amount_cents = 77 WHERE hash(depot, sequence) = hash(2, 5L)")
+        except Py4JJavaError as error:
+            # The last epochs and their compaction land after the pause.
+            if "ValidationException" not in str(error):
+                raise
+            return False
+        return True
+
+    ingestion.cluster.run_job_command("pause", JOB)
+    try:
+        wait_until(try_correction, "the correction has landed")
+    finally:
+        ingestion.cluster.run_job_command("resume", JOB)
+    ingestion.wait_for_appended_rows()
+
+    rows = ingestion.run_query(f"SELECT depot, sequence, amount_cents FROM {EVENTS} WHERE depot = 2")
+    assert_prefixes((row.depot, row.sequence) for row in rows)
+    assert [tuple(row) for row in rows if row.amount_cents != 100] == [(2, 5, 77)]

@@ -23,6 +23,7 @@ public record Report(
         long eventsInTable,
         long eventsDeadLettered,
         Percentiles freshnessMs,
+        Map<String, Double> freshnessCurveMs,
         Percentiles freshnessWithWarmupMs,
         Percentiles freshnessBeforeFaultsMs,
         Map<String, Percentiles> floorFreshnessMs,

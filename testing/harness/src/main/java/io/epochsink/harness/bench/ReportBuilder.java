@@ -81,6 +81,7 @@ public final class ReportBuilder {
                 countRows(Observation.Kind.FINAL_SCAN),
                 countRows(Observation.Kind.DEAD_LETTERS),
                 figures.getFreshness(),
+                figures.getFreshnessCurve(),
                 figures.getFreshnessWithWarmup(),
                 figures.getFreshnessBeforeFaults(),
                 computeFloors(),

@@ -42,6 +42,10 @@ public final class Figures {
         return freshness.getMeasured();
     }
 
+    public Map<String, Double> getFreshnessCurve() {
+        return freshness.getCurve();
+    }
+
     public Percentiles getFreshnessWithWarmup() {
         return freshness.getWithWarmup();
     }

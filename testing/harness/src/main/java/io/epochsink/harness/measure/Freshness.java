@@ -2,11 +2,17 @@ package io.epochsink.harness.measure;
 
 import io.epochsink.harness.load.JobLoad;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.HdrHistogram.Histogram;
 
 /** The time from each event's scheduled arrival until it was saved. */
 public final class Freshness {
+    /** The percentiles of {@link #getCurve}, as they appear in its keys. */
+    public static final List<String> CURVE_PERCENTILES =
+            List.of("1", "10", "25", "50", "75", "90", "95", "98", "99", "99.5", "99.9");
+
     private final RunTimes times;
     private final Histogram measured = Percentiles.createHistogram();
     private final Histogram withWarmup = Percentiles.createHistogram();
@@ -39,6 +45,15 @@ public final class Freshness {
 
     public Percentiles getMeasured() {
         return Percentiles.fromHistogram(measured);
+    }
+
+    /** Returns the milliseconds of {@link #getMeasured} by percentile. */
+    public Map<String, Double> getCurve() {
+        Map<String, Double> curve = new LinkedHashMap<>();
+        for (String percentile : CURVE_PERCENTILES) {
+            curve.put(percentile, Percentiles.toMillis(measured.getValueAtPercentile(Double.parseDouble(percentile))));
+        }
+        return curve;
     }
 
     Percentiles getWithWarmup() {

@@ -26,6 +26,8 @@ class FiguresTest {
         assertThat(figures.getFreshness().count()).isEqualTo(run.load.countEvents());
         assertThat(figures.getFreshness().p50()).isCloseTo(820, within(3.0));
         assertThat(figures.getFreshness().max()).isCloseTo(1_320, within(3.0));
+        assertThat(figures.getFreshnessCurve().get("10")).isCloseTo(420, within(3.0));
+        assertThat(figures.getFreshnessCurve().get("99.5")).isCloseTo(1_315, within(3.0));
         assertThat(figures.getCloseToSaved().p50()).isCloseTo(320, within(1.0));
         assertThat(figures.getOverhead(0, 1).p50()).isCloseTo(30 + 20, within(1.0));
         assertThat(figures.getFreshnessSeries()).hasSize(3);

@@ -64,9 +64,22 @@ public final class CompareCommand implements Callable<Integer> {
     private Map<String, String> overrides = new LinkedHashMap<>();
 
     @Option(
+            names = "--launcher",
+            paramLabel = "FILE",
+            description = "The epochsink script of another checkout, to measure that version. Default: this checkout.")
+    private @Nullable Path launcher;
+
+    @Option(
+            names = "--variant",
+            paramLabel = "NAME",
+            description = "Distinguishes these runs from others of the same system, such as baseline.")
+    private String variant = "";
+
+    @Option(
             names = "--output-directory",
             paramLabel = "DIRECTORY",
-            description = "Receives the JSON reports and Flink's logs. Default: ${DEFAULT-VALUE}.")
+            description = "Receives the JSON reports, Flink's logs and a row of results.csv for each run."
+                    + " Default: ${DEFAULT-VALUE}.")
     private Path outputDirectory = Path.of("target", "comparison");
 
     @Mixin
@@ -89,15 +102,18 @@ public final class CompareCommand implements Callable<Integer> {
         boolean allPassed = true;
         for (Run run : loadRuns()) {
             for (SystemName system : systems) {
-                String name = run.scenario().name() + "-seed" + run.scenario().seed() + "-" + system;
+                RunLabel label =
+                        new RunLabel(run.scenario().name(), run.scenario().seed(), system.name(), variant);
+                String name = label.formatFileName();
                 System.out.println("== " + name);
                 try {
-                    JsonNode report = runSystem(run, system, name);
-                    table.addReport(run.scenario(), system.name(), report);
-                    allPassed &= report.path("violations").isEmpty();
+                    RunResult result = new RunResult(label, runSystem(run, system, name));
+                    ResultFile.appendResult(outputDirectory.resolve("results.csv"), result);
+                    table.addResult(result);
+                    allPassed &= result.countViolations() == 0;
                 } catch (IOException | RuntimeException e) {
                     System.err.println(name + " failed: " + e);
-                    table.addFailure(run.scenario(), system.name());
+                    table.addFailure(label);
                     allPassed = false;
                 }
             }
@@ -138,8 +154,10 @@ public final class CompareCommand implements Callable<Integer> {
                 MoreFiles.deleteRecursively(directory.resolve(data), RecursiveDeleteOption.ALLOW_INSECURE);
             }
         } else {
-            List<String> command =
-                    Processes.createLauncherCommand("bench", run.nameOrPath(), "--report", reportFile.toString());
+            List<String> command = launcher == null
+                    ? Processes.createLauncherCommand()
+                    : new ArrayList<>(List.of(launcher.toAbsolutePath().toString()));
+            command.addAll(List.of("bench", run.nameOrPath(), "--report", reportFile.toString()));
             run.overrides().forEach((key, value) -> command.add("--set=" + key + "=" + value));
             new ProcessBuilder(command).inheritIO().start().waitFor();
         }

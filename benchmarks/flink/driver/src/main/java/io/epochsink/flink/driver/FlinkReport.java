@@ -13,6 +13,7 @@ record FlinkReport(
         long eventsSent,
         long eventsInTable,
         Percentiles freshnessMs,
+        Map<String, Double> freshnessCurveMs,
         long commitRequests,
         Map<String, Double> cpuCores,
         Map<String, Long> rssBytes,

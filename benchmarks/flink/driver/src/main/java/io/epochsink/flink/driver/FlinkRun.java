@@ -134,6 +134,7 @@ final class FlinkRun {
                 eventCount,
                 check.getRowCount(),
                 freshness.getMeasured(),
+                freshness.getCurve(),
                 history.size(),
                 usage.join().cpuCores(),
                 usage.join().rssBytes(),

@@ -2,6 +2,8 @@ package io.epochsink.storage;
 
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
@@ -18,7 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class HedgedUploader implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HedgedUploader.class);
-    private static final int MAX_CONCURRENT_REQUESTS = 128;
+    static final int MAX_CONCURRENT_REQUESTS = 128;
     private static final int MAX_HEDGES_PER_UPLOAD = 2;
     /** The latency of a larger object depends on its size, so it is neither sampled nor hedged. */
     private static final int MAX_HEDGED_BYTES = 1 << 20;
@@ -27,9 +29,11 @@ public final class HedgedUploader implements AutoCloseable {
 
     private final ObjectStorage storage;
     private final HedgePolicy policy;
-    private final ExecutorService requestThreads = ThreadPools.createElasticPool("upload", MAX_CONCURRENT_REQUESTS);
+    private final ExecutorService blockingThreads = ThreadPools.createElasticPool("upload", MAX_CONCURRENT_REQUESTS);
     private final ScheduledThreadPoolExecutor timer = ThreadPools.createTimer("upload-timer");
     private final AtomicLong nextWarningNanos = new AtomicLong(System.nanoTime());
+    private final Queue<Runnable> waitingRequests = new ArrayDeque<>();
+    private int requestCount;
 
     public HedgedUploader(ObjectStorage storage) {
         this(storage, HedgePolicy.createDefault());
@@ -42,7 +46,7 @@ public final class HedgedUploader implements AutoCloseable {
 
     /** Prepares in the background for uploads to locations like this one. */
     public void warmUp(String location) {
-        requestThreads.execute(() -> {
+        blockingThreads.execute(() -> {
             try {
                 storage.warmUp(location);
             } catch (RuntimeException e) {
@@ -51,7 +55,10 @@ public final class HedgedUploader implements AutoCloseable {
         });
     }
 
-    /** Completes when the object is stored. It fails only on an error that is not I/O, such as an invalid location. */
+    /**
+     * Completes when the object is stored. It fails only on an error that is not I/O, such as an invalid location.
+     * Dependent actions may run on an I/O thread, and must not block.
+     */
     public CompletableFuture<Void> uploadObject(String location, byte[] content) {
         Upload upload = new Upload(location, content);
         upload.submitRequest(false);
@@ -61,7 +68,32 @@ public final class HedgedUploader implements AutoCloseable {
     @Override
     public void close() {
         timer.shutdownNow();
-        requestThreads.shutdownNow();
+        blockingThreads.shutdownNow();
+    }
+
+    /** Runs {@code request}, which calls {@link #finishRequest} when it ends, as soon as the limit allows. */
+    private void startRequest(Runnable request) {
+        synchronized (waitingRequests) {
+            if (requestCount == MAX_CONCURRENT_REQUESTS) {
+                waitingRequests.add(request);
+                return;
+            }
+            requestCount++;
+        }
+        request.run();
+    }
+
+    private void finishRequest() {
+        Runnable next;
+        synchronized (waitingRequests) {
+            next = waitingRequests.poll();
+            if (next == null) {
+                requestCount--;
+                return;
+            }
+        }
+        // Requests that end at once would otherwise recurse through the whole queue.
+        timer.execute(next);
     }
 
     private final class Upload {
@@ -76,11 +108,12 @@ public final class HedgedUploader implements AutoCloseable {
         }
 
         void submitRequest(boolean isHedge) {
-            requestThreads.execute(() -> sendRequest(isHedge));
+            startRequest(() -> sendRequest(isHedge));
         }
 
         private void sendRequest(boolean isHedge) {
             if (result.isDone()) {
+                finishRequest();
                 return;
             }
             boolean isSmall = content.length <= MAX_HEDGED_BYTES;
@@ -88,20 +121,36 @@ public final class HedgedUploader implements AutoCloseable {
                 policy.registerUpload().ifPresent(delayNanos -> scheduleHedge(delayNanos, MAX_HEDGES_PER_UPLOAD));
             }
             long startNanos = System.nanoTime();
-            try {
-                storage.putObject(location, content);
-                if (isSmall) {
-                    policy.recordLatency(System.nanoTime() - startNanos);
+            var unused = putObject().whenComplete((ignored, failure) -> {
+                finishRequest();
+                if (failure == null) {
+                    if (isSmall) {
+                        policy.recordLatency(System.nanoTime() - startNanos);
+                    }
+                    result.complete(null);
+                } else {
+                    handleFailure(IoFutures.unwrapFailure(failure), isHedge);
                 }
-                result.complete(null);
-            } catch (UncheckedIOException e) {
+            });
+        }
+
+        private CompletableFuture<Void> putObject() {
+            try {
+                return storage.putObjectAsync(location, content, blockingThreads);
+            } catch (RuntimeException | Error e) {
+                return CompletableFuture.failedFuture(e);
+            }
+        }
+
+        private void handleFailure(Throwable failure, boolean isHedge) {
+            if (failure instanceof UncheckedIOException ioFailure) {
                 policy.recordFailure();
                 // Only the original request is retried, so an upload has one chain of retries.
                 if (!isHedge) {
-                    scheduleRetry(e);
+                    scheduleRetry(ioFailure);
                 }
-            } catch (RuntimeException | Error e) {
-                result.completeExceptionally(e);
+            } else {
+                result.completeExceptionally(failure);
             }
         }
 

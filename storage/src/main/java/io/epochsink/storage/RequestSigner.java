@@ -26,6 +26,9 @@ final class RequestSigner {
 
     private final String region;
     private volatile @Nullable DerivedKey derivedKey;
+    private volatile @Nullable FormattedTime formattedTime;
+
+    private record FormattedTime(long epochSecond, String text) {}
 
     /** {@code mac} and {@code digest} are only ever cloned, which is cheaper than a provider lookup. */
     private record DerivedKey(AccessKeys keys, String date, String scope, Mac mac, MessageDigest digest) {}
@@ -54,7 +57,7 @@ final class RequestSigner {
 
     /** Signs all of {@code headers}, whose names are in lower case, and adds the headers of the signature. */
     void signRequest(String method, String path, SortedMap<String, String> headers, AccessKeys keys, Instant now) {
-        String time = TIME_FORMAT.format(now);
+        String time = formatTime(now);
         headers.put("x-amz-date", time);
         headers.put("x-amz-content-sha256", UNSIGNED_PAYLOAD);
         if (keys.sessionToken() != null) {
@@ -85,6 +88,16 @@ final class RequestSigner {
                     "Cannot sign with this JVM's " + MAC_ALGORITHM + "; set " + S3Settings.DIRECT_REQUESTS + "=false",
                     e);
         }
+    }
+
+    /** Formatting is a quarter of the cost of a signature, and the requests of an epoch share their second. */
+    private String formatTime(Instant now) {
+        FormattedTime time = formattedTime;
+        if (time == null || time.epochSecond() != now.getEpochSecond()) {
+            time = new FormattedTime(now.getEpochSecond(), TIME_FORMAT.format(now));
+            formattedTime = time;
+        }
+        return time.text();
     }
 
     private DerivedKey getDerivedKey(AccessKeys keys, String date) throws GeneralSecurityException {

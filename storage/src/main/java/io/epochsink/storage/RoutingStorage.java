@@ -3,6 +3,8 @@ package io.epochsink.storage;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 
 /** Selects the storage by a location's scheme. */
@@ -32,6 +34,11 @@ final class RoutingStorage implements ObjectStorage {
     @Override
     public void putObject(String location, byte[] content) {
         selectStorage(location).putObject(location, content);
+    }
+
+    @Override
+    public CompletableFuture<Void> putObjectAsync(String location, byte[] content, Executor blockingExecutor) {
+        return selectStorage(location).putObjectAsync(location, content, blockingExecutor);
     }
 
     @Override

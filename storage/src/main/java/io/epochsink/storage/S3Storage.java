@@ -1,17 +1,23 @@
 package io.epochsink.storage;
 
+import com.google.common.base.Suppliers;
 import io.epochsink.storage.HttpEndpoint.Response;
 import io.epochsink.storage.S3Settings.AccessKeys;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.function.Supplier;
 import org.apache.hc.core5.http.HttpStatus;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +33,19 @@ final class S3Storage implements ObjectStorage {
     private static final Logger LOG = LoggerFactory.getLogger(S3Storage.class);
     /** A single refusal may have had a passing cause, such as an expired token. */
     private static final int MAX_CONSECUTIVE_FALLBACKS = 3;
+    /** The SDK refreshes credentials minutes before they expire. */
+    private static final Duration CREDENTIALS_REUSE_TIME = Duration.ofSeconds(1);
+
+    private static final int MAX_LOOKUP_THREAD_COUNT = 8;
 
     private final S3Settings settings;
     private final Map<String, DirectBucket> directBuckets = new ConcurrentHashMap<>();
     private final Map<String, Integer> fallbackCounts = new ConcurrentHashMap<>();
     private final Set<String> sdkOnlyBuckets = ConcurrentHashMap.newKeySet();
+    /** Resolves host names and credentials, either of which can block. */
+    private final ExecutorService lookupThreads = ThreadPools.createElasticPool("s3-lookup", MAX_LOOKUP_THREAD_COUNT);
+
+    private @Nullable HttpConnector connector;
     private @Nullable SdkCredentials sdkCredentials;
     private @Nullable SdkS3Storage sdkStorage;
 
@@ -47,7 +61,7 @@ final class S3Storage implements ObjectStorage {
             return;
         }
         try {
-            bucket.warmUp();
+            IoFutures.awaitResult(bucket.warmUp());
         } catch (IOException e) {
             throw convertFailure("connect to", location, e);
         }
@@ -62,14 +76,42 @@ final class S3Storage implements ObjectStorage {
             return;
         }
         try {
-            Response response = bucket.putObject(target.key(), content, settings.putHeaders());
-            if (response.status() != HttpStatus.SC_OK || response.body().length > 0) {
-                getSdkStorage().putObject(location, content);
-            }
-            recordSuccess(target, response);
+            finishPut(
+                    location,
+                    content,
+                    IoFutures.awaitResult(bucket.putObject(target.key(), content, settings.putHeaders())));
         } catch (IOException e) {
             throw convertFailure("write", location, e);
         }
+    }
+
+    @Override
+    public CompletableFuture<Void> putObjectAsync(String location, byte[] content, Executor blockingExecutor) {
+        S3Location target = S3Location.parseLocation(location);
+        // Creating the direct bucket can block, so the first request for a bucket is a blocking one.
+        DirectBucket bucket = sdkOnlyBuckets.contains(target.bucket()) ? null : directBuckets.get(target.bucket());
+        if (bucket == null) {
+            return ObjectStorage.super.putObjectAsync(location, content, blockingExecutor);
+        }
+        return bucket.putObject(target.key(), content, settings.putHeaders())
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        failure instanceof IOException e ? convertFailure("write", location, e) : failure))
+                .thenCompose(response -> CompletableFuture.runAsync(
+                        () -> finishPut(location, content, response),
+                        isStored(response) ? Runnable::run : blockingExecutor));
+    }
+
+    /** Blocks only if the direct request did not store the object. */
+    private void finishPut(String location, byte[] content, Response response) {
+        if (!isStored(response)) {
+            getSdkStorage().putObject(location, content);
+        }
+        recordSuccess(S3Location.parseLocation(location), response);
+    }
+
+    /** S3 answers a PUT without a body. A page with status 200 comes from something else, such as a proxy. */
+    private static boolean isStored(Response response) {
+        return response.status() == HttpStatus.SC_OK && response.body().length == 0;
     }
 
     @Override
@@ -80,7 +122,7 @@ final class S3Storage implements ObjectStorage {
             return getSdkStorage().getObject(location);
         }
         try {
-            Response response = bucket.getObject(source.key());
+            Response response = IoFutures.awaitResult(bucket.getObject(source.key()));
             if (response.status() == HttpStatus.SC_NOT_FOUND && DirectBucket.hasErrorCode(response, "NoSuchKey")) {
                 throw new NotFoundException("Cannot read %s: no such object", location);
             }
@@ -112,7 +154,7 @@ final class S3Storage implements ObjectStorage {
             return getSdkStorage().getObjectSize(location);
         }
         try {
-            Response response = bucket.headObject(source.key());
+            Response response = IoFutures.awaitResult(bucket.headObject(source.key()));
             // An error response to HEAD has no body that names its cause, so the SDK interprets it.
             return response.status() == HttpStatus.SC_OK
                             && response.contentLength().isPresent()
@@ -135,7 +177,10 @@ final class S3Storage implements ObjectStorage {
 
     @Override
     public synchronized void close() {
-        directBuckets.values().forEach(DirectBucket::close);
+        lookupThreads.shutdown();
+        if (connector != null) {
+            connector.close();
+        }
         if (sdkStorage != null) {
             sdkStorage.close();
         }
@@ -174,9 +219,24 @@ final class S3Storage implements ObjectStorage {
                         : List.of(getSdkStorage().resolveBucketUri(bucket));
         String region =
                 settings.region() != null ? settings.region() : getSdkStorage().getRegion();
+        return new DirectBucket(bucketUris, region, createKeySupplier(), getConnector(), lookupThreads);
+    }
+
+    private Supplier<CompletableFuture<AccessKeys>> createKeySupplier() {
         AccessKeys staticKeys = settings.staticKeys();
-        return new DirectBucket(
-                bucketUris, region, staticKeys != null ? () -> staticKeys : getSdkCredentials()::resolveKeys);
+        if (staticKeys != null) {
+            return () -> CompletableFuture.completedFuture(staticKeys);
+        }
+        SdkCredentials credentials = getSdkCredentials();
+        return Suppliers.memoizeWithExpiration(
+                () -> IoFutures.callAsync(credentials::resolveKeys, lookupThreads), CREDENTIALS_REUSE_TIME)::get;
+    }
+
+    private synchronized HttpConnector getConnector() {
+        if (connector == null) {
+            connector = new HttpConnector(S3Timeouts.READ_TIMEOUT);
+        }
+        return connector;
     }
 
     private synchronized SdkCredentials getSdkCredentials() {

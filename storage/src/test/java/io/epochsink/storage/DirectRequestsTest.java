@@ -13,19 +13,22 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.ToIntFunction;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
-import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The fast path against small HTTP servers that record what they receive. */
 class DirectRequestsTest {
@@ -53,12 +56,18 @@ class DirectRequestsTest {
         });
     }
 
-    @Test
-    void switchesToTheSdkForAStoreThatRefusesDirectRequests() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void switchesToTheSdkForAStoreThatRefusesDirectRequests(boolean isAsynchronous) throws IOException {
         String endpoint = startServer(HttpServer.create(ANY_PORT, 0), headers -> isDirect(headers) ? 501 : 200);
         try (ObjectStorage storage = createStorage(endpoint, Map.of())) {
             for (int index = 0; index < 10; index++) {
-                storage.putObject("s3://bucket/key", new byte[1]);
+                if (isAsynchronous) {
+                    storage.putObjectAsync("s3://bucket/key", new byte[1], ForkJoinPool.commonPool())
+                            .join();
+                } else {
+                    storage.putObject("s3://bucket/key", new byte[1]);
+                }
             }
         }
         assertThat(requests).filteredOn(DirectRequestsTest::isDirect).hasSize(3);
@@ -81,27 +90,32 @@ class DirectRequestsTest {
 
     @Test
     void verifiesTheCertificateAndTheHostName(@TempDir Path directory) throws Exception {
-        SSLContext context = createContextForLocalhost(directory.resolve("keys.p12"));
+        Path keyStoreFile = directory.resolve("keys.p12");
+        SSLContext context = createContextForLocalhost(keyStoreFile);
         HttpsServer server = HttpsServer.create(ANY_PORT, 0);
         server.setHttpsConfigurator(new HttpsConfigurator(context));
         startServer(server, headers -> 200);
         int port = server.getAddress().getPort();
 
         assertThatThrownBy(() -> sendRequest("https://localhost:" + port)).isInstanceOf(SSLHandshakeException.class);
-        SSLContext defaultContext = SSLContext.getDefault();
-        SSLContext.setDefault(context);
+        System.setProperty("javax.net.ssl.trustStore", keyStoreFile.toString());
+        System.setProperty("javax.net.ssl.trustStorePassword", "password");
         try {
             assertThat(sendRequest("https://localhost:" + port)).isEqualTo(200);
             assertThatThrownBy(() -> sendRequest("https://127.0.0.1:" + port))
                     .isInstanceOf(SSLHandshakeException.class);
         } finally {
-            SSLContext.setDefault(defaultContext);
+            System.clearProperty("javax.net.ssl.trustStore");
+            System.clearProperty("javax.net.ssl.trustStorePassword");
         }
     }
 
     private static int sendRequest(String uri) throws IOException {
-        try (HttpEndpoint endpoint = new HttpEndpoint(URI.create(uri))) {
-            return endpoint.sendRequest("PUT", "/key", Map.of("host", endpoint.getHostHeader()), new byte[1])
+        try (HttpConnector connector = new HttpConnector(Duration.ofMinutes(1))) {
+            HttpEndpoint endpoint = new HttpEndpoint(URI.create(uri), connector, Runnable::run);
+            Map<String, String> headers = Map.of("host", endpoint.getHostHeader());
+            return IoFutures.awaitResult(
+                            endpoint.sendRequest(new HttpEndpoint.Request("PUT", "/key", headers, new byte[1 << 20])))
                     .status();
         }
     }
@@ -114,10 +128,8 @@ class DirectRequestsTest {
         KeyStore keyStore = KeyStore.getInstance(keyStoreFile.toFile(), "password".toCharArray());
         KeyManagerFactory keys = KeyManagerFactory.getInstance("PKIX");
         keys.init(keyStore, "password".toCharArray());
-        TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-        trust.init(keyStore);
         SSLContext context = SSLContext.getInstance("TLS");
-        context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+        context.init(keys.getKeyManagers(), null, null);
         return context;
     }
 

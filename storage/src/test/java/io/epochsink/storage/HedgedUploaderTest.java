@@ -9,6 +9,7 @@ import io.epochsink.tablesim.api.Target;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -55,9 +56,25 @@ class HedgedUploaderTest {
 
     @Test
     void retriesBeyondTheAttemptsOfOneCall() throws Exception {
+        storage.warmUp(LOCATION);
         simulator.createClient().addFault(Fault.error(Target.PUT, 503).withMaxCount(S3Timeouts.MAX_ATTEMPTS + 1));
         uploader.uploadObject(LOCATION, new byte[] {7}).get();
         assertThat(storage.getObject(LOCATION)).containsExactly(7);
+    }
+
+    @Test
+    void queuesUploadsBeyondItsLimitAndDropsCancelledOnes() throws Exception {
+        int limit = HedgedUploader.MAX_CONCURRENT_REQUESTS;
+        List<CompletableFuture<Void>> uploads;
+        try (var hold = simulator.createClient().addFault(Fault.hold(Target.PUT))) {
+            uploads = IntStream.range(0, 3 * limit)
+                    .mapToObj(index -> uploader.uploadObject(LOCATION + index, new byte[] {7}))
+                    .toList();
+            hold.waitUntilTriggered(limit, Duration.ofMinutes(1));
+            uploads.subList(limit, 2 * limit).forEach(upload -> upload.cancel(false));
+        }
+        uploads.stream().filter(upload -> !upload.isCancelled()).forEach(CompletableFuture::join);
+        assertThat(storage.listObjects(LOCATION)).toIterable().hasSize(2 * limit);
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -82,13 +83,15 @@ class MinioStorageTest extends ObjectStorageContract {
     }
 
     @Test
-    void acceptsDirectRequestsWithoutTheFallback() throws IOException {
+    void acceptsDirectRequestsWithoutTheFallback() {
         String key = "city=Zürich 東京+%20/x?y#z&*~";
-        try (DirectBucket bucket = createBucket()) {
+        try (HttpConnector connector = new HttpConnector(S3Timeouts.READ_TIMEOUT)) {
+            DirectBucket bucket = createBucket(connector);
             assertThat(bucket.putObject(key, new byte[] {7}, Map.of("x-amz-storage-class", "STANDARD"))
+                            .join()
                             .status())
                     .isEqualTo(200);
-            assertThat(bucket.getObject(key).body()).containsExactly(7);
+            assertThat(bucket.getObject(key).join().body()).containsExactly(7);
         }
     }
 
@@ -104,14 +107,21 @@ class MinioStorageTest extends ObjectStorageContract {
     }
 
     private static boolean isBucketWritable() {
-        try (DirectBucket bucket = createBucket()) {
-            return bucket.putObject("ready", new byte[1], Map.of()).status() == 200;
+        try (HttpConnector connector = new HttpConnector(S3Timeouts.READ_TIMEOUT)) {
+            return IoFutures.awaitResult(createBucket(connector).putObject("ready", new byte[1], Map.of()))
+                            .status()
+                    == 200;
         } catch (IOException e) {
             return false;
         }
     }
 
-    private static DirectBucket createBucket() {
-        return new DirectBucket(List.of(URI.create(endpoint + "/warehouse/")), "us-east-1", () -> KEYS);
+    private static DirectBucket createBucket(HttpConnector connector) {
+        return new DirectBucket(
+                List.of(URI.create(endpoint + "/warehouse/")),
+                "us-east-1",
+                () -> CompletableFuture.completedFuture(KEYS),
+                connector,
+                Runnable::run);
     }
 }

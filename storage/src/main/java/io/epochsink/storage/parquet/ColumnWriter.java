@@ -31,6 +31,7 @@ final class ColumnWriter {
     private long fileBytes;
 
     private final List<byte[]> chunkPages = new ArrayList<>();
+    private PageCodec chunkCodec;
     private ValueStatistics chunkStatistics;
     private long chunkBytes;
     private long chunkUncompressedBytes;
@@ -46,6 +47,7 @@ final class ColumnWriter {
     ColumnWriter(LeafColumn column, PageCodec codec) {
         this.column = column;
         this.codec = codec;
+        chunkCodec = codec;
         physicalType = column.physicalType();
         maxDefinitionLevel = column.maxDefinitionLevel();
         isRepeated = column.maxRepetitionLevel() > 0;
@@ -119,7 +121,7 @@ final class ColumnWriter {
     }
 
     /** Compresses the open page. It must be called between rows. */
-    void flushPage(PageBuffers buffers) throws IOException {
+    void flushPage(PageBuffers buffers, boolean endsChunk) throws IOException {
         int entryCount = definitionLevels.getSize();
         if (entryCount == 0) {
             return;
@@ -127,7 +129,10 @@ final class ColumnWriter {
         ByteSink page = buffers.uncompressed();
         encodePage(entryCount, page);
         ByteSink compressed = buffers.compressed();
-        codec.compressPage(page, compressed);
+        if (endsChunk && chunkPages.isEmpty()) {
+            chunkCodec = codec.selectChunkCodec(page.getSize());
+        }
+        chunkCodec.compressPage(page, compressed);
         CRC32 checksum = new CRC32();
         checksum.update(compressed.getArray(), 0, compressed.getSize());
         PageHeader header = new PageHeader(PageType.DATA_PAGE, page.getSize(), compressed.getSize())
@@ -174,7 +179,7 @@ final class ColumnWriter {
                         physicalType.getThriftType(),
                         ENCODINGS,
                         column.path(),
-                        codec.thriftCodec(),
+                        chunkCodec.thriftCodec(),
                         chunkStatistics.getValueCount(),
                         chunkUncompressedBytes,
                         chunkBytes,
@@ -184,6 +189,7 @@ final class ColumnWriter {
         fileStatistics.addStatistics(chunkStatistics);
         fileBytes += chunkBytes;
         chunkPages.clear();
+        chunkCodec = codec;
         chunkStatistics = new ValueStatistics(column);
         chunkBytes = 0;
         chunkUncompressedBytes = 0;

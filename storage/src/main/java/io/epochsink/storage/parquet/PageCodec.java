@@ -19,7 +19,7 @@ import org.apache.iceberg.util.PropertyUtil;
 import org.apache.parquet.format.CompressionCodec;
 
 /** Compresses and decompresses pages; the levels apply to zstd. Creating a zstd context costs more than a small page, so threads keep theirs. */
-record PageCodec(CompressionCodec thriftCodec, int level, int smallPageLevel) {
+record PageCodec(CompressionCodec thriftCodec, int level, int smallPageLevel, int minChunkBytes) {
     /** On plain-encoded pages, level 3 is slower and no smaller; see journal/parquet-encoding.md. */
     private static final int DEFAULT_ZSTD_LEVEL = 1;
 
@@ -27,6 +27,10 @@ record PageCodec(CompressionCodec thriftCodec, int level, int smallPageLevel) {
     private static final int DEFAULT_SMALL_PAGE_LEVEL = -1;
 
     private static final int SMALL_PAGE_BYTES = 8 << 10;
+    /** Below this, zstd saves a few hundred bytes for a fifth of a file's encoding time; see journal/epoch-close.md. */
+    private static final int DEFAULT_MIN_CHUNK_BYTES = 4 << 10;
+
+    private static final PageCodec UNCOMPRESSED = new PageCodec(CompressionCodec.UNCOMPRESSED, 0, 0, 0);
     private static final ThreadLocal<ZstdCompressCtx> ZSTD_COMPRESSOR = ThreadLocal.withInitial(ZstdCompressCtx::new);
     private static final ThreadLocal<ZstdDecompressCtx> ZSTD_DECOMPRESSOR =
             ThreadLocal.withInitial(ZstdDecompressCtx::new);
@@ -42,14 +46,20 @@ record PageCodec(CompressionCodec thriftCodec, int level, int smallPageLevel) {
                 new PageCodec(
                         CompressionCodec.ZSTD,
                         PropertyUtil.propertyAsInt(properties, levelKey, DEFAULT_ZSTD_LEVEL),
-                        PropertyUtil.propertyAsInt(properties, levelKey, DEFAULT_SMALL_PAGE_LEVEL));
-            case "gzip" -> new PageCodec(CompressionCodec.GZIP, 0, 0);
-            case "snappy" -> new PageCodec(CompressionCodec.SNAPPY, 0, 0);
-            case "uncompressed" -> new PageCodec(CompressionCodec.UNCOMPRESSED, 0, 0);
+                        PropertyUtil.propertyAsInt(properties, levelKey, DEFAULT_SMALL_PAGE_LEVEL),
+                        properties.containsKey(levelKey) ? 0 : DEFAULT_MIN_CHUNK_BYTES);
+            case "gzip" -> new PageCodec(CompressionCodec.GZIP, 0, 0, 0);
+            case "snappy" -> new PageCodec(CompressionCodec.SNAPPY, 0, 0, 0);
+            case "uncompressed" -> UNCOMPRESSED;
             default ->
                 throw new IllegalArgumentException(TableProperties.PARQUET_COMPRESSION
                         + " must be zstd, gzip, snappy or uncompressed, but is " + name);
         };
+    }
+
+    /** Returns the codec for a column chunk whose only page has {@code pageBytes} bytes. */
+    PageCodec selectChunkCodec(int pageBytes) {
+        return pageBytes < minChunkBytes ? UNCOMPRESSED : this;
     }
 
     /** Replaces the content of {@code target}. */

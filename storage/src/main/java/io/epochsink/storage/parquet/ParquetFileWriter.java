@@ -63,7 +63,7 @@ public final class ParquetFileWriter {
     /** Compresses the open pages and frees their buffers. */
     public void releaseMemory() {
         for (ColumnWriter column : columns) {
-            flushPage(column);
+            flushPage(column, false);
             column.releaseBuffers();
         }
         buffers = createBuffers();
@@ -123,7 +123,7 @@ public final class ParquetFileWriter {
         ColumnWriter column = columns[columnIndex];
         column.appendPage(page, entryCount);
         if (column.isPageFull(layout)) {
-            flushPage(column);
+            flushPage(column, false);
         }
     }
 
@@ -131,7 +131,7 @@ public final class ParquetFileWriter {
         rowGroupRowCount += rowCount;
         for (ColumnWriter column : columns) {
             if (column.isPageFull(layout)) {
-                flushPage(column);
+                flushPage(column, false);
             }
         }
         if (rowGroupBytes >= layout.getRowGroupBytes()) {
@@ -139,10 +139,10 @@ public final class ParquetFileWriter {
         }
     }
 
-    private void flushPage(ColumnWriter column) {
+    private void flushPage(ColumnWriter column, boolean endsChunk) {
         long previousBytes = column.getChunkBytes();
         try {
-            column.flushPage(buffers);
+            column.flushPage(buffers, endsChunk);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot encode a Parquet page", e);
         }
@@ -157,7 +157,7 @@ public final class ParquetFileWriter {
         long uncompressedBytes = 0;
         List<ColumnChunk> chunks = new ArrayList<>(columns.length);
         for (ColumnWriter column : columns) {
-            flushPage(column);
+            flushPage(column, true);
             ColumnChunk chunk = column.finishChunk(output, outputBytes);
             chunks.add(chunk);
             outputBytes += chunk.getMeta_data().getTotal_compressed_size();

@@ -130,9 +130,9 @@ final class EntryReader implements Closeable {
     }
 
     private void readBytes(Extent extent, long position, byte[] target, int length) throws IOException {
-        ByteBuffer memoryFrame = extent.memoryFrame();
-        if (memoryFrame != null) {
-            memoryFrame.get((int) (position - extent.start()), target, 0, length);
+        ByteBuffer content = extent.content();
+        if (content != null) {
+            content.get((int) (position - extent.start()), target, 0, length);
             return;
         }
         if (file == null) {

@@ -11,6 +11,8 @@ import java.util.TreeSet;
 /** Divides the replay of one round into consecutive epochs. It is used by one thread at a time. */
 public final class EpochCutter {
     private static final long NOT_IDLE = -1;
+    /** An epoch of at most this size is read once, and held in memory until it is saved. */
+    private static final long MAX_LOADED_BYTES = 32 << 10;
 
     private record Scan(ReplayPoint end, long recordCount, boolean hasBacklog) {}
 
@@ -36,12 +38,12 @@ public final class EpochCutter {
      */
     public LogEpoch cutEpoch(CutLimits limits, Duration idleTimeout) throws IOException {
         ReplayPoint start = nextStart;
-        List<Extent> extents;
+        List<Extent> storedExtents;
         LogStatistics statistics;
         long[] idleOffsets = new long[appenders.size()];
         synchronized (log) {
             store.flushForCut();
-            extents = store.getExtents(start);
+            storedExtents = store.getExtents(start);
             statistics = log.getStatistics();
             for (int index = 0; index < idleOffsets.length; index++) {
                 SliceAppender appender = appenders.get(index);
@@ -49,6 +51,7 @@ public final class EpochCutter {
             }
         }
 
+        List<Extent> extents = loadIfSmall(storedExtents);
         long[] recordCounts = new long[appenders.size()];
         Scan scan = scanEntries(start, extents, limits, recordCounts);
         nextStart = scan.end();
@@ -78,6 +81,22 @@ public final class EpochCutter {
     /** Undoes the cuts of {@code epoch} and of all later ones, none of which may be saved. */
     public void restartAt(LogEpoch epoch) {
         nextStart = epoch.start;
+    }
+
+    /** The scan and the encoder both read the frames, and for a small epoch most of that cost is system calls. */
+    private List<Extent> loadIfSmall(List<Extent> extents) throws IOException {
+        long sizeBytes = 0;
+        for (Extent extent : extents) {
+            sizeBytes += extent.getSize();
+        }
+        if (sizeBytes > MAX_LOADED_BYTES) {
+            return extents;
+        }
+        List<Extent> loaded = new ArrayList<>(extents.size());
+        for (Extent extent : extents) {
+            loaded.add(extent.loadContent(disk));
+        }
+        return loaded;
     }
 
     /** Finds the end of the epoch, and adds the records of each slice to {@code recordCounts}. */

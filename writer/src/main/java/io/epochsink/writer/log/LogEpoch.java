@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 
-/** The part of a log that belongs to one epoch. It holds positions and counts; the records stay on disk. */
+/** The part of a log that belongs to one epoch. Its records stay on disk, unless they are few. */
 public final class LogEpoch {
     /**
      * What a report says of the epoch.

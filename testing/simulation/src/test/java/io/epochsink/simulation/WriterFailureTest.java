@@ -209,7 +209,8 @@ class WriterFailureTest {
 
     @Test
     void noWriterIsExcludedWhileReportsKeepArriving() {
-        cluster.processCount = 5;
+        cluster.processCount = 7;
+        cluster.writersPerProcess = 1;
         cluster.recordsPerSecond = 200;
         cluster.run(scenario -> {
             scenario.waitForSavedEpochs(10);

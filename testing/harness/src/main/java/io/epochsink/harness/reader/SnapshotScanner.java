@@ -1,6 +1,7 @@
 package io.epochsink.harness.reader;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import io.epochsink.harness.history.CommitCall;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,7 +24,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
@@ -70,8 +74,18 @@ public final class SnapshotScanner {
             return isSpread(manifest) || containsLocation(manifest.path());
         }
 
-        boolean containsEntry(ManifestFile manifest, DataFile file) {
-            return containsLocation(isSpread(manifest) ? file.location() : manifest.path());
+        /** Returns this shard's locations if {@code files} go to the shards in turn, in descending order of rows. */
+        Set<String> selectByRowCount(List<DataFile> files) {
+            List<String> locations = files.stream()
+                    .sorted(Comparator.comparingLong(DataFile::recordCount)
+                            .reversed()
+                            .thenComparing(DataFile::location))
+                    .map(DataFile::location)
+                    .distinct()
+                    .toList();
+            return IntStream.iterate(index, rank -> rank < locations.size(), rank -> rank + count)
+                    .mapToObj(locations::get)
+                    .collect(Collectors.toSet());
         }
 
         private static boolean isSpread(ManifestFile manifest) {
@@ -152,8 +166,19 @@ public final class SnapshotScanner {
         List<ManifestFile> added = manifests.stream()
                 .filter(manifest -> shard.needsManifest(manifest) && !filesByManifest.containsKey(manifest.path()))
                 .toList();
-        List<List<String>> addedLocations = access.mapInParallel(
-                added, manifest -> TableAccess.callWithRetries(() -> readManifest(manifest, newFiles)));
+        Predicate<String> containsSpreadFile = selectSpreadFiles(added);
+        List<List<String>> addedLocations = access.mapInParallel(added, manifest -> {
+            List<String> locations = new ArrayList<>();
+            for (DataFile file : readManifest(manifest)) {
+                if (!Shard.isSpread(manifest) || containsSpreadFile.test(file.location())) {
+                    locations.add(file.location());
+                    if (!liveFiles.containsKey(file.location())) {
+                        newFiles.put(file.location(), file);
+                    }
+                }
+            }
+            return locations;
+        });
         filesByManifest.forEach((path, locations) -> {
             if (!paths.contains(path)) {
                 locations.forEach(location -> referenceChanges.merge(location, -1, Integer::sum));
@@ -166,24 +191,32 @@ public final class SnapshotScanner {
         }
     }
 
-    private List<String> readManifest(ManifestFile manifest, Map<String, DataFile> newFiles) {
+    /**
+     * A hash gives some shards several of the few large files that hold most rows. Only a scan of a single snapshot can
+     * avoid that, because a series needs each file to stay in its shard.
+     */
+    private Predicate<String> selectSpreadFiles(List<ManifestFile> manifests) {
+        if (kind != Kind.FINAL_SCAN || shard.count() == 1) {
+            return shard::containsLocation;
+        }
+        List<DataFile> files =
+                access.mapInParallel(manifests.stream().filter(Shard::isSpread).toList(), this::readManifest).stream()
+                        .flatMap(List::stream)
+                        .toList();
+        return shard.selectByRowCount(files)::contains;
+    }
+
+    private List<DataFile> readManifest(ManifestFile manifest) {
         if (manifest.content() != ManifestContent.DATA) {
             throw new IllegalStateException("no client of the run deletes rows, but found " + manifest.path());
         }
-        List<String> locations = new ArrayList<>();
-        try (var entries = ManifestFiles.read(manifest, access.getFileIo(), table.specs())) {
-            for (DataFile file : entries) {
-                if (shard.containsEntry(manifest, file)) {
-                    locations.add(file.location());
-                    if (!liveFiles.containsKey(file.location())) {
-                        newFiles.put(file.location(), file);
-                    }
-                }
+        return TableAccess.callWithRetries(() -> {
+            try (var entries = ManifestFiles.read(manifest, access.getFileIo(), table.specs())) {
+                return ImmutableList.copyOf(entries);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
             }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return locations;
+        });
     }
 
     private Content readFile(DataFile file) {

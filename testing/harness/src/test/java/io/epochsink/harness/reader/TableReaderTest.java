@@ -108,6 +108,21 @@ class TableReaderTest {
     }
 
     @Test
+    void finalScanGivesEachShardOneOfTheLargeFiles() throws IOException {
+        for (int index = 0; index < 5; index++) {
+            appendFile(11L * index, 11L * index + 10);
+            appendFile(11L * index + 10, 11L * index + 11);
+        }
+        RecordedSnapshot last = recorder.pollSnapshots().get(9);
+        for (int index = 0; index < 5; index++) {
+            Observation shard = new TableReader(access, load.table(), List.of(load), new Shard(index, 5))
+                    .scanFinalState(last)
+                    .get(0);
+            assertThat(shard.rows().values()).map(OffsetCounts::countRows).containsExactly(11L);
+        }
+    }
+
+    @Test
     void readsEachEntryInOneShardWhenFilesMoveToALargeManifest() throws IOException {
         appendFile(0, 1);
         appendFile(1, 2);

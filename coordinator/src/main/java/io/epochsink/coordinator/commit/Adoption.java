@@ -109,12 +109,14 @@ final class Adoption {
     private void recordPosition(JobState job, TableView view, Watermark watermark, JobPosition position) {
         int fixedSliceCount = job.getSpec().getFixedSliceCount();
         int savedSliceCount = position.checkpoint().getEndOffsetsCount();
+        // With more fixed slices keys hash differently, and the new slices would read saved records again from offset
+        // 0.
         boolean compatible = fixedSliceCount == 0
                 ? position.slices().size() == savedSliceCount
-                : position.slices().isEmpty() && fixedSliceCount >= savedSliceCount;
+                : position.slices().isEmpty() && (savedSliceCount == 0 || fixedSliceCount == savedSliceCount);
         if (!compatible) {
             throw new InvalidJobException(("Table %s holds epochs of an earlier job with this name, whose %d slices"
-                            + " this job's source does not have. Submit the job under another name")
+                            + " differ from those of this job's source. Delete the job, and submit it with the earlier source or under another name")
                     .formatted(context.table, savedSliceCount));
         }
         update = JobUpdate.newBuilder()

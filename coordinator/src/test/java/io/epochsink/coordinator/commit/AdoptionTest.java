@@ -4,10 +4,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.epochsink.coordinator.state.ReplicatedLog;
 import io.epochsink.protocol.v1.ApplyResult;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.JobUpdate;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.table.api.BuildResult;
@@ -23,13 +25,17 @@ import io.epochsink.table.api.Watermark;
 import io.epochsink.testing.ManualEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The counterexample of the mutation {@code OVERLAPPING_FENCE_LOAD} in {@code models/calls.pml}. */
 class AdoptionTest {
+    private static final int SAVED_SLICE_COUNT = 12;
+
     /** A table in which each snapshot has added one epoch of the job. */
     private record View(long epoch) implements TableView {
         @Override
@@ -63,7 +69,11 @@ class AdoptionTest {
         @Override
         public CompletableFuture<JobPosition> readPosition(Watermark watermark, Checkpoint ancestor) {
             readEpochs.add(watermark.epoch());
-            return new CompletableFuture<>();
+            Checkpoint checkpoint = Checkpoint.newBuilder()
+                    .setEpoch(watermark.epoch())
+                    .addAllEndOffsets(Collections.nCopies(SAVED_SLICE_COUNT, 1L))
+                    .build();
+            return completedFuture(new JobPosition(checkpoint, List.of()));
         }
 
         @Override
@@ -112,17 +122,12 @@ class AdoptionTest {
 
     private final ManualEventLoop loop = new ManualEventLoop();
     private final ScriptedStore store = new ScriptedStore();
+    private final List<JobUpdate> updates = new ArrayList<>();
 
+    /** The counterexample of the mutation {@code OVERLAPPING_FENCE_LOAD} in {@code models/calls.pml}. */
     @Test
     void olderViewOfAnOverlappingLoadIsNotTakenForAMovedBranch() {
-        CommitEnvironment environment = new CommitEnvironment(
-                loop,
-                record -> completedFuture(ApplyResult.getDefaultInstance()),
-                store,
-                CommitSettings.DEFAULTS,
-                new CommitObserver() {});
-        new TableCommitter(environment, "db.table", 1).onJobStates(List.of(JobState.getDefaultInstance()));
-        loop.runDueTasks();
+        startCommitter(SAVED_SLICE_COUNT);
         completeLoad(0, 5);
 
         // Load 1 hangs, so load 2 starts beside it. The catalog serves load 2, applies epoch 6, and serves load 1.
@@ -134,6 +139,35 @@ class AdoptionTest {
 
         completeLoad(3, 7);
         assertThat(store.readEpochs).containsExactly(7L);
+        assertThat(updates.get(0).getAdoptWatermark().getCheckpoint().getEpoch())
+                .isEqualTo(7);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 6, 24})
+    void jobWithAnotherSliceCountThanTheTablesFails(int sliceCount) {
+        startCommitter(sliceCount);
+        completeLoad(0, 5);
+        completeLoad(1, 5);
+        completeLoad(2, 6);
+
+        assertThat(updates.get(0).getFailJob()).contains("whose 12 slices differ");
+    }
+
+    private void startCommitter(int sliceCount) {
+        ReplicatedLog log = record -> {
+            updates.addAll(record.getCommitterRecord().getUpdatesList());
+            return completedFuture(ApplyResult.getDefaultInstance());
+        };
+        JobState job = JobState.newBuilder()
+                .setSpec(JobSpec.newBuilder().setFixedSliceCount(sliceCount))
+                .build();
+        new TableCommitter(
+                        new CommitEnvironment(loop, log, store, CommitSettings.DEFAULTS, new CommitObserver() {}),
+                        "db.table",
+                        1)
+                .onJobStates(List.of(job));
+        loop.runDueTasks();
     }
 
     private void completeLoad(int loadIndex, long epoch) {

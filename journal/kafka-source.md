@@ -18,6 +18,48 @@ implements `ClusterResourceListener` (read in the sources of kafka-clients 4.4.0
 One window remains: the consumer's broker already knows the new id while the admin client's broker still reports the old
 one. The check of the job's first member, every 2 s, then stops the job, but some records may have been saved.
 
+## Detecting a truncation after a seek
+
+The consumer validates its position against the leader epoch of the last record that it fetched, but `seek(offset)` clears
+that epoch. The source seeks after every pause, error, resumption and change of owner. A partition that had been truncated
+and had grown again was then read from the old offset, and the new records before it were lost silently. That included
+`job resume` after the consumer had reported the truncation.
+
+| Option | Assessment |
+|---|---|
+| The leader epoch in each report and checkpoint | Exact, but it changes the writer log, the session protocol, the replicated state and the ledger for one source. Not built. |
+| The leader epoch in the high bits of the offset | Offsets in dead letters and in the ledger would no longer be Kafka's |
+| Commit a new leader epoch to the group before its first record is appended | Exact, but a late commit of a former owner would stop a healthy job for good |
+| **Mirror each saved offset with its leader epoch** | Chosen. Every stored pair is true, so there is no false alarm. It lags by up to 2 s. |
+
+A new owner seeks to the mirrored pair, and discards the records up to its own offset. That costs one `OffsetFetch` request
+per assignment.
+
+## Offsets that retention has deleted
+
+A command that names offsets to skip needs a new log record, and is out of date when it arrives, because retention goes on.
+`on_lost_offsets: bad_record` needs no change of the protocol: the gap is one rejected record whose next offset is the
+partition's start, so it is committed exactly once, with the epoch that passes it.
+
+## An error of a shared consumer
+
+Errors of a fetch carry no partition. Most name it in their message, but an invalid format version does not, so matching
+messages was rejected. Probing one topic at a time would stall the others. The fetcher halves its topics instead: each step
+pauses its jobs for 500 ms and adds a consumer, and an error that does not recur stops no job.
+
+## A freshness p99 of 11 s
+
+In two `steady-kafka` runs some partitions were 10 to 15 s behind. Logging each event's delay until the broker's
+acknowledgement, in the load generator, showed the same delay there: the events had not reached Kafka. The generator keeps one
+request in flight, and a request holds one batch per partition, of 16 KiB by default. While the broker was cold, that was less
+than the five hottest partitions received, and the hottest took 50 s to catch up. The source was not at fault, and the events'
+schedule is unchanged. 60 s, seed 1, on 8 cores of a loaded machine:
+
+| `batch.size` | Worst acknowledgement delay after 10 s | Freshness p99 |
+|---|---|---|
+| 16 KiB | 15.1 s | 15.08 s |
+| **164 KiB** (half of the buffer, divided by the partitions) | 4.8 s, and under 1 s from 14 s on | 1.97 s |
+
 ## Backpressure
 
 `Consumer.pause` keeps a paused partition's fetched records, up to 1 MiB each, and a store outage pauses all of them. The

@@ -19,7 +19,12 @@ import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,7 +65,7 @@ class PackageIT {
     void savesEachKafkaRecordOnceThroughAWriterKill() throws Exception {
         try (KafkaBroker broker = KafkaBroker.start(directory.resolve("kafka"), Map.of())) {
             broker.createTopic("parcels", PARTITION_COUNT, Map.of());
-            cluster.start(writeKafkaJob(broker).toString());
+            cluster.start(writeKafkaJob(broker, "fail").toString());
             EventModel model = createModel();
             FutureTask<Long> production =
                     new FutureTask<>(() -> EventProducer.produceEvents(broker.getBootstrapServers(), "parcels", model));
@@ -81,17 +86,56 @@ class PackageIT {
         }
     }
 
-    private Path writeKafkaJob(KafkaBroker broker) throws Exception {
+    @Test
+    void continuesAfterLostKafkaOffsetsWithoutDuplicates() throws Exception {
+        try (KafkaBroker broker = KafkaBroker.start(directory.resolve("kafka"), Map.of())) {
+            broker.createTopic("parcels", PARTITION_COUNT, Map.of());
+            produceRecords(broker, 0, 10);
+            produceRecords(broker, 1, 10);
+            cluster.start(writeKafkaJob(broker, "fail").toString());
+            cluster.waitForSavedRecords("parcels", 20);
+            cluster.runJobCommand("pause", "parcels");
+            cluster.stop();
+            produceRecords(broker, 0, 30);
+            broker.getAdmin()
+                    .deleteRecords(Map.of(new TopicPartition("parcels", 0), RecordsToDelete.beforeOffset(25)))
+                    .all()
+                    .get();
+            cluster.runLauncher("cluster", "up", "--dir", "run");
+            cluster.runJobCommand("resume", "parcels");
+            assertThat(cluster.waitForFailure("parcels")).contains("lost offsets 10 to 24", "on_lost_offsets");
+
+            cluster.runJobCommand("delete", "parcels");
+            cluster.runJobCommand("submit", writeKafkaJob(broker, "bad_record").toString());
+
+            assertCounts(cluster.waitForSavedRecords("parcels", 36), 35, 1);
+        }
+    }
+
+    private static void produceRecords(KafkaBroker broker, int partition, int recordCount) throws Exception {
+        try (var producer = new KafkaProducer<>(
+                Map.<String, Object>of("bootstrap.servers", broker.getBootstrapServers()),
+                new StringSerializer(),
+                new StringSerializer())) {
+            for (int index = 0; index < recordCount; index++) {
+                producer.send(new ProducerRecord<>("parcels", partition, null, "{}"))
+                        .get();
+            }
+        }
+    }
+
+    private Path writeKafkaJob(KafkaBroker broker, String lostOffsetPolicy) throws Exception {
         String columns = EventModel.COLUMNS.stream()
                 .map(column -> column.getName() + ": " + column.getType())
                 .collect(Collectors.joining(", "));
-        return Files.writeString(directory.resolve("job.yaml"), """
+        return Files.writeString(
+                directory.resolve("job.yaml"), """
                 name: parcels
                 table: analytics.events
                 columns: {%s}
                 writers: 4
-                source: {type: kafka, topic: parcels, bootstrap_servers: "%s"}
-                """.formatted(columns, broker.getBootstrapServers()));
+                source: {type: kafka, topic: parcels, bootstrap_servers: "%s", on_lost_offsets: %s}
+                """.formatted(columns, broker.getBootstrapServers(), lostOffsetPolicy));
     }
 
     private static EventModel createModel() {

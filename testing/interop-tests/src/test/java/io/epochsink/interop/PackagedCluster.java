@@ -68,9 +68,23 @@ final class PackagedCluster {
         });
     }
 
+    /** Returns why the job has stopped. */
+    String waitForFailure(String job) {
+        return await().atMost(Duration.ofMinutes(3))
+                .until(() -> getStatus(job).get("failure").asText(), failure -> !failure.isEmpty());
+    }
+
+    String runJobCommand(String... arguments) throws IOException, InterruptedException {
+        List<String> command = new ArrayList<>(List.of("job"));
+        command.addAll(List.of(arguments));
+        command.addAll(List.of("--timeout", "2m"));
+        command.addAll(List.of(
+                "--coordinators", readClusterFile().get("coordinators").get(0).asText()));
+        return runLauncher(command.toArray(String[]::new));
+    }
+
     private JsonNode getStatus(String job) throws IOException, InterruptedException {
-        String address = readClusterFile().get("coordinators").get(0).asText();
-        return MAPPER.readTree(runLauncher("job", "status", job, "--json", "--coordinators", address));
+        return MAPPER.readTree(runJobCommand("status", job, "--json"));
     }
 
     private JsonNode readClusterFile() throws IOException {

@@ -8,11 +8,15 @@ import io.epochsink.harness.cluster.ClusterOptions;
 import io.epochsink.harness.cluster.ClusterPlanner;
 import io.epochsink.harness.cluster.LocalCluster;
 import io.epochsink.harness.cluster.Role;
+import io.epochsink.harness.util.Threads;
 import io.epochsink.ports.PortAllocator;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,6 +35,7 @@ class BenchPartIT {
                 cluster: {writer_processes: 1}
                 jobs: {writers: 4, slices: 8}
                 load: {events_per_second: 500}
+                reader: {concurrent: true}
                 """).toString();
         assertThat(runLauncher("bench-part", "describe", scenario)).contains("w0 --job job00=4");
         var options = new ClusterOptions(
@@ -56,7 +61,12 @@ class BenchPartIT {
             }
             runLauncher("bench-part", "plan", scenario, formatOption("output", "plan.json"));
             runLauncher("bench-part", "submit", plan, coordinators);
+            CompletableFuture<Void> reader =
+                    startLauncher("bench-part", "read", plan, record, catalog, formatOption("output", "read.jsonl"));
             runLauncher("bench-part", "record", plan, coordinators, catalog, formatOption("output", "record.json"));
+            reader.join();
+            runLauncher(
+                    "bench-part", "scan", plan, record, catalog, "--final-only", formatOption("output", "final.jsonl"));
             for (int index = 0; index < 2; index++) {
                 runLauncher(
                         "bench-part",
@@ -71,22 +81,35 @@ class BenchPartIT {
         } finally {
             cluster.stopProcesses();
         }
-        assertThat(runReport(ClusterPlanner.getHistoryFile(directory, "w0")))
-                .containsPattern("([1-9]\\d+) sent, \\1 in the table")
-                .containsPattern("violations +0");
-        assertThatThrownBy(() -> runReport(Files.createFile(directory.resolve("empty.jsonl"))))
+        Path historyFile = ClusterPlanner.getHistoryFile(directory, "w0");
+        assertThat(directory.resolve("read.jsonl")).content().contains("incremental");
+        assertThat(List.of(runReport(historyFile, "0.gz", "1.gz"), runReport(historyFile, "read.jsonl", "final.jsonl")))
+                .allSatisfy(report -> assertThat(report)
+                        .containsPattern("([1-9]\\d+) sent, \\1 in the table")
+                        .containsPattern("violations +0"));
+        assertThatThrownBy(() -> runReport(Files.createFile(directory.resolve("empty.jsonl")), "0.gz", "1.gz"))
                 .hasMessageContaining("VIOLATION P2 job00");
     }
 
-    private String runReport(Path historyFile) throws IOException {
+    private static CompletableFuture<Void> startLauncher(String... arguments) {
+        return Threads.startTask("launcher", () -> {
+            try {
+                runLauncher(arguments);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    private String runReport(Path historyFile, String firstScanFile, String secondScanFile) throws IOException {
         return runLauncher(
                 "bench-part",
                 "report",
                 formatOption("plan", "plan.json"),
                 formatOption("record", "record.json"),
                 "--histories=" + historyFile,
-                formatOption("scans", "0.gz"),
-                formatOption("scans", "1.gz"));
+                formatOption("scans", firstScanFile),
+                formatOption("scans", secondScanFile));
     }
 
     private String formatOption(String name, String fileName) {

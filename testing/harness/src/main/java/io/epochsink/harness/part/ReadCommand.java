@@ -1,5 +1,6 @@
 package io.epochsink.harness.part;
 
+import com.google.common.base.Preconditions;
 import io.epochsink.harness.bench.TableWatcher;
 import io.epochsink.harness.history.Observation;
 import io.epochsink.harness.load.RunPlan;
@@ -12,6 +13,7 @@ import io.epochsink.storage.CatalogOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -29,6 +31,9 @@ import picocli.CommandLine.Option;
                 + " output. Give 'report' this output and that of 'scan --final-only'.")
 @SuppressWarnings("NullAway.Init") // picocli sets required options.
 public final class ReadCommand implements Callable<Integer> {
+    /** How long 'record' may take after the drain timeout. */
+    private static final Duration RECORD_TIMEOUT = Duration.ofMinutes(5);
+
     @Mixin
     private final PlanOption planOption = new PlanOption();
 
@@ -51,9 +56,16 @@ public final class ReadCommand implements Callable<Integer> {
                     .map(table -> new TableWatcher(access, plan, table))
                     .toList();
             watchers.forEach(TableWatcher::startReaders);
-            while (!Files.exists(recordFile)) {
-                WallClock.sleepFor(SnapshotRecorder.POLL_INTERVAL);
-            }
+            Duration timeout = plan.scenario()
+                    .startDelay()
+                    .plus(plan.scenario().duration())
+                    .plus(plan.scenario().drainTimeout())
+                    .plus(RECORD_TIMEOUT);
+            Preconditions.checkState(
+                    WallClock.waitUntil(timeout, SnapshotRecorder.POLL_INTERVAL, () -> Files.exists(recordFile)),
+                    "'record' has not written %s within %s",
+                    recordFile,
+                    timeout);
             List<RecordedSnapshot> recordedSnapshots =
                     Json.readFile(recordFile, RecordCommand.CatalogRecord.class).snapshots();
             watchers.forEach(TableWatcher::requestStop);

@@ -39,8 +39,11 @@ final class ResultFile {
         row.put("seed", result.label().seed());
         row.put("duration", report.at("/scenario/duration").asText());
         row.put("violations", result.countViolations());
-        row.put("events_sent", formatNumber(report.path("events_sent")));
-        row.put("events_in_table", formatNumber(report.path("events_in_table")));
+        row.put(
+                "unsaved_events",
+                report.path("events_sent").asLong()
+                        - report.path("events_in_table").asLong()
+                        - report.path("events_dead_lettered").asLong());
         row.put("cores", String.format(Locale.ROOT, "%.2f", result.sumCores()));
         row.put("commit_requests", formatNumber(report.path("commit_requests")));
         row.put("committed_epochs", formatNumber(report.path("committed_epochs")));

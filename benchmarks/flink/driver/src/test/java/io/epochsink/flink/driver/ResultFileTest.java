@@ -23,7 +23,8 @@ class ResultFileTest {
                  "faults": [{"stall_ms": 4000}, {"stall_ms": 1000}, {"stall_ms": 9000}, {"stall_ms": 2000}]}
                 """);
         appendReport(file, new RunLabel("steady", 2, "epochsink", "baseline"), """
-                {"overhead_ms": {"p50": 78.2}, "violations": [{}], "faults": []}
+                {"overhead_ms": {"p50": 78.2}, "violations": [{}], "faults": [],
+                 "events_sent": 100, "events_in_table": 90, "events_dead_lettered": 3}
                 """);
 
         List<Map<String, String>> rows = readRows(file);
@@ -38,6 +39,7 @@ class ResultFileTest {
         assertThat(rows.get(1))
                 .containsEntry("system", "epochsink-baseline")
                 .containsEntry("violations", "1")
+                .containsEntry("unsaved_events", "7")
                 .containsEntry("overhead_p50_ms", "78")
                 .containsEntry("stall_median_ms", "");
     }

@@ -5,6 +5,33 @@ The checker must prove "exactly once, and never part of an epoch" for every snap
 It was written from the promises, the protocol's comments and the commands' documented behaviour, by an author who wrote
 no product code.
 
+## The promises, and what checks each
+
+The list comes from the requirements and from every page of the manual. "Added" marks what a second checker, who also wrote
+no product code, found documented but unchecked. Each added check has a test with a damaged history or table.
+
+| Promise | Source | Check |
+|---|---|---|
+| P1 to P8, liveness | guarantees.md | Its table names each check: `EpochCheck`, `AdmissionCheck`, `CommitOrderCheck`, `ContentCheck` |
+| One commit per epoch: a request holds at most `max_snapshots_per_request` epochs of a job | protocol.md | Added: `MetadataCheck`, on every request, applied or not |
+| Nothing is acknowledged upstream before it is saved | sources.md | Added: the consumer groups are polled every 100 ms during the load, and compared with the applied commits |
+| The watermark changes with the rows, and has the exact totals | reading-tables.md | Added: `MetadataCheck` |
+| The source time never moves back, and an hour behind it is complete | reading-tables.md | Added: `MetadataCheck`. A slice's first event, and one after an idle period, may be late. |
+| Filters skip only files without matching rows | reading-tables.md | Column bounds; added: each row's partition. No random-fault run had had a partitioned table. |
+| Incremental readers, which skip `replace` snapshots, miss no row | maintenance.md | A snapshot without an epoch changes no row; added: an epoch's snapshot is an `append` |
+| Other clients' rows and snapshots survive | maintenance.md | `ContentCheck`; added: no request expires such a snapshot |
+| A query outlives its snapshot | maintenance.md | The slow reader, 20 s into a grace period of 60 s; added across machines (`bench-part read`) |
+| Each bad record is one dead letter with its bytes | records.md | `ContentCheck`, `RowVerifier` |
+| `audit` accepts a correct table, also during ingestion | table-format.md | Added: it runs at the end of each random-fault run, and every 45 s across machines |
+| Clocks affect timing only | guarantees.md | Added across machines: clocks are set between 10 s behind and 17 s ahead |
+| A compactor can be killed at any time | compactors.md | Added across machines: one compactor process takes faults like the others |
+| Old or empty disks, and a power loss, lose nothing | coordinator-cluster.md | P1 and P6 under those faults |
+
+Not checked from outside under random faults: the JSON Lines and application sources; Kafka's retention, truncation,
+transactions and new partitions; schema and partition changes, row-level deletes, tags and rollbacks by other clients; the
+JDBC catalog; changes of Raft membership; the refusals and limits of security.md; that compaction keeps the order of rows; a
+dead letter's `epoch` column; that the source time advances; and any bound on memory below the heap limit.
+
 ## What a snapshot holds
 
 | Option | Why not, or why |
@@ -36,6 +63,28 @@ Packet filters need privileges, so each listening port gets a TCP proxy. All wri
 so the proxy finds the process behind a connection through `/proc`. A partition holds bytes and delivers them when it
 heals, as TCP does, which also produces very late messages.
 
+## Review of two changed tests
+
+**The allowance for clock skew, raised from 100 to 200 ms after 48 reports of P8.** The test was wrong: it assumed a bound
+that the machines, 153 and 170 ms apart, did not meet. But the replacement was not as strict. A round of 373 writers takes
+87 ms, so a whole late `Join` fits into the allowance. For P1, suppose that a coordinator said "saved" when it first sent an
+epoch's request. In the history of seed 1007 below, that is detected in this many of 802 epochs:
+
+| Allowance | 11 ms | 100 ms | 200 ms |
+|---|---|---|---|
+| Epochs | 796 | 274 | 103 |
+
+So the results with 200 ms say little about order, and are no longer cited. The checks that need no clock (rows, offsets,
+owners, gaps) were unaffected. Now each history is corrected by its machine's measured offset (`--clock-offsets`), and the
+allowance is only the error of that measurement: half the round trip plus the drift, which was about 8 ms in five minutes.
+Inferring the offsets from the histories was rejected, because a constant error of the product would pass for an offset.
+
+**`soak-short-epochs`, from 20 ms epochs for 40 minutes to 10 ms epochs in chains of 8 for 25.** It injects no fault, and
+no failure prompted the change. The old scenario was wrong in its own terms: at the 28 epochs a second that it reached, it
+ends at 66,000. The new one is stricter for whatever grows with epochs (snapshots, expiry, the ledger, the Raft log), and
+runs the same checks. It is weaker for whatever grows with catalog calls, and it uses an option that is off by default. Its
+result therefore stands for 100,000 epochs in chains, not for 100,000 calls.
+
 ## Findings
 
 | Run | Finding | Outcome |
@@ -43,6 +92,7 @@ heals, as TCP does, which also produces very late messages.
 | `chaos-maintenance`, seed 16 | P6. All three coordinators restarted from disks 1.6 s old. After epoch 66 had been reported saved, writers were aligned at epoch 66, in four rounds, until the committer had read the table. No row was lost or doubled, but a source may have discarded those records. | Fixed: the first `Align` of a term waits for a read of the table. Seed 16 then passed. `restore-from-backup` aims at this: three violations in three restores before the fix, none after. Its first version passed on the faulty code, because a writer that remembers a later saved epoch rejects such an `Align`; it now wipes the writers too. |
 | `chaos-kafka`, seed 30; `steady-kafka` | P5. A Kafka job committed empty epochs before it knew its partitions. | The check was relaxed for 20 minutes. Then the product was fixed, and the strict check restored. |
 | `chaos-kafka`, seed 30 | An outside committer twice lost five conflicts in a row on the shared table. In `chaos-maintenance` seeds 10 to 18, 60 of 68 appends were acknowledged within five attempts, and the other eight ended in an error other than a conflict. | Not a promise. Tables that a job creates allow other engines 20 retries. |
+| `chaos-maintenance`, seed 1001; `chaos-combined`, seed 1002 | No violation, but the logs showed it: a coordinator that was restored from a copy of its files, made before its first Raft snapshot, lacked the empty snapshot directory. It logged 100 errors a second and failed every snapshot, so its log could not be purged. | Fixed: the node creates the directory (`RestartTest`). |
 | `reconnect-storm` with 3 s of delay each way for 45 s | Rounds completed with part of the writers, and only one epoch was saved until the delay ended. | Correct, but with almost no progress at a 6 s round trip. |
 
 The harness had faults of its own. It chose ports inside one machine's ephemeral range, so that a restarted coordinator

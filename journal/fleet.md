@@ -41,14 +41,35 @@ Nothing was changed.
 **Raft log replay.** After a restart of all coordinators, they had a leader in 3.5 s, but were ready only after 8.6 s. The
 log was 6,700 entries past its snapshot, and 60 jobs add about 130 a second. The run on 957 machines was built with a snapshot
 every 2,000 entries instead of 10,000, and its nodes were ready after 5 s. That is now the default. The stall
-did not improve (23 s against 18 s): the coordinators' machines, with cold JVMs and three times the connections, were saturated.
+did not improve (23 s against 18 s).
+
+**A restart of all coordinators.** The 23 s were first put down to cold JVMs and 900 connections. The logs showed a chain:
+
+| Seconds after the kill | Event | Change |
+|---|---|---|
+| 4 | The new leader expired the five old incarnations before any node had registered. The first two to register got all 60 jobs. | A node that answers probes, but never did under its registered incarnation, has 5 s instead of 1 s to register. |
+| 9 to 14 | On those two nodes, rounds took 4 to 8 s. Joins queued for longer than the quiet period of 400 ms, so rounds went ahead with 266, 88 and once 6 of 400 writers. | The quiet period is 1.6 s while most members are missing. |
+| 18 to 25 | Reports queued too, and up to 199 writers of a job were excluded for lag. | The timeout runs from the latest report; see below. |
+| From 16 | Rebalancing moved two jobs a second, each with another round. | Follows from the first |
+
+With the three changes, which were not measured apart, 60 jobs of 80 writers on five coordinators of only 2 cores stalled
+7.9 s at the median and 12 s at worst, with 5 to 14 jobs on each node and no exclusion. Nodes were ready 4.4 to 6.4 s
+after the kill. What remains is a cold JVM: in a local run, the JIT compiler took 42 to 48% of a node's CPU time in its first
+10 s, and the Raft port's gRPC threads another 20%.
 
 **Exclusion while a job catches up.** After the power loss on 60 machines, the largest job went from 400 writers to 271 and
 191 in two rounds, 4 s apart: writers on the busiest machines lagged, were excluded, and their slices went to the
 others, which discarded the epoch each time. It had caught up 25 s after the power came back. That was taken for
 an effect of crowded machines, wrongly: on 957 machines, with a backlog of 200 s, jobs repeated such rounds every 4 s for a
-minute (2,296 rounds in the run), and some fell to 114 writers. Now each round that a timeout ends doubles the
-timeout, and each prompt epoch halves it again. That is tested in simulation only, and not measured at this size.
+minute (2,296 rounds in the run), and some fell to 114 writers.
+
+| Option | Result |
+|---|---|
+| Double the timeout with each round that it ends (37b32b2) | Ends the cycle, but only after an exclusion. In simulation, a writer that needs 30 s for the backlog of a 60 s outage is still excluded. |
+| Add the age of the epoch's oldest record to the timeout | Not built: a writer that always needs 6 s makes every epoch 6 s old, and so would never be excluded. |
+| Count from the latest report, and add an allowance for the time in which no epoch was completed, which halves with each epoch that empties the logs | Chosen. The same writer is kept, and is excluded if it is slow again ten epochs later. |
+
+The price is that a writer which breaks during a catch-up holds its job for up to 64 s instead of 4 s.
 
 **Spread placement.** It was expected to trade a wider stall for lower latency. It lost on both; see docs/sizing.md. Why it
 doubles the writers' CPU time was not profiled. The likely cause is that a process handles 60 small closes a second
@@ -57,17 +78,24 @@ instead of one batch.
 **Checking old staged files.** Before it commits an epoch that is over 30 s old, the committer checks that its files exist.
 It did so for one job after another, through the SDK and one endpoint, at 250 to 1,400 files a second. After the outage it
 had not finished 24,000 files when the power was cut 46 s later, and after the restart it needed 55 s. A result is cached
-for only 30 s, so a rebuilt request can start again. A change that checks 8 jobs at once, with
-direct HEAD requests to all endpoints, is merged, but has not been measured at this size.
+for only 30 s, so a rebuilt request can start again. Checking 8 jobs at once, with
+direct HEAD requests to all endpoints (1e14d1b), shortens that, but every job still waits for the last. Now the checks run
+in the background, and a request takes the jobs whose check has ended, so a result is used long before it expires. With
+60 jobs of 80 writers, the first commit came 0.7 s after an outage of 63 s, and the worst job stalled for 67 s. A higher age limit
+would have avoided the check, but also the protection. Listing is no cheaper, because an epoch's files are spread over
+hashed prefixes.
+
+**The scan's largest shard.** In the rehearsal of 77 million rows, nine shards took 29 to 72 s. Most rows end up in a few
+large files, and a hash gives some shards several. The final scan now assigns them in turn, by row count.
 
 ## What the checker reported
 
 | Report | Cause | Action |
 |---|---|---|
 | 60 jobs stuck, on 957 machines | Real: the two problems above | A second recording followed the run to its end, 33 s later, so that the other promises could be checked. |
-| P4, twice, in the same run | The simulator's history is not read atomically. A call that arrived after the recording had ended was read as pending, and its successor as applied. | Calls after the end were removed by hand. `record` should do that. |
-| P8, 10 times there and 48 times under random faults | 100 ms had been assumed for clock skew. The arrival times of the same `Saved` message differed by a constant 170 and 153 ms between machines, and the writers named were among those furthest ahead. | Checked again with 200 ms: none. That weakens the checks of order by as much. |
-| Shards read different snapshots of the dead-letter table | Probably its compaction, during the scan | Scanned again as one shard. `record` should fix that snapshot too. |
+| P4, twice, in the same run | The simulator's history is not read atomically. A call that arrived after the recording had ended was read as pending, and its successor as applied. | Calls after the end were removed by hand. `record` now ends the history at its last snapshot. |
+| P8, 10 times there and 48 times under random faults | 100 ms had been assumed for clock skew. The arrival times of the same `Saved` message differed by a constant 170 and 153 ms between machines, and the writers named were among those furthest ahead. | Checked again with 200 ms: none, which is weak evidence, because a round takes 87 ms. Later runs set the clocks, measured them before and after by UDP round trips, and passed the offsets to `report`. |
+| Shards read different snapshots of the dead-letter table | Probably its compaction, during the scan | Scanned again as one shard. `record` now pins that snapshot. |
 
 An earlier run of 54 random faults ended with no stuck job, but its table was deleted before it was scanned. It is not counted.
 

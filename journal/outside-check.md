@@ -82,8 +82,9 @@ Inferring the offsets from the histories was rejected, because a constant error 
 **`soak-short-epochs`, from 20 ms epochs for 40 minutes to 10 ms epochs in chains of 8 for 25.** It injects no fault, and
 no failure prompted the change. The old scenario was wrong in its own terms: at the 28 epochs a second that it reached, it
 ends at 66,000. The new one is stricter for whatever grows with epochs (snapshots, expiry, the ledger, the Raft log), and
-runs the same checks. It is weaker for whatever grows with catalog calls, and it uses an option that is off by default. Its
-result therefore stands for 100,000 epochs in chains, not for 100,000 calls.
+runs the same checks. But it uses an option that is off by default, and makes no more catalog calls. Its
+result therefore stands for 100,000 epochs in chains, not for 100,000 calls: two runs had 116,259 and 122,480 epochs in 61,201
+and 71,740 commits, about as many commits as the old scenario would have made.
 
 ## Findings
 

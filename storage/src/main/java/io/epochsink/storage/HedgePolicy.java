@@ -10,7 +10,7 @@ import java.util.OptionalLong;
  */
 final class HedgePolicy {
     /** Below this, latency is mostly this process's own queueing, which a duplicate would increase. */
-    private static final long MIN_DELAY_NANOS = Duration.ofMillis(25).toNanos();
+    private static final long MIN_DELAY_NANOS = Duration.ofMillis(50).toNanos();
 
     private static final int WINDOW_SIZE = 256;
     private static final int SAMPLES_PER_UPDATE = 16;

@@ -86,8 +86,8 @@ class HedgedUploaderTest {
     @Test
     void followsTheLatencyOfTheStore() {
         assertThat(policy.registerUpload()).isEmpty();
-        recordUploads(300, Duration.ofMillis(40));
-        assertThat(policy.registerUpload()).hasValue(Duration.ofMillis(40).toNanos());
+        recordUploads(300, Duration.ofMillis(60));
+        assertThat(policy.registerUpload()).hasValue(Duration.ofMillis(60).toNanos());
         recordUploads(300, Duration.ofMillis(900));
         assertThat(policy.registerUpload()).hasValue(Duration.ofMillis(900).toNanos());
     }

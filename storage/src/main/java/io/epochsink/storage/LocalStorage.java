@@ -85,6 +85,14 @@ final class LocalStorage implements ObjectStorage {
         try {
             Files.walkFileTree(directory, new SimpleFileVisitor<>() {
                 @Override
+                public FileVisitResult preVisitDirectory(Path child, BasicFileAttributes attributes) {
+                    return child.equals(directory)
+                                    || (directoryLocation + directory.relativize(child)).startsWith(prefix)
+                            ? FileVisitResult.CONTINUE
+                            : FileVisitResult.SKIP_SUBTREE;
+                }
+
+                @Override
                 public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
                     String location = directoryLocation + directory.relativize(file);
                     if (location.startsWith(prefix) && !location.endsWith(LocalUpload.TEMPORARY_SUFFIX)) {

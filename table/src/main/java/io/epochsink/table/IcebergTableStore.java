@@ -90,6 +90,11 @@ final class IcebergTableStore implements TableStore {
     }
 
     @Override
+    public boolean isExternalCommitWaiting() {
+        return maintenance.isExternalCommitWaiting();
+    }
+
+    @Override
     public void close() {
         verifier.close();
         maintenance.close();

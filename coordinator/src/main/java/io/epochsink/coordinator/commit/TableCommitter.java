@@ -34,10 +34,13 @@ public final class TableCommitter {
 
     private static final Duration MAX_SPACED_INTERVAL = Duration.ofSeconds(2);
 
+    private static final Duration PAUSE_LOAD_INTERVAL = Duration.ofMillis(100);
+
     private final CommitContext context;
     private final CallScheduler calls;
     private final Proposer proposer;
     private Map<String, JobReconciler> reconcilers = Map.of();
+    private boolean paused;
     private long headSnapshotId;
     private long headChangeNanos;
     private long maintenanceNanos;
@@ -89,6 +92,10 @@ public final class TableCommitter {
         if (status.getBlockedBy().isEmpty()) {
             status.setBlockedBy(context.loader.describeDelay());
         }
+        if (paused && status.getBlockedBy().isEmpty()) {
+            status.setBlockedBy(
+                    "Commits to table %s pause until another client's commit has landed".formatted(context.table));
+        }
         for (JobReconciler reconciler : reconcilers.values()) {
             if (status.getBlockedBy().isEmpty()) {
                 status.setBlockedBy(reconciler.describeDelay());
@@ -125,7 +132,10 @@ public final class TableCommitter {
             proposer.propose(context.createRecord(plan.getUpdates()));
         }
         Optional<CommitBatch> batch = plan.findBatch();
-        if (isMaintenanceDue(batch.isEmpty())) {
+        paused = context.store.isExternalCommitWaiting();
+        if (paused) {
+            context.loader.requestPeriodicLoad(PAUSE_LOAD_INTERVAL);
+        } else if (isMaintenanceDue(batch.isEmpty())) {
             if (calls.sendIfDue(view, new CommitBatch.Maintenance())) {
                 maintenanceNanos = context.loop.getNanoTime();
             }

@@ -92,6 +92,11 @@ class AdoptionTest {
         }
 
         @Override
+        public boolean isExternalCommitWaiting() {
+            return false;
+        }
+
+        @Override
         public boolean hasPendingMaintenance() {
             return false;
         }

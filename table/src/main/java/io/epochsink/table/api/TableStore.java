@@ -27,6 +27,12 @@ public interface TableStore extends AutoCloseable {
     /** Returns whether a {@link CommitBatch.Maintenance} request has anything to commit. It performs no I/O. */
     boolean hasPendingMaintenance();
 
+    /**
+     * Returns whether another client keeps losing to our commits, so that none should start now. Loads bring the answer
+     * up to date, and it is true for a bounded time. It performs no I/O.
+     */
+    boolean isExternalCommitWaiting();
+
     /** Stops the store's background work. */
     @Override
     void close();

@@ -9,7 +9,7 @@ import java.util.Set;
 import org.apache.iceberg.TableProperties;
 
 /** The maintenance settings in a table's properties. docs/maintenance.md describes each. */
-public record MaintenanceSettings(Expiry expiry, Rewrites rewrites, Cleanup cleanup) {
+public record MaintenanceSettings(Expiry expiry, Rewrites rewrites, Cleanup cleanup, Duration maxPause) {
 
     /**
      * Snapshot expiry.
@@ -79,7 +79,8 @@ public record MaintenanceSettings(Expiry expiry, Rewrites rewrites, Cleanup clea
                         reader.readFlag("epochsink.orphan-removal.enabled") && mayDelete,
                         reader.readDuration("epochsink.orphan-removal.grace-period-ms", Duration.ofHours(24), 0),
                         reader.readFlag("epochsink.ledger-trimming.enabled") && enabled,
-                        reader.readDuration("epochsink.ledger-trimming.retention-ms", Duration.ofDays(7), 0)));
+                        reader.readDuration("epochsink.ledger-trimming.retention-ms", Duration.ofDays(7), 0)),
+                reader.readDuration("epochsink.external-commits.max-pause-ms", Duration.ofSeconds(30), 0));
     }
 
     private record PropertyReader(Map<String, String> properties, Set<String> readKeys) {

@@ -34,6 +34,7 @@ public final class TableMaintenance implements AutoCloseable {
     private static final MaintenanceSettings DISABLED =
             MaintenanceSettings.parseProperties(Map.of("epochsink.maintenance.enabled", "false"));
     private static final Duration PLANNING_INTERVAL = Duration.ofMillis(200);
+    private static final Duration ATTEMPT_SEARCH_INTERVAL = Duration.ofSeconds(1);
     /** If no request with epochs was built for this long, rewrites get their own. */
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(3);
 
@@ -52,10 +53,13 @@ public final class TableMaintenance implements AutoCloseable {
     private final HistoryGuard historyGuard;
     private final ReferenceRestorer references;
     private final BackgroundTask referenceSearch;
+    private final ExternalCommitWatcher externalCommits;
+    private final BackgroundTask attemptSearch;
     private volatile @Nullable LoadedTable latestView;
     private volatile MaintenanceSettings settings = DISABLED;
     private String settingsError = "";
     private long planningNanos = System.nanoTime() - PLANNING_INTERVAL.toNanos();
+    private long attemptSearchNanos = System.nanoTime();
     private long cleanupNanos = System.nanoTime();
     private long epochRequestNanos = System.nanoTime();
 
@@ -86,6 +90,11 @@ public final class TableMaintenance implements AutoCloseable {
                 resources.threads(),
                 () -> references.findRemovedReferences(
                         requireNonNull(latestView), settings.cleanup().gracePeriod()));
+        externalCommits = new ExternalCommitWatcher(client.getName(), storage);
+        attemptSearch = new BackgroundTask(
+                "Search for other clients' commits to table " + client.getName(),
+                resources.threads(),
+                () -> externalCommits.findAttempts(requireNonNull(latestView)));
         planning = new BackgroundTask(
                 "Rewrite planning for table " + client.getName(), resources.threads(), this::planRewrites);
         cleanup = new BackgroundTask("Cleanup of table " + client.getName(), resources.threads(), this::runCleanup);
@@ -110,10 +119,19 @@ public final class TableMaintenance implements AutoCloseable {
             planningNanos = System.nanoTime();
             planning.requestRun();
         }
+        if (!settings.maxPause().isZero() && hasElapsed(attemptSearchNanos, ATTEMPT_SEARCH_INTERVAL)) {
+            attemptSearchNanos = System.nanoTime();
+            attemptSearch.requestRun();
+        }
         if (hasElapsed(cleanupNanos, Comparators.min(getPassInterval(settings.cleanup()), MAX_CLEANUP_INTERVAL))) {
             cleanupNanos = System.nanoTime();
             cleanup.requestRun();
         }
+    }
+
+    public boolean isExternalCommitWaiting() {
+        LoadedTable view = latestView;
+        return view != null && externalCommits.isPauseNeeded(view, settings.maxPause());
     }
 
     /** Returns whether rewrites or references wait that no request with epochs will carry. */
@@ -175,6 +193,7 @@ public final class TableMaintenance implements AutoCloseable {
         planning.close();
         cleanup.close();
         referenceSearch.close();
+        attemptSearch.close();
         rewrites.cancelTasks();
     }
 

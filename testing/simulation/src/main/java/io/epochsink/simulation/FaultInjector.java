@@ -120,7 +120,12 @@ final class FaultInjector {
             case ADD_SLICE -> world.getChecker(job.getName()).getSource().addSlice();
             case STORE_OUTAGE -> world.listMachines().forEach(each -> blockLink(each.name, Network.STORE));
             case CHANGE_STORE_PROFILE -> table.setProfile(Configuration.drawStoreProfile(scheduler));
-            case EXTERNAL_COMMIT -> table.commitExternally(applied -> {});
+            case EXTERNAL_COMMIT ->
+                table.commitExternally(applied -> {
+                    if (!applied) {
+                        table.requestPause(scheduler.drawDuration(100, 10_000));
+                    }
+                });
             case CHANGE_SCHEMA -> table.changeSchema();
             case MAINTENANCE -> table.requestMaintenance();
             case DELETE_STAGED_FILES -> world.objects.deleteUnrequestedFiles();

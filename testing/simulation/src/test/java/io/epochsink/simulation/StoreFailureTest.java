@@ -163,6 +163,21 @@ class StoreFailureTest {
         });
     }
 
+    @Test
+    void sendsNoCallDuringAPauseForAnotherClientAndResumesAfterIt() {
+        cluster.run(scenario -> {
+            scenario.getTable().requestPause(Duration.ofSeconds(30));
+            scenario.runSeconds(1);
+            long callCount = scenario.getTable().getCallCount();
+            scenario.runSeconds(28);
+            assertThat(scenario.getTable().getCallCount()).isEqualTo(callCount);
+
+            long savedEpoch = scenario.getSavedEpoch();
+            scenario.runSeconds(11);
+            assertThat(scenario.getSavedEpoch() - savedEpoch).isGreaterThan(5);
+        });
+    }
+
     private static double measureCallsPerEpoch(Scenario scenario, boolean serialized) {
         scenario.getTable()
                 .setProfile(new StoreProfile(Duration.ofMillis(300), Duration.ofSeconds(2), serialized, false));

@@ -43,6 +43,7 @@ public final class SimulatedTable {
     private TableState state;
     private double faultProbability;
     private long freeNanos;
+    private long pauseEndNanos = Long.MIN_VALUE;
     private long nextSnapshotId = 1;
     private long callCount;
     private long loadCount;
@@ -110,6 +111,12 @@ public final class SimulatedTable {
         maintenancePending = true;
     }
 
+    /** Acts as if another client kept losing to the committer. */
+    public void requestPause(Duration duration) {
+        scheduler.countBranch("pause requested for another client");
+        pauseEndNanos = scheduler.getNowNanos() + duration.toNanos();
+    }
+
     public void changeSchema() {
         state = new TableState(
                 state.name(),
@@ -149,6 +156,10 @@ public final class SimulatedTable {
         watermarks.replaceAll((job, watermark) -> new Watermark(
                 watermark.jobUuid(), watermark.epoch(), watermark.digest(), "", Math.max(0, watermark.epoch() - 1)));
         addSnapshot(watermarks);
+    }
+
+    boolean isPauseRequested() {
+        return scheduler.getNowNanos() < pauseEndNanos;
     }
 
     boolean hasPendingMaintenance() {

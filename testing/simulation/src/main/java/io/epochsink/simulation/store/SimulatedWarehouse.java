@@ -147,6 +147,11 @@ public record SimulatedWarehouse(
         }
 
         @Override
+        public boolean isExternalCommitWaiting() {
+            return table.isPauseRequested();
+        }
+
+        @Override
         public void close() {}
 
         private List<String> listFileLocations(CommitBatch.JobEpochs job) {

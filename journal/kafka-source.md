@@ -60,6 +60,11 @@ schedule is unchanged. 60 s, seed 1, on 8 cores of a loaded machine:
 | 16 KiB | 15.1 s | 15.08 s |
 | **164 KiB** (half of the buffer, divided by the partitions) | 4.8 s, and under 1 s from 14 s on | 1.97 s |
 
+That was half of the cause. With large batches, seed 3 (180 s) still had a p99 of 8.48 and 6.47 s while the machine's load
+average was near 200 and 60, and of 1.77 s in a third run. In the second of these the cold broker acknowledged the median
+partition 7.7 s late. The harness now sends 10 s of events to another topic before a run. The worst delay in the run's first
+20 s then was 0.9 s, against 14.2 and 4.9 s in the two traced runs without it.
+
 ## Backpressure
 
 `Consumer.pause` keeps a paused partition's fetched records, up to 1 MiB each, and a store outage pauses all of them. The

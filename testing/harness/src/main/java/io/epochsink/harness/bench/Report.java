@@ -83,6 +83,8 @@ public record Report(
                         .formatted(committedEpochs, commitRequests, rounds, liveFileCount, metadataBytes));
         addLine(lines, "cpu cores", formatMap(cpuCores, "%.2f", 1));
         addLine(lines, "peak rss MB", formatMap(rssBytes, "%.0f", 1e6));
+        addLine(lines, "second tenth", formatTrend(early));
+        addLine(lines, "last tenth", formatTrend(late));
         if (!faults.isEmpty()) {
             addLine(lines, "stall ms", formatStalls());
         }
@@ -98,6 +100,16 @@ public record Report(
         addLine(lines, "freshness ms", freshnessMs.toString());
         addLine(lines, "violations", Integer.toString(violations.size()));
         return String.join(System.lineSeparator(), lines);
+    }
+
+    private static String formatTrend(Trend trend) {
+        return String.format(
+                Locale.ROOT,
+                "overhead p50 %.0f ms  metadata %.0f KB  coordinator rss %.0f MB, heap %.0f MB",
+                trend.overheadMs().p50(),
+                trend.metadataBytes() / 1e3,
+                trend.rssBytes().getOrDefault("coordinator", 0L) / 1e6,
+                trend.coordinatorHeapBytes() / 1e6);
     }
 
     private String formatStalls() {

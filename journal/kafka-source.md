@@ -63,7 +63,8 @@ schedule is unchanged. 60 s, seed 1, on 8 cores of a loaded machine:
 That was half of the cause. With large batches, seed 3 (180 s) still had a p99 of 8.48 and 6.47 s while the machine's load
 average was near 200 and 60, and of 1.77 s in a third run. In the second of these the cold broker acknowledged the median
 partition 7.7 s late. The harness now sends 10 s of events to another topic before a run. The worst delay in the run's first
-20 s then was 0.9 s, against 14.2 and 4.9 s in the two traced runs without it.
+20 s then was 0.9 s, against 14.2 and 4.9 s in the two traced runs without it. With both changes, seeds 1 to 3 had a
+freshness p99 of 1.80, 1.73 and 1.68 s (floors 1.63, 1.58 and 1.52), on 8 shared cores at a load average of 20 to 50.
 
 ## Backpressure
 

@@ -55,6 +55,7 @@ public final class ThroughputBenchmark {
     private static final int SAMPLE_COUNT = 16_384;
     /** On one core, the optimizing compiler takes half of the first ten seconds. */
     private static final Duration WARM_UP = Duration.ofSeconds(20);
+
     private static final Duration MEASUREMENT = Duration.ofSeconds(8);
     private static final List<Type> COLUMN_TYPES = List.of(
             Types.StringType.get(),

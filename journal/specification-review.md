@@ -85,8 +85,10 @@ avoid that, so the manual names the limit.
 
 The tag is created first, and a gap is left only on a base that has it, so a catalog that accepts the update and drops it is
 covered too. Until then only a prefix of the ancestry expires. That stops at another client's snapshot or at the sparse history,
-and the metadata would grow by 78 MB a day. So after 1,200 commits without the tag those expire as well. The delay keeps a
-transient error from costing a table its history. A user's own reference still stops the prefix.
+and the metadata would grow by 78 MB a day. So after 1,200 commits without the tag the sparse history expires as well. The delay
+keeps a transient error from costing a table its history. The first version also expired other clients' snapshots then, which
+bounds the metadata but deletes history that is not ours. Now they stop the prefix, as a user's reference does, and the warning
+says so.
 
 ### References that expiry removes
 

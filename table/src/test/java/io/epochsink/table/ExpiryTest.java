@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.table.format.Summaries;
 import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.Target;
 import java.util.List;
@@ -26,6 +27,7 @@ import org.apache.iceberg.common.DynMethods;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -138,8 +140,17 @@ class ExpiryTest extends SimulatedTableTest {
     }
 
     @Test
-    void catalogThatKeepsRefusingTheTagGetsBoundedHistory() {
+    void catalogThatKeepsRefusingTheTagGetsBoundedHistoryOnceOtherClientsSnapshotsAreExpired() {
         TestJob job = startJobWithRefusedTag(24);
+        Snapshot oldest = SnapshotUtil.oldestAncestor(fixture.loadTable());
+        assertThat(Summaries.isOwnSnapshot(oldest)).isFalse();
+        assertThat(listSnapshotIds()).hasSize(25);
+
+        fixture.loadTable()
+                .expireSnapshots()
+                .expireSnapshotId(oldest.snapshotId())
+                .commit();
+        committer.settleEpoch(job, job.prepareEpoch());
 
         assertThat(listSnapshotIds()).hasSize(3);
         assertTableHolds(job, 1L);

@@ -3,6 +3,7 @@ package io.epochsink.table.maintenance;
 import com.google.common.collect.ImmutableList;
 import io.epochsink.table.commit.RequestBuilder;
 import io.epochsink.table.definition.MaintenanceSettings.Expiry;
+import io.epochsink.table.format.Summaries;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -38,7 +39,7 @@ final class HistoryGuard {
         tagging = new Suspension(
                 Suspension.CONSTANT,
                 duration -> LOG.warn(
-                        "Table {}: the catalog refused a request that sets tag {}; it is set again in {} min. A table that cannot have the tag keeps only its latest snapshots",
+                        "Table {}: the catalog refused a request that sets tag {}; it is set again in {} min. Without the tag the table loses its sparse history, and its metadata grows until other clients' snapshots are expired",
                         table,
                         TAG,
                         duration.toMinutes()));
@@ -64,7 +65,7 @@ final class HistoryGuard {
 
     /**
      * Expires ancestors from the oldest up to the first one that is retained. If the catalog does not store the tag, the
-     * sparse history and other clients' snapshots expire too, because they would let the metadata grow without limit.
+     * sparse history expires too, because it would let the metadata grow. Another client's snapshot is never expired.
      */
     private List<Snapshot> selectWithoutGap(
             RequestBuilder request, SnapshotExpiry expiry, List<Snapshot> expired, Expiry settings) {
@@ -86,7 +87,8 @@ final class HistoryGuard {
         if (base.lastSequenceNumber() - missingSinceSequenceNumber
                 >= UNTAGGED_SNAPSHOT_FACTOR * settings.maxSnapshotCount()) {
             prefix = ancestors.subList(0, findLastIndex(ancestors, expiredSet::contains) + 1).stream()
-                    .takeWhile(snapshot -> !expiry.isReferenced(snapshot))
+                    .takeWhile(snapshot -> expiredSet.contains(snapshot)
+                            || (Summaries.isOwnSnapshot(snapshot) && !expiry.isReferenced(snapshot)))
                     .toList();
         }
         return Stream.concat(unreachable.stream(), prefix.stream()).toList();

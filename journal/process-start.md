@@ -24,7 +24,8 @@ One writer pinned to one core of a machine with a load average of about 30, JDK 
 | Archive, mutual TLS | 1.10, 1.33, 1.34, 1.71 | 106 |
 | The first start, mutual TLS | 2.54 | 120 after 15 s |
 
-The archive saves about 0.9 s, and is needed for the target. The first start on a machine misses it.
+The archive saves about 0.9 s, and is needed for the target. The first start on a machine misses it. On a nearly idle machine, launch
+to `Join` took 2.11, 1.75 and 1.67 s at a first start, and 1.14, 1.06 and 1.12 s with the archive.
 
 | Way to create the archive | Why, or why not |
 |---|---|

@@ -20,7 +20,7 @@ includes encoding, which is the same for both.
 
 At 400 files a second the SDK would take 2.0 cores, more than the target for the whole system, and the direct path 0.66.
 
-The direct path is Signature Version 4 over Apache HttpCore's blocking connection. To keep it small and safe, it handles
+The direct path is Signature Version 4 over a plain HTTP connection, at first Apache HttpCore's blocking one. To keep it small and safe, it handles
 only success, `NoSuchKey` and transient errors. The SDK gets every other response, resolves credentials, regions and
 endpoints that the properties leave open, and serves every other operation. The signer is compared with the SDK's on
 random input, and runs against MinIO. It has not run against Amazon S3 itself.
@@ -29,6 +29,8 @@ The body is protected by a signed CRC-32 instead of a signed SHA-256, because Ho
 choice was not measured by itself.
 
 ## Threads
+
+Direct requests no longer block (epoch-close.md); the following still holds for the SDK and for local files.
 
 Requests block, so 50 uploads with a latency of 30 ms need 50 threads, while a process with one writer should have one. A
 `ThreadPoolExecutor` with a queue cannot do both. A `ForkJoinPool` was tried first, and `ElasticThreadPool` replaced it at

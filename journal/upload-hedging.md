@@ -29,7 +29,7 @@ whose slow requests are correlated gives less.
 ## Safeguards
 
 - The window also takes the latencies of requests that lost their race. Otherwise hedging would lower its own threshold.
-- The delay is at least 25 ms. On a fast store, the tail is the process's own queueing.
+- The delay is at least 50 ms (epoch-close.md). On a fast store, the tail is the process's own queueing.
 - A failed upload empties the token bucket, so a store that throttles gets no extra load.
 - Objects above 1 MiB are neither hedged nor sampled.
 

@@ -59,6 +59,9 @@ AMD EPYC, Java 17, two runs each, at a load average of about 35 on 32 cores. Run
 | JSON, 100 columns, 2,713 bytes | 29,000 and 31,000 | |
 | Typed, 10 columns, without Parquet encoding | 1,090,000 and 1,701,000 | |
 
+Those runs had a warm-up of 6 s, after which C2 was still compiling on the same core. It is now 20 s, and
+docs/performance.md has the figures of an otherwise idle core.
+
 In a profile of the first row, the largest items were zstd, and encoding and decoding values. The log's writes, reads and
 deletes had about two thirds of zstd's samples. A cut reads an epoch once to count it, and the stager reads it again.
 Counts per frame in memory would save one read, but not for a frame in which a resume offset lies, so it was not built.

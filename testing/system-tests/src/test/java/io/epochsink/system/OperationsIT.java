@@ -79,6 +79,12 @@ class OperationsIT {
     @Test
     void resumesAfterARollbackIsUndoneAndAfterOneIsAccepted() throws Exception {
         cluster.startJobs(1, JOB);
+        // By default the target of both rollbacks would expire after 150 epochs.
+        cluster.changeTable(
+                JOB,
+                table -> table.updateProperties()
+                        .set("history.expire.max-snapshot-age-ms", "3600000")
+                        .commit());
         long snapshotId =
                 cluster.getTables().loadTable("test." + JOB).currentSnapshot().snapshotId();
         List<String> expectedValues = new ArrayList<>(cluster.readValues(JOB));

@@ -5,7 +5,22 @@
 One job of 400 writers adds 1.44 million files an hour. The targets are fewer than 30,000 live files, and a plan for a past
 ten minutes within 2 s while ingestion goes on.
 
-## Run
+## After an hour
+
+`soak` ran for 63 minutes at commit 4ee854c on an 8-core machine. The queries ran on the same machine in minute 61, with
+119.2 million rows in 4,015 live files and 19 manifests. Each plan includes loading the table, and was made three times.
+
+| The ten minutes end | Files | PyIceberg (s) | Spark (s) | Rows |
+|---|---|---|---|---|
+| 45 minutes earlier | 3 | 0.29, 0.36, 0.34 | 1.21, 0.13, 0.09 | 19,799,970 |
+| 25 minutes earlier | 3 | 0.39, 0.07, 0.07 | 0.08, 0.07, 0.08 | 19,799,997 |
+| 10 minutes earlier | 3 | 0.10, 0.10, 0.07 | 0.08, 0.05, 0.05 | 19,800,025 |
+| 1 minute earlier | 7 | 0.14, 0.10, 0.10 | 0.05, 0.05, 0.04 | 19,800,022 |
+
+Both readers returned the same counts and sums, and each slice's offsets were contiguous. The 1.21 s was the first Iceberg
+query of a new Spark JVM. The same first query took 2.99 s in minute 21, when the machine was busier and the table smaller.
+
+## An earlier run, on a busy machine
 
 `cluster up` ran a generator job of 400 writers, 33,000 events/s and 2,000 slices, in 8 processes with 3 coordinators and
 the default maintenance, at commit dc35a2b. The table was unpartitioned, and the simulator added no latency to reads. The

@@ -1,6 +1,6 @@
 # Running the fleet
 
-The aim was 24,000 writers and 2 million events/s into one table, with every record verified. docs/sizing.md has the
+The aim was 24,000 writers and 2 million events/s into one table, with every record verified. docs/performance.md has the
 final figures and the hardware. Each figure here is from one run.
 
 ## Steps
@@ -11,9 +11,12 @@ final figures and the hardware. Each figure here is from one run.
 | Full load on 60 machines, 100 s, simulator with `--fsync` | No violation in 200 million events, but 2.12 / 4.15 s, and compaction fell behind |
 | The same without `--fsync`, 290 s, with every fault of the final run | No violation in 644 million events (final snapshot only). 1.09 / 1.88 s before the first fault. |
 | Full load on 957 machines, 400 s | 1.37 / 2.24 s before the first fault, and all 880 million events exactly once; but 60 jobs missed the drain timeout |
+| 60 jobs of 80 writers on 21 machines, 240,000 events/s, every fault, with the fixes below | No violation. The destroyed machine held all writers of two jobs, which waited until a replacement was started. |
+| Full load on 250 machines, 400 s, at 51250b4 | No violation, and drained in 5 s; 406 rounds instead of 2,296, and no exclusion. But 1.67 / 4.10 s before the first fault. |
+| One job as 400 processes on 213 machines | No violation; 0.84 / 1.56 s |
 
-A step of 250 machines, and one job as 400 processes on separate machines, were left out for lack of time. The rehearsal
-had an outage of 20 s instead of 60 s, and so missed the worst problem, which starts at 30 s.
+The run on 250 machines came after that on 957, which could not be afforded again. The rehearsal on 60 machines had an outage
+of 20 s instead of 60 s, and so missed the worst problem, which starts at 30 s.
 
 Alignment: on 957 machines, a round of 373 writers after a lost machine took 87 ms. When all 60 jobs lost writers at once,
 all were aligned within 1.2 s. At submission, 24,000 writers took 2.5 s (1.6 s on 60 machines). After a restart of all
@@ -55,7 +58,7 @@ did not improve (23 s against 18 s).
 With the three changes, which were not measured apart, 60 jobs of 80 writers on five coordinators of only 2 cores stalled
 7.9 s at the median and 12 s at worst, with 5 to 14 jobs on each node and no exclusion. Nodes were ready 4.4 to 6.4 s
 after the kill. What remains is a cold JVM: in a local run, the JIT compiler took 42 to 48% of a node's CPU time in its first
-10 s, and the Raft port's gRPC threads another 20%.
+10 s, and gRPC's default threads, which serve Raft, another 20%. The full fleet on 250 machines stalled for 9.6 s.
 
 **Exclusion while a job catches up.** After the power loss on 60 machines, the largest job went from 400 writers to 271 and
 191 in two rounds, 4 s apart: writers on the busiest machines lagged, were excluded, and their slices went to the
@@ -81,12 +84,24 @@ had not finished 24,000 files when the power was cut 46 s later, and after the r
 for only 30 s, so a rebuilt request can start again. Checking 8 jobs at once, with
 direct HEAD requests to all endpoints (1e14d1b), shortens that, but every job still waits for the last. Now the checks run
 in the background, and a request takes the jobs whose check has ended, so a result is used long before it expires. With
-60 jobs of 80 writers, the first commit came 0.7 s after an outage of 63 s, and the worst job stalled for 67 s. A higher age limit
+60 jobs of 80 writers, the first commit came 0.7 s after an outage of 63 s, and the worst job stalled for 67 s.
+With 24,000 writers it stalled for 64.5 s, and had caught up 7.8 s after the outage. A higher age limit
 would have avoided the check, but also the protection. Listing is no cheaper, because an epoch's files are spread over
 hashed prefixes.
 
 **The scan's largest shard.** In the rehearsal of 77 million rows, nine shards took 29 to 72 s. Most rows end up in a few
-large files, and a hash gives some shards several. The final scan now assigns them in turn, by row count.
+large files, and a hash gives some shards several. The final scan now assigns them in turn, by row count. The 213
+shards of 880 million rows then took 28 to 145 s; the longest is bounded by one file of 512 MiB on one core.
+
+**The simulator's first shard (open).** On 250 machines, freshness p99 moved between 1.9 and 5.9 s from second to second
+with no fault, and live files grew by about 10,000 a second. The compactors used 0.6 of their 4 cores, and no writer or
+coordinator machine was more than about half busy. The first shard's machine used 2.6 of its 3 cores, against 1.0 to 1.7
+for the others, and of all machines its load followed freshness most closely (correlation 0.56; the next was 0.31). Ranged
+reads and multipart uploads go through the SDK to `s3.endpoint` alone, so that shard forwards all traffic of the larger
+compactions, beside the catalog and a twentieth of every epoch's files. The rehearsal, at an eighth of the load, could not
+show it. The next things to try are a larger machine for that shard, or another shard as the compactors' `s3.endpoint`.
+Neither was measured. Two other differences from the run on 957 machines are not ruled out: 10 compactors instead of 27,
+and the new non-blocking S3 client.
 
 ## What the checker reported
 
@@ -94,7 +109,7 @@ large files, and a hash gives some shards several. The final scan now assigns th
 |---|---|---|
 | 60 jobs stuck, on 957 machines | Real: the two problems above | A second recording followed the run to its end, 33 s later, so that the other promises could be checked. |
 | P4, twice, in the same run | The simulator's history is not read atomically. A call that arrived after the recording had ended was read as pending, and its successor as applied. | Calls after the end were removed by hand. `record` now ends the history at its last snapshot. |
-| P8, 10 times there and 48 times under random faults | 100 ms had been assumed for clock skew. The arrival times of the same `Saved` message differed by a constant 170 and 153 ms between machines, and the writers named were among those furthest ahead. | Checked again with 200 ms: none, which is weak evidence, because a round takes 87 ms. Later runs set the clocks, measured them before and after by UDP round trips, and passed the offsets to `report`. |
+| P8, 10 times there and 48 times under random faults | 100 ms had been assumed for clock skew. The arrival times of the same `Saved` message differed by a constant 170 and 153 ms between machines, and the writers named were among those furthest ahead. | Checked again with 200 ms: none, which is weak evidence, because a round takes 87 ms. Later runs set the clocks, measured them before and after by UDP round trips, and passed the offsets to `report`. Clocks drift: on 250 machines the bound was 35 ms after 7 minutes. |
 | Shards read different snapshots of the dead-letter table | Probably its compaction, during the scan | Scanned again as one shard. `record` now pins that snapshot. |
 
 An earlier run of 54 random faults ended with no stuck job, but its table was deleted before it was scanned. It is not counted.

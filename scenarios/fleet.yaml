@@ -1,6 +1,6 @@
 description: >-
   Sixty unequal jobs of 400 writers commit 2 million events/s to one table, with a fivefold burst of 10 s. It needs
-  many machines, and so the bench-part commands; docs/sizing.md lists the faults to inject.
+  many machines, and so the bench-part commands; docs/performance.md lists the faults to inject.
 duration: 400s
 start_delay: 60s
 warmup: 30s

@@ -71,3 +71,18 @@ overhead p50 of 70 ms and 3,623 live files. The machine was lost before the repo
 yet print the early and late figures. Up to minute 40, the last reading, the peak RSS of each three minutes was 650 to 689 MiB
 and the heap after collection 51 to 56 MiB.
 
+A second hour, with the final flags, shared 8 cores of a machine whose load average varied from 8 to 260:
+
+| Tenth | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Owner: RSS, sampled every 10 s (MiB) | 583 | 594 | 646 | 612 | 610 | 606 | 628 | 654 | 672 | 603 |
+| Owner: heap after collection (MiB) | 12 | 47 | 50 | 47 | 49 | 49 | 51 | 49 | 49 | 48 |
+| Another node: the same | 12 | 36 | 42 | 48 | 55 | 60 | 67 | 73 | 79 | 87 |
+| Close to first request, p10 (ms) | 86 | 83 | 82 | 83 | 87 | 74 | 78 | 131 | 76 | 64 |
+| The same, p50 | 133 | 119 | 111 | 114 | 118 | 100 | 119 | 196 | 105 | 78 |
+
+The latency has no upward trend, and peaks with the machine's load in the eighth tenth. The run was moved to other cores in the
+seventh. An hour with early and late figures from an idle machine is still to be measured.
+
+The other nodes never marked after their first half minute, so their figure includes all that they ever promoted. A leak of that
+rate, 1 MiB a minute, would have added 14 MB to the histograms above; the smallest node's rose by 2 MB.

@@ -13,6 +13,7 @@ final figures and the hardware. Each figure here is from one run.
 | Full load on 957 machines, 400 s | 1.37 / 2.24 s before the first fault, and all 880 million events exactly once; but 60 jobs missed the drain timeout |
 | 60 jobs of 80 writers on 21 machines, 240,000 events/s, every fault, with the fixes below | No violation. The destroyed machine held all writers of two jobs, which waited until a replacement was started. |
 | Full load on 250 machines, 400 s, at 51250b4 | No violation, and drained in 5 s; 406 rounds instead of 2,296, and no exclusion. But 1.67 / 4.10 s before the first fault. |
+| Full load on 55 machines, 100 s, no faults, at 9d5f2e2 | No violation; 1.18 / 2.74 s |
 | One job as 400 processes on 213 machines | No violation; 0.84 / 1.56 s |
 
 The run on 250 machines came after that on 957, which could not be afforded again. The rehearsal on 60 machines had an outage
@@ -93,15 +94,21 @@ hashed prefixes.
 large files, and a hash gives some shards several. The final scan now assigns them in turn, by row count. The 213
 shards of 880 million rows then took 28 to 145 s; the longest is bounded by one file of 512 MiB on one core.
 
-**The simulator's first shard (open).** On 250 machines, freshness p99 moved between 1.9 and 5.9 s from second to second
+**The simulator's first shard, and late epochs (open).** On 250 machines, freshness p99 moved between 1.9 and 5.9 s from second to second
 with no fault, and live files grew by about 10,000 a second. The compactors used 0.6 of their 4 cores, and no writer or
 coordinator machine was more than about half busy. The first shard's machine used 2.6 of its 3 cores, against 1.0 to 1.7
 for the others, and of all machines its load followed freshness most closely (correlation 0.56; the next was 0.31). Ranged
 reads and multipart uploads go through the SDK to `s3.endpoint` alone, so that shard forwards all traffic of the larger
 compactions, beside the catalog and a twentieth of every epoch's files. The rehearsal, at an eighth of the load, could not
-show it. The next things to try are a larger machine for that shard, or another shard as the compactors' `s3.endpoint`.
-Neither was measured. Two other differences from the run on 957 machines are not ruled out: 10 compactors instead of 27,
-and the new non-blocking S3 client.
+show it.
+
+A run on 55 machines gave the first shard 5 cores, and each of 8 compactors another shard as its `s3.endpoint`. That shard
+then used 1.9 cores, like the others, and the compactors 8.9 together instead of 6.4. Freshness was 1.18 / 2.74 s instead of
+1.67 / 4.10 s, over the same part of the load. The machines differed too, so this supports the cause without isolating it. What
+remains is two events, at 35 and 59 s, in which 27 and 30 jobs had no commit for 2.2 to 3.3 s. Commit calls went on twice a
+second, no coordinator paused for over 115 ms, and no round opened, so staging was late. A stall of one shard would do that, and
+so would a fault in the non-blocking S3 client, which the runs with 1.88 and 2.24 s did not have. It was not traced. The
+next steps are to record upload latency by endpoint, and to send ranged reads to all of `s3.endpoints`.
 
 ## What the checker reported
 

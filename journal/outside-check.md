@@ -86,6 +86,9 @@ runs the same checks. But it uses an option that is off by default, and makes no
 result therefore stands for 100,000 epochs in chains, not for 100,000 calls: two runs had 116,259 and 122,480 epochs in 61,201
 and 71,740 commits, about as many commits as the old scenario would have made.
 
+A third change was reviewed and accepted: the rollback test in `OperationsIT` now retains its target snapshot, which on a slow
+machine had expired before the fault could be injected. Its assertions are unchanged.
+
 ## Findings
 
 | Run | Finding | Outcome |
@@ -118,3 +121,32 @@ restarts of coordinators. None of their 50 outside appends lost five conflicts.
 At d3bf95a, twelve more seeds (700 to 711) ran for four minutes each on 8-core machines of their own: `chaos`,
 `chaos-maintenance` with TLS, and `chaos-kafka` on the simulator's storage. They had 1,371 faults and 17.3 million events,
 with no violation and no stuck job.
+
+## The final check
+
+| Code | Runs | Faults | Events | Violations |
+|---|---|---|---|---|
+| During the last changes, one machine | 16, with seeds from 1001 to 1021. Some varied the scenario: one or five coordinators, a table per job, chains of epochs, a serializing catalog, faults of up to 40 s. | 2,001 | 27.1 million | None; the snapshot directory above |
+| ba474d8, 11 machines | Rehearsals with seeds 1007 and 1008 | 325 | 2.9 million | None |
+| ad1c170, one machine | 19, with the seeds in guarantees.md, which were fixed beforehand | 2,691 | 34.2 million | None |
+| ad1c170, 11 machines | Seeds 5100 and 5101 | 420 | 3.8 million | None |
+| ad1c170, simulation | 100,000 seeds | | | None |
+
+No run was repeated or left out. The final runs read 8,144 snapshots on one machine, and 919 across machines, where orphan
+removal deleted thousands of files under the readers.
+
+Across machines, each machine drew its own kills, pauses and damaged disks from the seed, and a separate schedule added power
+losses, partitions and lossy links. The broker was killed and paused but kept its page cache, since a sole replica does not
+sync. No other client committed, and no job was paused. A writer's machine was frozen and its history copied before it was
+destroyed. Two of the 15 periodic audits could not connect to the simulator, which a fault had stopped; the others passed.
+
+The longest stalls were traced to the faults, because a check of liveness at the end would not see a job that a later fault
+happens to free:
+
+| Run | Stall | Cause |
+|---|---|---|
+| Seed 5100, 11 machines | 62 s | One coordinator's machine was destroyed, and 3 s later another lost its disk. That exceeds what three voters tolerate. The jobs resumed by themselves once the machine was replaced, with no violation. |
+| `chaos`, seed 5001 | 161 s for one job, 49 s for the next | About 40 faults of coordinators and two pauses of that job, at a load average of 200 on 32 cores |
+| Seed 1007, 11 machines | 30 s | Two restarts of the only Kafka broker, amid restarts of coordinators and of the simulator |
+
+The report's latencies are not valid under such clock offsets, because an epoch's scheduled close is in its coordinator's time.

@@ -5,8 +5,8 @@ does that; benchmarks/README.md describes the set-up.
 
 ## Figures
 
-[docs/performance.md](../docs/performance.md) has every run and the method: 125 s with a 25 s warm-up, on 16 cores, with
-Flink at 4d3b721, the baseline at c583717 and epochsink at 2a3990a. Freshness p50 / p99 in seconds, with seed 1 unless
+[docs/performance.md](../docs/performance.md) has the current figures and the method. The first comparison was 125 s with a
+25 s warm-up, on 16 cores, with Flink at 4d3b721, the baseline at c583717 and epochsink at 2a3990a. Freshness p50 / p99 in seconds, with seed 1 unless
 stated:
 
 | Scenario | Flink | Baseline | epochsink |
@@ -26,6 +26,24 @@ stated:
 - A longer commit backoff did not help Flink on the shared table: 0.2 to 4 s was no better than the 10 ms to 1 s of the
   earlier trials, and with 10 to 40 s the serialized store saved only a quarter of the events. The runs differ in
   length, which raises a lower bound, so the default stays.
+
+## Flink's configuration by scenario
+
+benchmarks/results/results.csv has the rows.
+
+| Scenario | Option | Result | Reported |
+|---|---|---|---|
+| shared table | One task manager, backoff 10 ms to 1 s | p99 at least 89.5 to 91.5 | yes |
+| | Eight, 0.2 to 4 s | at least 120.7 | |
+| shared table, serialized | 10 ms to 1 s | 98 to 99% of the events unsaved | |
+| | 10 to 40 s | 75 to 79% | yes |
+| | 30 to 120 s | 91% | |
+| rescale | One task manager | Stall median 2.60 to 2.86, worst 3.47 to 4.20 | yes |
+| | Eight | 1.74 to 2.49, worst 3.60 to 5.38 | yes |
+
+The guess that one task manager is always better without a crash was wrong for the median stall of a rescale, so both are
+reported. The repeat of `steady` ran on a slower machine than the first comparison: the unchanged baseline used 1.32 cores
+instead of 1.16, and Flink 3.24 instead of 2.73. Both had the same median p99 as before, within 1%.
 
 ## Earlier trials
 
@@ -85,7 +103,7 @@ short also includes JIT compilation, in each of nine JVMs.
 
 ## Not tried
 
-- More than two commit backoffs for each shared-table scenario, and the shared table or a rescale in one task manager.
+- A longer checkpoint interval on the shared table.
 - More than one concurrent checkpoint, and fewer than 400 subtasks.
 - A warm standby. The standby task manager has not loaded the job's classes, which probably accounts for much of the
   difference between the crash stall and the rescale stall.

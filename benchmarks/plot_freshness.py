@@ -5,6 +5,7 @@ import json
 import math
 from html import escape
 from pathlib import Path
+from typing import Any
 
 WIDTH, HEIGHT = 1000, 460
 LEFT, RIGHT, TOP, BOTTOM = 64, 980, 150, 410
@@ -22,7 +23,7 @@ def draw_text(x: float, y: float, text: str, attributes: str = "") -> str:
     return f'<text x="{x:.1f}" y="{y:.1f}" {attributes}>{escape(text)}</text>'
 
 
-def draw_report(report: dict) -> str:
+def draw_report(report: dict[str, Any]) -> str:
     samples = report["freshness_series"]
 
     def compute_x(at_seconds: float) -> float:

@@ -69,3 +69,9 @@ One coordinator, on a machine of 32 cores with a load average of 30 to 50.
 
 The coordinator's live heap grew from 39 to 48 MB in that run. A class histogram of a second run attributes the growth to the Raft
 log's entries, and none to the table layer.
+
+## A discarded comparison
+
+A repeat of maintenance on against off, four clusters at once on a development machine, gave a freshness p99 of 12 to 52 s with
+either setting and no violation. Over 200 threads were runnable, and reading the rows back was slow too, so the machine was
+probably short of CPU; that was not confirmed. The same set-up on a dedicated machine gave the figures of docs/performance.md.

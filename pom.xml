@@ -17,8 +17,10 @@
 
   <modules>
     <module>protocol</module>
+    <module>runtime</module>
     <module>monitoring</module>
     <module>storage</module>
+    <module>parquet</module>
     <module>table</module>
     <module>compaction</module>
     <module>writer</module>
@@ -27,11 +29,11 @@
     <module>coordinator</module>
     <module>admin</module>
     <module>testing/support</module>
-    <module>testing/ports</module>
-    <module>testing/table-sim</module>
-    <module>testing/kafka-broker</module>
-    <module>testing/harness</module>
-    <module>testing/simulation</module>
+    <module>tools/ports</module>
+    <module>tools/table-sim</module>
+    <module>tools/kafka-broker</module>
+    <module>tools/harness</module>
+    <module>tools/simulation</module>
     <module>cli</module>
     <module>dist</module>
     <module>examples/parcel-scans</module>
@@ -120,12 +122,22 @@
       </dependency>
       <dependency>
         <groupId>io.epochsink</groupId>
+        <artifactId>epochsink-runtime</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochsink</groupId>
         <artifactId>epochsink-monitoring</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>io.epochsink</groupId>
         <artifactId>epochsink-storage</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochsink</groupId>
+        <artifactId>epochsink-parquet</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,5 +1,5 @@
 /*
- * The second phase of the commit for one job: coordinator/commit, and its records in coordinator/state.
+ * The second phase of the commit for one job: coordinator/table, and its records in coordinator/state.
  *
  * Two committers work from stale copies of the replicated state and stale views of the table, and a deposed one runs on.
  * Requests race, are applied late or never, and their outcomes are unknown. Records are late or repeated. Other clients

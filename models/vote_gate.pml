@@ -1,5 +1,5 @@
 /*
- * Raft with nodes that restart on an old or empty disk, behind the gate of coordinator/cluster/VoteGate.java.
+ * Raft with nodes that restart on an old or empty disk, behind the gate of coordinator/raft/VoteGate.java.
  *
  * Every leader appends one entry, so a log is the set of its entries' terms (bit t for term t), and the highest bit
  * orders logs. A request and its reply are one step. A candidate or leader still counts a vote or an

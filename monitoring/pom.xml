@@ -17,7 +17,7 @@
   <dependencies>
     <dependency>
       <groupId>io.epochsink</groupId>
-      <artifactId>epochsink-protocol</artifactId>
+      <artifactId>epochsink-runtime</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

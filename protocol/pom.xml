@@ -8,7 +8,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>epochsink-protocol</artifactId>
-  <description>gRPC protocol, replicated records and the event loop</description>
+  <description>gRPC protocol and replicated records</description>
 
   <dependencies>
     <dependency>
@@ -22,18 +22,6 @@
     <dependency>
       <groupId>io.grpc</groupId>
       <artifactId>grpc-stub</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.grpc</groupId>
-      <artifactId>grpc-netty-shaded</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.grpc</groupId>
-      <artifactId>grpc-util</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
     </dependency>
   </dependencies>
 

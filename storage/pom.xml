@@ -8,12 +8,12 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>epochsink-storage</artifactId>
-  <description>Object storage access and Parquet encoding</description>
+  <description>Object storage access</description>
 
   <dependencies>
     <dependency>
       <groupId>io.epochsink</groupId>
-      <artifactId>epochsink-protocol</artifactId>
+      <artifactId>epochsink-runtime</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.iceberg</groupId>
@@ -57,21 +57,6 @@
           <artifactId>netty-nio-client</artifactId>
         </exclusion>
       </exclusions>
-    </dependency>
-    <dependency>
-      <groupId>com.github.luben</groupId>
-      <artifactId>zstd-jni</artifactId>
-      <version>1.5.7-9</version>
-    </dependency>
-    <dependency>
-      <groupId>io.airlift</groupId>
-      <artifactId>aircompressor</artifactId>
-      <version>2.0.3</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.parquet</groupId>
-      <artifactId>parquet-format-structures</artifactId>
-      <version>${parquet.version}</version>
     </dependency>
     <dependency>
       <groupId>io.epochsink</groupId>

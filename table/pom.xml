@@ -20,6 +20,10 @@
       <artifactId>epochsink-storage</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-parquet</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
       <version>2.22.2</version>

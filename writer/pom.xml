@@ -21,6 +21,10 @@
     </dependency>
     <dependency>
       <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-parquet</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.epochsink</groupId>
       <artifactId>epochsink-test-support</artifactId>
       <scope>test</scope>
     </dependency>

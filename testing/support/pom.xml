@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>io.epochsink</groupId>
-      <artifactId>epochsink-protocol</artifactId>
+      <artifactId>epochsink-runtime</artifactId>
     </dependency>
   </dependencies>
 </project>

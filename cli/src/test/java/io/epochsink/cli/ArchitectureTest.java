@@ -25,26 +25,28 @@ class ArchitectureTest {
             .importPackages("io.epochsink");
 
     private static final DescribedPredicate<JavaClass> STATE_MACHINES = resideInAnyPackage(expandPackages(
-                    "coordinator.state coordinator.job coordinator.commit coordinator.node writer.session writer.log"))
+                    "coordinator.state coordinator.job coordinator.table coordinator.node writer.session writer.log"))
             .and(DescribedPredicate.not(nameMatching(".*\\.FileLogDisk(\\$.*)?")));
 
-    /** Each package, with its subpackages, may use itself, the protocol, and the packages on its line. */
+    /** Each package, with its subpackages, may use itself, the protocol, the runtime, and the packages on its line. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             protocol            | ''
+            runtime             | ''
             monitoring          | ''
             storage             | ''
-            table               | storage
+            parquet             | storage
+            table               | storage parquet
             table.api           | ''
             compaction          | table storage
             coordinator.state   | ''
             coordinator.job     | coordinator.state table.api
-            coordinator.commit  | coordinator.state table.api
-            coordinator.node    | coordinator.job coordinator.commit coordinator.state table.api
-            coordinator.cluster | coordinator.state
+            coordinator.table   | coordinator.state table.api
+            coordinator.node    | coordinator.job coordinator.table coordinator.state table.api
+            coordinator.raft    | coordinator.state
             coordinator.server  | coordinator table compaction storage monitoring sources.options
-            writer              | storage
-            writer.staging      | storage
+            writer              | storage parquet
+            writer.staging      | storage parquet
             writer.log          | writer.staging
             writer.session      | writer.log writer.staging
             writer.transport    | writer.session
@@ -61,7 +63,7 @@ class ArchitectureTest {
                 .resideInAnyPackage(expandPackages(name))
                 .should()
                 .onlyDependOnClassesThat(resideOutsideOfPackage("io.epochsink..")
-                        .or(resideInAnyPackage(expandPackages(name + " protocol " + permittedNames))))
+                        .or(resideInAnyPackage(expandPackages(name + " protocol runtime " + permittedNames))))
                 .check(CLASSES);
     }
 
@@ -71,10 +73,10 @@ class ArchitectureTest {
     }
 
     @Test
-    void onlyTheClusterPackageKnowsRatis() {
+    void onlyTheRaftPackageKnowsRatis() {
         noClasses()
                 .that()
-                .resideOutsideOfPackage("io.epochsink.coordinator.cluster..")
+                .resideOutsideOfPackage("io.epochsink.coordinator.raft..")
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("org.apache.ratis..")

@@ -4,7 +4,7 @@ import io.epochsink.compaction.v1.CompactionGrpc;
 import io.epochsink.compaction.v1.PollRequest;
 import io.epochsink.compaction.v1.PollResponse;
 import io.epochsink.protocol.Limits;
-import io.epochsink.protocol.runtime.DaemonThreads;
+import io.epochsink.runtime.DaemonThreads;
 import io.epochsink.table.rewrite.RewriteExecutor;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;

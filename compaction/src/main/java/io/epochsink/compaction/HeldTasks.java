@@ -5,7 +5,7 @@ import io.epochsink.compaction.v1.PollRequest;
 import io.epochsink.compaction.v1.PollResponse;
 import io.epochsink.compaction.v1.TaskOutcome;
 import io.epochsink.protocol.Limits;
-import io.epochsink.protocol.runtime.Futures;
+import io.epochsink.runtime.Futures;
 import io.epochsink.table.rewrite.RewriteExecutor;
 import io.epochsink.table.v1.RewriteResult;
 import java.util.HashSet;

@@ -2,7 +2,7 @@ package io.epochsink.storage;
 
 import com.google.common.base.Supplier;
 import com.google.common.base.Suppliers;
-import io.epochsink.protocol.runtime.DaemonThreads;
+import io.epochsink.runtime.DaemonThreads;
 import io.grpc.netty.shaded.io.netty.bootstrap.Bootstrap;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.ChannelFuture;

@@ -1,6 +1,6 @@
 package io.epochsink.storage;
 
-import io.epochsink.protocol.runtime.ExponentialBackoff;
+import io.epochsink.runtime.ExponentialBackoff;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 

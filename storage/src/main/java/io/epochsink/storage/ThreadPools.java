@@ -1,6 +1,6 @@
 package io.epochsink.storage;
 
-import io.epochsink.protocol.runtime.DaemonThreads;
+import io.epochsink.runtime.DaemonThreads;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;

@@ -1,6 +1,6 @@
 package io.epochsink.table;
 
-import io.epochsink.protocol.runtime.DaemonThreads;
+import io.epochsink.runtime.DaemonThreads;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

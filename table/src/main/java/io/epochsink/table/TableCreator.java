@@ -12,7 +12,7 @@ import io.epochsink.table.catalog.CatalogTable;
 import io.epochsink.table.definition.MaintenanceSettings;
 import io.epochsink.table.definition.TableChecks;
 import io.epochsink.table.definition.TableDefinition;
-import io.epochsink.table.format.TableLocations;
+import io.epochsink.table.metadata.TableLocations;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -15,7 +15,7 @@ import io.epochsink.table.api.CommitBatch;
 import io.epochsink.table.api.CompletedEpoch;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.commit.LoadedTable;
-import io.epochsink.table.format.ManifestLists;
+import io.epochsink.table.metadata.ManifestLists;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -12,7 +12,7 @@ import io.epochsink.table.api.CommitBatch;
 import io.epochsink.table.api.CommitRequest;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.Watermark;
-import io.epochsink.table.format.ManifestLists;
+import io.epochsink.table.metadata.ManifestLists;
 import io.epochsink.table.v1.ManifestInfo;
 import java.io.IOException;
 import java.util.List;

@@ -7,7 +7,7 @@ import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitBatch;
 import io.epochsink.table.api.CommitRequest;
-import io.epochsink.table.format.TableLocations;
+import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.rewrite.RewriteExecutor;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;

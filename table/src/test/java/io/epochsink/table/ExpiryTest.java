@@ -7,7 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.epochsink.protocol.v1.PreparedEpoch;
-import io.epochsink.table.format.Summaries;
+import io.epochsink.table.metadata.Summaries;
 import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.Target;
 import java.util.List;

@@ -1,6 +1,9 @@
 package io.epochsink.table;
 
 import com.google.protobuf.ByteString;
+import io.epochsink.parquet.EncodedFile;
+import io.epochsink.parquet.ParquetFileWriter;
+import io.epochsink.parquet.ParquetLayout;
 import io.epochsink.protocol.StagedFileNames;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.Column;
@@ -15,9 +18,6 @@ import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.storage.ObjectStorage;
-import io.epochsink.storage.parquet.EncodedFile;
-import io.epochsink.storage.parquet.ParquetFileWriter;
-import io.epochsink.storage.parquet.ParquetLayout;
 import io.epochsink.table.api.CommitBatch;
 import io.epochsink.table.api.CompletedEpoch;
 import io.epochsink.table.api.TableView;

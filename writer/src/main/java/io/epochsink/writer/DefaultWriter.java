@@ -1,8 +1,8 @@
 package io.epochsink.writer;
 
 import io.epochsink.protocol.SliceLists;
-import io.epochsink.protocol.runtime.EventLoop;
 import io.epochsink.protocol.v1.Slice;
+import io.epochsink.runtime.EventLoop;
 import io.epochsink.writer.log.LogStatistics;
 import io.epochsink.writer.log.WriterLog;
 import io.epochsink.writer.session.SessionCounters;

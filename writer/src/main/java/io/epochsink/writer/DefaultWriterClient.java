@@ -1,8 +1,8 @@
 package io.epochsink.writer;
 
 import io.epochsink.protocol.Limits;
-import io.epochsink.protocol.runtime.EventLoop;
 import io.epochsink.protocol.v1.Hello;
+import io.epochsink.runtime.EventLoop;
 import io.epochsink.writer.log.WriterLog;
 import io.epochsink.writer.session.SessionHost;
 import io.epochsink.writer.session.WriterSession;

@@ -1,7 +1,7 @@
 package io.epochsink.writer;
 
-import io.epochsink.protocol.runtime.DaemonThreads;
-import io.epochsink.protocol.runtime.ThreadEventLoop;
+import io.epochsink.runtime.DaemonThreads;
+import io.epochsink.runtime.ThreadEventLoop;
 import io.epochsink.writer.log.FileLogDisk;
 import io.epochsink.writer.session.SessionContext;
 import io.epochsink.writer.staging.ParquetEpochStager;

@@ -1,6 +1,5 @@
 package io.epochsink.writer;
 
-import io.epochsink.protocol.runtime.EventLoop;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.CoordinatorMessage;
 import io.epochsink.protocol.v1.JobSpec;
@@ -11,6 +10,7 @@ import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.RoundOpened;
 import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.protocol.v1.WriterAssignment;
+import io.epochsink.runtime.EventLoop;
 import io.epochsink.testing.ManualEventLoop;
 import io.epochsink.writer.log.MemoryLogDisk;
 import io.epochsink.writer.session.SessionContext;

@@ -3,8 +3,6 @@ package io.epochsink.writer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.epochsink.protocol.runtime.EventLoop;
-import io.epochsink.protocol.runtime.ThreadEventLoop;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.CoordinatorBatch;
 import io.epochsink.protocol.v1.CoordinatorMessage;
@@ -17,6 +15,8 @@ import io.epochsink.protocol.v1.Welcome;
 import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.protocol.v1.WriterBatch;
 import io.epochsink.protocol.v1.WriterMessage;
+import io.epochsink.runtime.EventLoop;
+import io.epochsink.runtime.ThreadEventLoop;
 import io.epochsink.writer.log.FileLogDisk;
 import io.epochsink.writer.session.SessionContext;
 import io.epochsink.writer.session.Transport;

@@ -1,7 +1,7 @@
 package io.epochsink.coordinator.job;
 
-import io.epochsink.protocol.runtime.EventLoop;
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.runtime.EventLoop;
 import java.time.Duration;
 
 /**

@@ -1,8 +1,8 @@
 package io.epochsink.coordinator.job;
 
 import io.epochsink.protocol.Limits;
-import io.epochsink.protocol.runtime.EventLoop;
-import io.epochsink.protocol.runtime.ExponentialBackoff;
+import io.epochsink.runtime.EventLoop;
+import io.epochsink.runtime.ExponentialBackoff;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;

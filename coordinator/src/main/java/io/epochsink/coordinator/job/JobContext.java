@@ -3,14 +3,14 @@ package io.epochsink.coordinator.job;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.Proposer;
 import io.epochsink.protocol.Limits;
-import io.epochsink.protocol.runtime.Alarm;
-import io.epochsink.protocol.runtime.EventLoop;
 import io.epochsink.protocol.v1.CoordinatorMessage;
 import io.epochsink.protocol.v1.CoordinatorRecord;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.Refusal;
 import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.RoundId;
+import io.epochsink.runtime.Alarm;
+import io.epochsink.runtime.EventLoop;
 import java.time.Duration;
 
 /** What the phases of one job coordinator share, and what outlives a round. */

@@ -1,7 +1,7 @@
 package io.epochsink.coordinator.job;
 
 import io.epochsink.coordinator.state.ReplicatedLog;
-import io.epochsink.protocol.runtime.EventLoop;
+import io.epochsink.runtime.EventLoop;
 import io.epochsink.table.api.Warehouse;
 
 /** Everything outside itself that a job coordinator uses. */

@@ -1,13 +1,13 @@
 package io.epochsink.coordinator.job;
 
 import com.google.common.collect.EvictingQueue;
-import io.epochsink.protocol.runtime.EventLoop;
 import io.epochsink.protocol.v1.EpochTimeline;
 import io.epochsink.protocol.v1.JobStatus;
 import io.epochsink.protocol.v1.Refusal;
 import io.epochsink.protocol.v1.RefusalSummary;
 import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.RoundSummary;
+import io.epochsink.runtime.EventLoop;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Queue;

@@ -1,7 +1,6 @@
 package io.epochsink.coordinator.job;
 
 import io.epochsink.coordinator.state.Jobs;
-import io.epochsink.protocol.runtime.EventLoop;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.EpochTimeline;
 import io.epochsink.protocol.v1.JobState;
@@ -9,6 +8,7 @@ import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.SliceRange;
 import io.epochsink.protocol.v1.StagedFile;
+import io.epochsink.runtime.EventLoop;
 import io.epochsink.table.api.CompletedEpoch;
 import java.time.Duration;
 import java.util.List;

@@ -1,10 +1,9 @@
 package io.epochsink.coordinator.node;
 
-import io.epochsink.coordinator.commit.TableCommitter;
 import io.epochsink.coordinator.job.JobCoordinator;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.Jobs;
-import io.epochsink.protocol.runtime.Alarm;
+import io.epochsink.coordinator.table.TableCommitter;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobStatus;
@@ -12,6 +11,7 @@ import io.epochsink.protocol.v1.Ownership;
 import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.protocol.v1.WriterMessage;
+import io.epochsink.runtime.Alarm;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;

@@ -1,9 +1,9 @@
 package io.epochsink.coordinator.node;
 
-import io.epochsink.coordinator.commit.CommitEnvironment;
 import io.epochsink.coordinator.job.JobEnvironment;
 import io.epochsink.coordinator.state.ReplicatedLog;
-import io.epochsink.protocol.runtime.EventLoop;
+import io.epochsink.coordinator.table.CommitEnvironment;
+import io.epochsink.runtime.EventLoop;
 import io.epochsink.table.api.Warehouse;
 
 /** Everything outside itself that a node uses. */

@@ -1,7 +1,7 @@
 package io.epochsink.coordinator.node;
 
-import io.epochsink.coordinator.commit.CommitObserver;
 import io.epochsink.coordinator.job.JobObserver;
+import io.epochsink.coordinator.table.CommitObserver;
 import io.epochsink.protocol.v1.ClusterState;
 
 /** Receives a node's events for metrics. It is called on the event loop and must not block. */

@@ -1,7 +1,7 @@
 package io.epochsink.coordinator.node;
 
-import io.epochsink.coordinator.commit.CommitSettings;
 import io.epochsink.coordinator.job.JobSettings;
+import io.epochsink.coordinator.table.CommitSettings;
 import java.time.Duration;
 
 /**

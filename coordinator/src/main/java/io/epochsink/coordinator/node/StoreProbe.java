@@ -2,11 +2,11 @@ package io.epochsink.coordinator.node;
 
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.Proposer;
-import io.epochsink.protocol.runtime.Alarm;
-import io.epochsink.protocol.runtime.EventLoop;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.SetStoreAccess;
 import io.epochsink.protocol.v1.StoreAccess;
+import io.epochsink.runtime.Alarm;
+import io.epochsink.runtime.EventLoop;
 import java.time.Duration;
 import java.util.List;
 import org.slf4j.Logger;

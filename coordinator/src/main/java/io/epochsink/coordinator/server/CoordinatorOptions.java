@@ -3,12 +3,12 @@ package io.epochsink.coordinator.server;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
-import io.epochsink.coordinator.cluster.ClusterConfig;
-import io.epochsink.coordinator.cluster.ClusterTimeouts;
-import io.epochsink.coordinator.commit.CommitSettings;
-import io.epochsink.coordinator.commit.HedgingMode;
 import io.epochsink.coordinator.job.JobSettings;
 import io.epochsink.coordinator.node.NodeSettings;
+import io.epochsink.coordinator.raft.ClusterConfig;
+import io.epochsink.coordinator.raft.ClusterTimeouts;
+import io.epochsink.coordinator.table.CommitSettings;
+import io.epochsink.coordinator.table.HedgingMode;
 import io.epochsink.monitoring.MonitoringOptions;
 import io.epochsink.protocol.security.Addresses;
 import io.epochsink.protocol.security.SecurityOptions;

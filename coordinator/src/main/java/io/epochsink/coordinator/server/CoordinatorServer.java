@@ -2,13 +2,13 @@ package io.epochsink.coordinator.server;
 
 import com.google.common.io.Closer;
 import io.epochsink.compaction.CompactionService;
-import io.epochsink.coordinator.cluster.ClusterMember;
 import io.epochsink.coordinator.node.CoordinatorNode;
 import io.epochsink.coordinator.node.NodeEnvironment;
+import io.epochsink.coordinator.raft.ClusterMember;
 import io.epochsink.monitoring.MonitoringServer;
-import io.epochsink.protocol.runtime.Futures;
 import io.epochsink.protocol.security.TransportSecurity;
 import io.epochsink.protocol.v1.NodeState;
+import io.epochsink.runtime.Futures;
 import io.epochsink.table.api.Warehouse;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;

@@ -2,10 +2,10 @@ package io.epochsink.coordinator.server;
 
 import com.google.common.base.Throwables;
 import io.epochsink.protocol.Limits;
-import io.epochsink.protocol.runtime.DaemonThreads;
 import io.epochsink.protocol.security.Addresses;
 import io.epochsink.protocol.security.Role;
 import io.epochsink.protocol.security.TransportSecurity;
+import io.epochsink.runtime.DaemonThreads;
 import io.grpc.InsecureServerCredentials;
 import io.grpc.Server;
 import io.grpc.ServerCredentials;

@@ -4,11 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.monitoring.ErrorMessages;
-import io.epochsink.protocol.runtime.Futures;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.LogRecord;
 import io.epochsink.protocol.v1.SubmitJob;
+import io.epochsink.runtime.Futures;
 import io.epochsink.sources.options.SourceSpecs;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.Warehouse;

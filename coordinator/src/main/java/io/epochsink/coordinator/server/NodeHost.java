@@ -1,10 +1,10 @@
 package io.epochsink.coordinator.server;
 
 import io.epochsink.coordinator.node.CoordinatorNode;
-import io.epochsink.protocol.runtime.EventLoop;
-import io.epochsink.protocol.runtime.Futures;
-import io.epochsink.protocol.runtime.ThreadEventLoop;
 import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.runtime.EventLoop;
+import io.epochsink.runtime.Futures;
+import io.epochsink.runtime.ThreadEventLoop;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

@@ -2,8 +2,8 @@ package io.epochsink.coordinator.server;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.epochsink.coordinator.cluster.ClusterConfig;
 import io.epochsink.coordinator.node.NodeSettings;
+import io.epochsink.coordinator.raft.ClusterConfig;
 import io.epochsink.protocol.security.Role;
 import java.util.Optional;
 

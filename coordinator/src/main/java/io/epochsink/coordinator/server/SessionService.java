@@ -1,8 +1,8 @@
 package io.epochsink.coordinator.server;
 
-import io.epochsink.protocol.runtime.DaemonThreads;
 import io.epochsink.protocol.v1.CoordinatorBatch;
 import io.epochsink.protocol.v1.SessionGrpc;
+import io.epochsink.runtime.DaemonThreads;
 import io.grpc.KnownLength;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;

@@ -1,7 +1,7 @@
 package io.epochsink.coordinator.server;
 
-import io.epochsink.coordinator.cluster.ClusterMember;
 import io.epochsink.coordinator.node.CoordinatorNode;
+import io.epochsink.coordinator.raft.ClusterMember;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobStatus;
 import io.epochsink.protocol.v1.LocalStatusRequest;

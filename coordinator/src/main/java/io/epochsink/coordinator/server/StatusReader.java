@@ -1,10 +1,9 @@
 package io.epochsink.coordinator.server;
 
 import com.google.common.base.Ascii;
-import io.epochsink.coordinator.cluster.ClusterMember;
-import io.epochsink.coordinator.cluster.ClusterStatus.Member;
+import io.epochsink.coordinator.raft.ClusterMember;
+import io.epochsink.coordinator.raft.ClusterStatus.Member;
 import io.epochsink.coordinator.state.Jobs;
-import io.epochsink.protocol.runtime.Futures;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.ClusterStatus;
 import io.epochsink.protocol.v1.JobDetails;
@@ -13,6 +12,7 @@ import io.epochsink.protocol.v1.LocalStatusRequest;
 import io.epochsink.protocol.v1.NodeState;
 import io.epochsink.protocol.v1.NodeStatus;
 import io.epochsink.protocol.v1.Ownership;
+import io.epochsink.runtime.Futures;
 import io.grpc.Status;
 import java.util.HashMap;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.epochsink.coordinator.state;
 
-import io.epochsink.protocol.runtime.Alarm;
-import io.epochsink.protocol.runtime.EventLoop;
 import io.epochsink.protocol.v1.LogRecord;
+import io.epochsink.runtime.Alarm;
+import io.epochsink.runtime.EventLoop;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -2,8 +2,8 @@ package io.epochsink.table.audit;
 
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.InvalidJobException;
-import io.epochsink.table.format.JobWatermark;
 import io.epochsink.table.ledger.Ledger;
+import io.epochsink.table.metadata.JobWatermark;
 import io.epochsink.table.v1.EntryReference;
 import io.epochsink.table.v1.EpochManifest;
 import io.epochsink.table.v1.LedgerEntry;

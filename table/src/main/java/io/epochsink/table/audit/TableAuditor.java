@@ -3,7 +3,7 @@ package io.epochsink.table.audit;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import io.epochsink.protocol.runtime.Futures;
+import io.epochsink.runtime.Futures;
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ThreadPools;
@@ -13,7 +13,7 @@ import io.epochsink.table.api.Watermark;
 import io.epochsink.table.catalog.CatalogClient;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.TableClient;
-import io.epochsink.table.format.JobWatermark;
+import io.epochsink.table.metadata.JobWatermark;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;

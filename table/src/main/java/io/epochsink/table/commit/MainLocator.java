@@ -1,10 +1,10 @@
 package io.epochsink.table.commit;
 
-import io.epochsink.table.format.Lineage;
-import io.epochsink.table.format.ManifestLists;
-import io.epochsink.table.format.Manifests;
-import io.epochsink.table.format.Summaries;
-import io.epochsink.table.format.TableLocations;
+import io.epochsink.table.metadata.Lineage;
+import io.epochsink.table.metadata.ManifestLists;
+import io.epochsink.table.metadata.Manifests;
+import io.epochsink.table.metadata.Summaries;
+import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.v1.ManifestInfo;
 import java.util.Comparator;
 import java.util.List;

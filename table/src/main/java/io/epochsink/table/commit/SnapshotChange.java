@@ -1,7 +1,7 @@
 package io.epochsink.table.commit;
 
 import com.google.common.primitives.Longs;
-import io.epochsink.table.format.Manifests;
+import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.v1.EpochManifest;
 import io.epochsink.table.v1.ManifestInfo;
 import java.util.LinkedHashMap;

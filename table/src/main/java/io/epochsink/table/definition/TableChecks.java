@@ -4,7 +4,7 @@ import com.google.common.primitives.Longs;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.table.api.InvalidJobException;
-import io.epochsink.table.format.Manifests;
+import io.epochsink.table.metadata.Manifests;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.InvalidJobException;
-import io.epochsink.table.format.StoredMessages;
+import io.epochsink.table.metadata.StoredMessages;
 import io.epochsink.table.v1.EntryReference;
 import io.epochsink.table.v1.LedgerEntry;
 import io.epochsink.table.v1.LedgerFloor;

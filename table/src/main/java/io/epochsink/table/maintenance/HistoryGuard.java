@@ -3,7 +3,7 @@ package io.epochsink.table.maintenance;
 import com.google.common.collect.ImmutableList;
 import io.epochsink.table.commit.RequestBuilder;
 import io.epochsink.table.definition.MaintenanceSettings.Expiry;
-import io.epochsink.table.format.Summaries;
+import io.epochsink.table.metadata.Summaries;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

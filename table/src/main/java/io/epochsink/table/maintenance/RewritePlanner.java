@@ -3,10 +3,10 @@ package io.epochsink.table.maintenance;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import io.epochsink.protocol.runtime.ExponentialBackoff;
+import io.epochsink.runtime.ExponentialBackoff;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.definition.MaintenanceSettings.Rewrites;
-import io.epochsink.table.format.Manifests;
+import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.v1.ManifestInfo;
 import java.time.Duration;
 import java.util.ArrayList;

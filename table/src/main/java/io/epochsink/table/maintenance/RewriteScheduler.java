@@ -6,7 +6,7 @@ import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.RequestBuilder;
 import io.epochsink.table.commit.TableClient;
 import io.epochsink.table.definition.MaintenanceSettings.Rewrites;
-import io.epochsink.table.format.StoredMessages;
+import io.epochsink.table.metadata.StoredMessages;
 import io.epochsink.table.rewrite.RewriteExecutor;
 import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.RewriteResult;

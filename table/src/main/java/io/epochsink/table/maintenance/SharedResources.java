@@ -1,7 +1,7 @@
 package io.epochsink.table.maintenance;
 
 import io.epochsink.storage.ObjectStorage;
-import io.epochsink.table.format.MetadataUploader;
+import io.epochsink.table.metadata.MetadataUploader;
 import io.epochsink.table.rewrite.RewriteExecutor;
 import java.util.concurrent.Executor;
 

@@ -5,7 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.definition.MaintenanceSettings.Expiry;
-import io.epochsink.table.format.Summaries;
+import io.epochsink.table.metadata.Summaries;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;

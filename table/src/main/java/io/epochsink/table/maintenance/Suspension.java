@@ -1,6 +1,6 @@
 package io.epochsink.table.maintenance;
 
-import io.epochsink.protocol.runtime.ExponentialBackoff;
+import io.epochsink.runtime.ExponentialBackoff;
 import java.time.Duration;
 import java.util.function.Consumer;
 

@@ -2,7 +2,7 @@ package io.epochsink.table.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochsink.table.format.Manifests;
+import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.v1.ManifestInfo;
 import java.io.IOException;
 import java.io.UncheckedIOException;

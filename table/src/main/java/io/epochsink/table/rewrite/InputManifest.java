@@ -1,7 +1,7 @@
 package io.epochsink.table.rewrite;
 
 import com.google.common.collect.ImmutableList;
-import io.epochsink.table.format.Manifests;
+import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.v1.ManifestInfo;
 import java.io.IOException;
 import java.io.UncheckedIOException;

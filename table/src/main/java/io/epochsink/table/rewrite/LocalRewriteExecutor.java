@@ -1,6 +1,6 @@
 package io.epochsink.table.rewrite;
 
-import io.epochsink.protocol.runtime.DaemonThreads;
+import io.epochsink.runtime.DaemonThreads;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;

@@ -4,13 +4,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
+import io.epochsink.parquet.ParquetMerger;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
-import io.epochsink.storage.parquet.ParquetMerger;
-import io.epochsink.table.format.Manifests;
-import io.epochsink.table.format.StagedFiles;
-import io.epochsink.table.format.StoredMessages;
-import io.epochsink.table.format.TableLocations;
+import io.epochsink.table.metadata.Manifests;
+import io.epochsink.table.metadata.StagedFiles;
+import io.epochsink.table.metadata.StoredMessages;
+import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsink.storage.DeadLetterTable;
-import io.epochsink.table.format.Manifests;
-import io.epochsink.table.format.TableLocations;
+import io.epochsink.table.metadata.Manifests;
+import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;

@@ -2,7 +2,7 @@ package io.epochsink.table.rewrite;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochsink.table.format.Manifests;
+import io.epochsink.table.metadata.Manifests;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;

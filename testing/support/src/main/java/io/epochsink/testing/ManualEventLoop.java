@@ -1,6 +1,6 @@
 package io.epochsink.testing;
 
-import io.epochsink.protocol.runtime.EventLoop;
+import io.epochsink.runtime.EventLoop;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.PriorityQueue;

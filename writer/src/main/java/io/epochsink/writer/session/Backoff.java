@@ -1,6 +1,6 @@
 package io.epochsink.writer.session;
 
-import io.epochsink.protocol.runtime.ExponentialBackoff;
+import io.epochsink.runtime.ExponentialBackoff;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 

@@ -1,11 +1,11 @@
 package io.epochsink.writer.session;
 
-import io.epochsink.protocol.runtime.EventLoop;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.Progress;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.WriterAssignment;
+import io.epochsink.runtime.EventLoop;
 import io.epochsink.writer.log.EpochCutter;
 import io.epochsink.writer.log.LogEpoch;
 import io.epochsink.writer.log.Rewind;

@@ -1,12 +1,12 @@
 package io.epochsink.writer.session;
 
-import io.epochsink.protocol.runtime.EventLoop;
 import io.epochsink.protocol.v1.CoordinatorBatch;
 import io.epochsink.protocol.v1.CoordinatorMessage;
 import io.epochsink.protocol.v1.Hello;
 import io.epochsink.protocol.v1.Welcome;
 import io.epochsink.protocol.v1.WriterBatch;
 import io.epochsink.protocol.v1.WriterMessage;
+import io.epochsink.runtime.EventLoop;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

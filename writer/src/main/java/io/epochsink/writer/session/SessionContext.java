@@ -1,6 +1,6 @@
 package io.epochsink.writer.session;
 
-import io.epochsink.protocol.runtime.EventLoop;
+import io.epochsink.runtime.EventLoop;
 import io.epochsink.writer.staging.EpochStager;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;

@@ -2,7 +2,6 @@ package io.epochsink.writer.session;
 
 import com.google.common.base.Ascii;
 import io.epochsink.protocol.Limits;
-import io.epochsink.protocol.runtime.EventLoop;
 import io.epochsink.protocol.v1.AddSlices;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.FailJob;
@@ -16,6 +15,7 @@ import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.protocol.v1.WriterMessage;
+import io.epochsink.runtime.EventLoop;
 import io.epochsink.writer.log.LogEpoch;
 import io.epochsink.writer.log.WriterLog;
 import io.epochsink.writer.staging.BadRecordException;

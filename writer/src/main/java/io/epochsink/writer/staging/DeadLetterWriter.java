@@ -1,10 +1,10 @@
 package io.epochsink.writer.staging;
 
+import io.epochsink.parquet.EncodedFile;
+import io.epochsink.parquet.ParquetFileWriter;
+import io.epochsink.parquet.ParquetLayout;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.storage.DeadLetterTable;
-import io.epochsink.storage.parquet.EncodedFile;
-import io.epochsink.storage.parquet.ParquetFileWriter;
-import io.epochsink.storage.parquet.ParquetLayout;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 

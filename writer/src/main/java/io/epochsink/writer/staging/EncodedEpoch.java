@@ -1,6 +1,6 @@
 package io.epochsink.writer.staging;
 
-import io.epochsink.storage.parquet.EncodedFile;
+import io.epochsink.parquet.EncodedFile;
 import java.util.List;
 import java.util.Map;
 

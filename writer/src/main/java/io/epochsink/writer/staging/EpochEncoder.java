@@ -1,10 +1,10 @@
 package io.epochsink.writer.staging;
 
+import io.epochsink.parquet.EncodedFile;
+import io.epochsink.parquet.ParquetFileWriter;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.StagedFile;
-import io.epochsink.storage.parquet.EncodedFile;
-import io.epochsink.storage.parquet.ParquetFileWriter;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

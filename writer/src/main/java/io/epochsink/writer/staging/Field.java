@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A field of a table's schema, with the lookups that decoders need per value.
  *
  * <p>The only child of a list is its element, and the only child of a map is a struct of key and value. This mirrors
- * the row representation of {@link io.epochsink.storage.parquet}.
+ * the row representation of {@link io.epochsink.parquet}.
  */
 final class Field {
     final FieldKind kind;

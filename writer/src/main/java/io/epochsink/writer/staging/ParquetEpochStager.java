@@ -1,5 +1,6 @@
 package io.epochsink.writer.staging;
 
+import io.epochsink.parquet.EncodedFile;
 import io.epochsink.protocol.StagedFileNames;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.JobSpec;
@@ -8,7 +9,6 @@ import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.storage.HedgedUploader;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ThreadPools;
-import io.epochsink.storage.parquet.EncodedFile;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.epochsink.writer.staging;
 
+import io.epochsink.parquet.ParquetLayout;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.TableLayout;
-import io.epochsink.storage.parquet.ParquetLayout;
 import java.util.Map;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;

@@ -1,10 +1,10 @@
 package io.epochsink.writer.transport;
 
-import io.epochsink.protocol.runtime.EventLoop;
 import io.epochsink.protocol.security.TransportSecurity;
 import io.epochsink.protocol.v1.CoordinatorBatch;
 import io.epochsink.protocol.v1.SessionGrpc;
 import io.epochsink.protocol.v1.WriterBatch;
+import io.epochsink.runtime.EventLoop;
 import io.epochsink.writer.session.Transport;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;

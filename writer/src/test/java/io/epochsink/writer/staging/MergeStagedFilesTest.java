@@ -5,11 +5,11 @@ import static org.apache.iceberg.types.Types.NestedField.required;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochsink.parquet.ParquetMerger;
+import io.epochsink.parquet.ParquetMerger.Input;
+import io.epochsink.parquet.ParquetMerger.MergedFile;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.StagedFile;
-import io.epochsink.storage.parquet.ParquetMerger;
-import io.epochsink.storage.parquet.ParquetMerger.Input;
-import io.epochsink.storage.parquet.ParquetMerger.MergedFile;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;

@@ -4,10 +4,10 @@ import static org.apache.iceberg.types.Types.NestedField.optional;
 
 import com.google.common.collect.Maps;
 import com.sun.management.OperatingSystemMXBean;
+import io.epochsink.parquet.ParquetMerger;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.PropertiesFiles;
-import io.epochsink.storage.parquet.ParquetMerger;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;

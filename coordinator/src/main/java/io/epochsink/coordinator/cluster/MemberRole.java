@@ -1,9 +1,0 @@
-package io.epochsink.coordinator.cluster;
-
-/** A member's part in the Raft group. Members of both roles run jobs. */
-public enum MemberRole {
-    /** Elects the leader and counts toward a quorum. */
-    VOTER,
-    /** Only receives the log. */
-    LISTENER
-}

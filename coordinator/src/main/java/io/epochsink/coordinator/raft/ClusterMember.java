@@ -1,0 +1,248 @@
+package io.epochsink.coordinator.raft;
+
+import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.coordinator.state.ReplicatedLog;
+import io.epochsink.protocol.v1.ApplyResult;
+import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.DrainNode;
+import io.epochsink.protocol.v1.LogRecord;
+import io.epochsink.protocol.v1.cluster.AddMember;
+import io.epochsink.protocol.v1.cluster.LeaderReply;
+import io.epochsink.protocol.v1.cluster.LeaderRequest;
+import io.epochsink.protocol.v1.cluster.PeerStatus;
+import io.epochsink.runtime.ThreadEventLoop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/**
+ * A coordinator node's member of the Raft group. All methods are thread-safe, and only {@link #start} and {@link #close}
+ * block.
+ *
+ * <p>Futures complete on the member's own threads, so their callbacks must not block. They fail with a
+ * {@link RequestRefusedException} if the request cannot succeed, and otherwise with its outcome unknown.
+ */
+public final class ClusterMember implements ReplicatedLog, AutoCloseable {
+    private static final Duration MEMBERSHIP_CHANGE_TIMEOUT = Duration.ofSeconds(30);
+
+    private final ClusterTimeouts timeouts;
+    private final ThreadEventLoop loop;
+    private final ThreadEventLoop blockingLoop;
+    private final LocalMember local;
+    private final PeerConnections connections;
+    private final LeaderService leaderService;
+    private final LeaderClient leaderClient;
+    private final BatchAppender appender;
+    private final MemberController controller;
+    private final Set<CompletableFuture<?>> pendingFutures = ConcurrentHashMap.newKeySet();
+    private volatile boolean closed;
+
+    private ClusterMember(ClusterConfig config, LocalMember local) {
+        this.local = local;
+        timeouts = config.timeouts();
+        loop = new ThreadEventLoop("cluster-" + config.nodeId());
+        blockingLoop = new ThreadEventLoop("cluster-reconnect-" + config.nodeId());
+        connections = new PeerConnections(config);
+        leaderService = new LeaderService(local, connections, timeouts);
+        leaderClient = new LeaderClient(loop, new LeaderTransport());
+        appender = new BatchAppender(loop, leaderClient, timeouts.getAppendTimeout());
+        controller = new MemberController(loop, config, local, connections, appender, blockingLoop);
+    }
+
+    /**
+     * Opens the log and the Raft port, and returns without waiting for other nodes.
+     *
+     * @param listener receives changed states in log order, starting with the one that registers this incarnation. It
+     *     runs on the thread that applies the log and must not block. Intermediate states may be skipped.
+     */
+    public static ClusterMember start(ClusterConfig config, Consumer<ClusterState> listener) throws IOException {
+        VoteGate gate = new VoteGate(config.bootstrap());
+        return start(config, new LocalMember(config, gate, RatisSettings.SNAPSHOT_INTERVAL, listener));
+    }
+
+    static ClusterMember start(ClusterConfig config, LocalMember local) throws IOException {
+        ClusterMember member = new ClusterMember(config, local);
+        try {
+            local.start(
+                    PeerProtocol.createService(member.controller::handleProbe, member.leaderService::handleRequest));
+        } catch (IOException | RuntimeException error) {
+            member.close();
+            throw error;
+        }
+        member.controller.start();
+        return member;
+    }
+
+    /** Returns the id that distinguishes this start of the node from all others. */
+    public String getIncarnation() {
+        return local.getNode().getIncarnation();
+    }
+
+    /** Returns the latest state applied here. Until the node has caught up after its start, that is the empty state. */
+    public ClusterState getState() {
+        AppliedState applied = local.getAppliedState();
+        return applied.isCaughtUp() ? applied.getState() : ClusterTransitions.INITIAL_STATE;
+    }
+
+    /** Returns a state that includes every record that was committed before this call. It costs one log record. */
+    public CompletableFuture<ClusterState> readState() {
+        return appendAndApply(LivenessPolicy.createNoOperation());
+    }
+
+    /** Returns whether this node has caught up, is registered and {@linkplain #isInContact is in contact}. */
+    public boolean isReady() {
+        return isInContact() && AppliedState.isRegistered(getState(), local.getNode());
+    }
+
+    /**
+     * Returns whether this node has recently heard a quorum and a leader. If not, its jobs have probably moved without
+     * its knowledge, and it should close their sessions. It stays true through an ordinary election.
+     */
+    public boolean isInContact() {
+        return !closed && controller.isInContact();
+    }
+
+    public ClusterStatus getStatus() {
+        PeerStatus status = local.readLatestStatus();
+        ClusterState state = getState();
+        List<ClusterStatus.Member> members = new ArrayList<>();
+        new TreeMap<>(status.getMembership().getAddressesMap()).forEach((id, address) -> {
+            MemberRole role =
+                    status.getMembership().getVotersList().contains(id) ? MemberRole.VOTER : MemberRole.LISTENER;
+            members.add(new ClusterStatus.Member(id, address, role, state.containsNodes(id)));
+        });
+        return new ClusterStatus(
+                status.getId(),
+                status.getLeaderId(),
+                status.getAppliedIndex(),
+                isReady() ? "" : controller.getBlockedBy(),
+                members);
+    }
+
+    /** Returns a future whose value is the error that has stopped this member for good, such as an unreadable log. */
+    public CompletableFuture<IOException> getFailure() {
+        return local.getFailure().copy();
+    }
+
+    /** {@inheritDoc} Unless one fails, the records of one member are first applied in the order of the calls. */
+    @Override
+    public CompletableFuture<ApplyResult> append(LogRecord record) {
+        return trackFuture(appender.append(record)).thenApply(BatchAppender.Appended::result);
+    }
+
+    /** Adds a running node to the group once it has caught up, or changes the role of a member. */
+    public CompletableFuture<Void> addMember(String nodeId, String raftAddress, MemberRole role) {
+        AddMember member = AddMember.newBuilder()
+                .setId(nodeId)
+                .setAddress(raftAddress)
+                .setVoter(role == MemberRole.VOTER)
+                .build();
+        return callLeader(LeaderRequest.newBuilder().setAddMember(member), MEMBERSHIP_CHANGE_TIMEOUT);
+    }
+
+    /** Removes a voter or listener, running or not. Its jobs move as they do after a failure. */
+    public CompletableFuture<Void> removeMember(String nodeId) {
+        // The leader cannot make this check, because it may receive the request twice.
+        return readState()
+                .thenCompose(state -> local.getRatis().getMembership().containsAddresses(nodeId)
+                        ? callLeader(LeaderRequest.newBuilder().setRemoveMember(nodeId), MEMBERSHIP_CHANGE_TIMEOUT)
+                        : CompletableFuture.failedFuture(
+                                new RequestRefusedException("no member has the id '" + nodeId + "'")));
+    }
+
+    /** Makes the voter {@code nodeId} the leader. */
+    public CompletableFuture<Void> transferLeadership(String nodeId) {
+        return callLeader(LeaderRequest.newBuilder().setTransferLeadership(nodeId), timeouts.getAppendTimeout());
+    }
+
+    /** Prepares a graceful stop: moves this node's jobs and the leadership to other nodes, if any can take them. */
+    public CompletableFuture<Void> drain() {
+        controller.markDraining();
+        if (!isReady()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        String nodeId = local.getNode().getId();
+        LogRecord record = ClusterTransitions.newRecord()
+                .setDrainNode(DrainNode.newBuilder().setNodeId(nodeId).setDraining(true))
+                .build();
+        return appendAndApply(record)
+                .thenCompose(state -> findSuccessor(state)
+                        .map(this::transferLeadership)
+                        .orElseGet(() -> CompletableFuture.completedFuture(null)));
+    }
+
+    /** Stops the member and fails its pending futures. */
+    @Override
+    public void close() {
+        closed = true;
+        try {
+            local.close();
+        } catch (IOException error) {
+            throw new UncheckedIOException(
+                    "cannot close the Raft server of node " + local.getNode().getId(), error);
+        } finally {
+            loop.close();
+            blockingLoop.close();
+            connections.close();
+            pendingFutures.forEach(ClusterMember::failAsClosed);
+        }
+    }
+
+    private Optional<String> findSuccessor(ClusterState state) {
+        PeerStatus status = local.readLatestStatus();
+        return status.getMembership().getVotersList().stream()
+                .filter(id -> status.getLeaderId().equals(status.getId()) && !id.equals(status.getId()))
+                .filter(id ->
+                        state.containsNodes(id) && !state.getNodesOrThrow(id).getDraining())
+                .min(Comparator.naturalOrder());
+    }
+
+    private CompletableFuture<ClusterState> appendAndApply(LogRecord record) {
+        return trackFuture(appender.append(record))
+                .thenCompose(appended ->
+                        local.getAppliedState().waitForIndex(appended.logIndex(), timeouts.getAppendTimeout()));
+    }
+
+    private CompletableFuture<Void> callLeader(LeaderRequest.Builder request, Duration timeout) {
+        return trackFuture(CompletableFuture.completedFuture(request.build())
+                .thenComposeAsync(built -> leaderClient.call(built, timeout), loop)
+                .thenAccept(reply -> {}));
+    }
+
+    /** A closed loop drops its tasks, so the futures that depend on it have to be failed from outside. */
+    @SuppressWarnings("CollectionUndefinedEquality") // Futures are compared by identity.
+    private <T> CompletableFuture<T> trackFuture(CompletableFuture<T> future) {
+        pendingFutures.add(future);
+        if (closed) {
+            failAsClosed(future);
+        }
+        return future.whenComplete((value, error) -> pendingFutures.remove(future));
+    }
+
+    private static void failAsClosed(CompletableFuture<?> future) {
+        future.completeExceptionally(new IOException("the cluster member is closed"));
+    }
+
+    private final class LeaderTransport implements LeaderClient.Transport {
+        @Override
+        public String getLeaderId() {
+            return local.getRatis().getLeaderId();
+        }
+
+        @Override
+        public CompletableFuture<LeaderReply> send(String leaderId, LeaderRequest request, Duration timeout) {
+            return leaderId.equals(local.getNode().getId())
+                    ? leaderService.handleRequest(request)
+                    : connections.callLeader(leaderId, request, timeout);
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package io.epochsink.coordinator.raft;
+
+import java.util.List;
+
+/**
+ * One node's view of the Raft group.
+ *
+ * @param leaderId empty if this node knows no leader
+ * @param blockedBy why this node is not serving, or empty if it is
+ * @param members the voters and listeners, ordered by id
+ */
+public record ClusterStatus(String nodeId, String leaderId, long appliedIndex, String blockedBy, List<Member> members) {
+
+    public ClusterStatus {
+        members = List.copyOf(members);
+    }
+
+    public boolean isLeader() {
+        return leaderId.equals(nodeId);
+    }
+
+    /**
+     * A voter or listener.
+     *
+     * @param live whether it is registered in the cluster state, and so may own jobs
+     */
+    public record Member(String id, String raftAddress, MemberRole role, boolean live) {}
+}

@@ -1,0 +1,161 @@
+package io.epochsink.coordinator.raft;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Throwables;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.epochsink.protocol.v1.cluster.AddMember;
+import io.epochsink.protocol.v1.cluster.LeaderReply;
+import io.epochsink.protocol.v1.cluster.LeaderRequest;
+import io.epochsink.protocol.v1.cluster.LogBatch;
+import io.epochsink.protocol.v1.cluster.Membership;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.apache.ratis.protocol.RaftClientReply;
+
+/** Carries out requests on the leader. On any other node they fail, and the sender retries. */
+final class LeaderService {
+    private final LocalMember local;
+    private final PeerConnections connections;
+    private final ClusterTimeouts timeouts;
+
+    LeaderService(LocalMember local, PeerConnections connections, ClusterTimeouts timeouts) {
+        this.local = local;
+        this.connections = connections;
+        this.timeouts = timeouts;
+    }
+
+    CompletableFuture<LeaderReply> handleRequest(LeaderRequest request) {
+        try {
+            RatisMember ratis = local.getRatis();
+            if (!ratis.getLeaderId().equals(local.getNode().getId())) {
+                throw new IOException("node " + local.getNode().getId() + " is not the leader");
+            }
+            return switch (request.getActionCase()) {
+                case APPEND -> append(ratis, request.getAppend());
+                case ADD_MEMBER -> addMember(ratis, request.getAddMember());
+                case REMOVE_MEMBER -> removeMember(ratis, request.getRemoveMember());
+                case TRANSFER_LEADERSHIP -> transferLeadership(ratis, request.getTransferLeadership());
+                case ACTION_NOT_SET -> refuseRequest("the leader's release does not know this request");
+            };
+        } catch (IllegalArgumentException error) {
+            return refuseRequest(String.valueOf(error.getMessage()));
+        } catch (IOException | RuntimeException error) {
+            return CompletableFuture.failedFuture(error);
+        }
+    }
+
+    private static CompletableFuture<LeaderReply> append(RatisMember ratis, LogBatch batch) throws IOException {
+        try {
+            StoredFormats.checkBatch(batch);
+        } catch (IOException error) {
+            return refuseRequest("the leader cannot apply the request: " + error.getMessage());
+        }
+        return ratis.append(batch).thenApply(LeaderService::toLeaderReply);
+    }
+
+    private CompletableFuture<LeaderReply> addMember(RatisMember ratis, AddMember member) {
+        ClusterConfig.checkNodeId(member.getId());
+        Membership current = ratis.getMembership();
+        String knownAddress = current.getAddressesOrDefault(member.getId(), member.getAddress());
+        checkArgument(
+                knownAddress.equals(member.getAddress()),
+                "node '%s' is already a member, with the address %s",
+                member.getId(),
+                knownAddress);
+        Membership.Builder next = omitMember(current, member.getId()).putAddresses(member.getId(), member.getAddress());
+        if (member.getVoter()) {
+            next.addVoters(member.getId());
+        }
+        return changeMembership(ratis, current, next.build(), Set.of(member.getId()));
+    }
+
+    private CompletableFuture<LeaderReply> removeMember(RatisMember ratis, String nodeId) {
+        Membership current = ratis.getMembership();
+        return changeMembership(ratis, current, omitMember(current, nodeId).build(), Set.of());
+    }
+
+    private CompletableFuture<LeaderReply> transferLeadership(RatisMember ratis, String nodeId) throws IOException {
+        checkArgument(ratis.getMembership().getVotersList().contains(nodeId), "no voter has the id '%s'", nodeId);
+        // The leader takes no records during an attempt, so a failed one is not repeated.
+        return ratis.transferLeadership(nodeId, timeouts.nodeTimeout())
+                .thenCompose(reply -> reply.getTransferLeadershipException() == null
+                        ? CompletableFuture.completedFuture(toLeaderReply(reply))
+                        : refuseRequest("node '" + nodeId + "' did not take over: "
+                                + reply.getException().getMessage()));
+    }
+
+    /**
+     * Probes the nodes first. A change whose new voters have no reachable majority would stop the cluster, and Ratis
+     * would remember a mistyped address until it restarts.
+     */
+    private CompletableFuture<LeaderReply> changeMembership(
+            RatisMember ratis, Membership current, Membership next, Set<String> requiredIds) {
+        checkArgument(next.getVotersCount() > 0, "the cluster needs at least one voter");
+        Map<String, CompletableFuture<String>> probes = new TreeMap<>();
+        next.getAddressesMap().forEach((id, address) -> probes.put(id, findProbeFailure(id, address)));
+        return CompletableFuture.allOf(probes.values().toArray(CompletableFuture<?>[]::new))
+                .thenCompose(done -> {
+                    Map<String, String> failures = new TreeMap<>();
+                    probes.forEach((id, probe) -> failures.put(id, probe.join()));
+                    failures.values().removeIf(String::isEmpty);
+                    if (requiredIds.stream().anyMatch(failures::containsKey)) {
+                        return refuseRequest("start the node before adding it: " + failures.values());
+                    }
+                    if (!Quorums.isMajority(next.getVotersList(), id -> !failures.containsKey(id))) {
+                        return refuseRequest(
+                                "the change would leave no reachable majority of voters: " + failures.values());
+                    }
+                    try {
+                        return ratis.changeMembership(current, next).thenApply(LeaderService::toLeaderReply);
+                    } catch (IOException error) {
+                        return CompletableFuture.failedFuture(error);
+                    }
+                });
+    }
+
+    /** The future's value is empty if the node answers. */
+    private CompletableFuture<String> findProbeFailure(String nodeId, String advertisedAddress) {
+        if (nodeId.equals(local.getNode().getId())) {
+            return CompletableFuture.completedFuture("");
+        }
+        String address = connections.getEffectiveAddress(nodeId, advertisedAddress);
+        return connections
+                .probeAddress(address, local.readStatus(), timeouts.getLeaderlessTimeout())
+                .thenApply(reply -> local.findMismatch(nodeId, reply).orElse(""))
+                .exceptionally(error -> "node '%s' does not answer at %s (%s)"
+                        .formatted(
+                                nodeId, address, Throwables.getRootCause(error).getMessage()));
+    }
+
+    private static Membership.Builder omitMember(Membership membership, String nodeId) {
+        return Membership.newBuilder()
+                .addAllVoters(membership.getVotersList().stream()
+                        .filter(id -> !id.equals(nodeId))
+                        .toList())
+                .putAllAddresses(membership.getAddressesMap())
+                .removeAddresses(nodeId);
+    }
+
+    private static LeaderReply toLeaderReply(RaftClientReply reply) {
+        if (!reply.isSuccess()) {
+            throw new CompletionException(reply.getException());
+        }
+        try {
+            return reply.getMessage() == null
+                    ? LeaderReply.getDefaultInstance()
+                    : LeaderReply.parseFrom(reply.getMessage().getContent().asReadOnlyByteBuffer());
+        } catch (InvalidProtocolBufferException error) {
+            throw new CompletionException(error);
+        }
+    }
+
+    private static CompletableFuture<LeaderReply> refuseRequest(String reason) {
+        return CompletableFuture.completedFuture(
+                LeaderReply.newBuilder().setRefusal(reason).build());
+    }
+}

@@ -1,0 +1,108 @@
+package io.epochsink.coordinator.raft;
+
+import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.ExpireNode;
+import io.epochsink.protocol.v1.LogRecord;
+import io.epochsink.protocol.v1.NoOperation;
+import io.epochsink.protocol.v1.NodeState;
+import io.epochsink.protocol.v1.Rebalance;
+import io.epochsink.protocol.v1.RegisterNode;
+import io.epochsink.protocol.v1.cluster.PeerStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides who may lead, and which records keep the set of live nodes right and their load balanced. */
+final class LivenessPolicy {
+    private static final Logger LOG = LoggerFactory.getLogger(LivenessPolicy.class);
+
+    /** Ratis repairs a follower whose log has gone backwards only when there is a new entry. */
+    static final Duration NO_OPERATION_INTERVAL = Duration.ofMillis(500);
+
+    /** Each move costs one job an alignment, so moves are spread out. */
+    static final Duration REBALANCE_INTERVAL = Duration.ofMillis(500);
+
+    private final ClusterTimeouts timeouts;
+    private final FailureDetector detector;
+    private Map<String, NodeState> nodes = Map.of();
+    private Duration nextRebalanceTime = Duration.ZERO;
+    private Duration nextNoOperationTime = Duration.ZERO;
+
+    LivenessPolicy(ClusterTimeouts timeouts, FailureDetector detector) {
+        this.timeouts = timeouts;
+        this.detector = detector;
+    }
+
+    /** Returns the registration that {@code node} has to append, at its start or after it was expired. */
+    Optional<LogRecord> decideRegistration(NodeState node, ClusterState state, String proposedClusterUuid) {
+        if (AppliedState.isRegistered(state, node) || !detector.isInContact()) {
+            return Optional.empty();
+        }
+        return Optional.of(ClusterTransitions.newRecord()
+                .setRegisterNode(RegisterNode.newBuilder().setNode(node).setProposedClusterUuid(proposedClusterUuid))
+                .build());
+    }
+
+    /** Ratis closes a candidate that is not a voter, and would elect one that peers cannot connect to. */
+    boolean isEligibleAsLeader(PeerStatus local) {
+        return Quorums.getAllVoters(local.getMembership()).contains(local.getId()) && !detector.isCutOff();
+    }
+
+    /**
+     * Returns a term above the local one if this node is a leader that has to step down, although Ratis would keep it.
+     * One that is cut off can still replicate if only new connections to it fail, but receives no records. And Ratis
+     * ignores the higher term of a member that this leader added as a listener, which then never follows it.
+     */
+    long decideRequiredTerm(PeerStatus local) {
+        if (!local.getLeaderId().equals(local.getId())) {
+            return local.getTerm();
+        }
+        return Math.max(local.getTerm() + (detector.isCutOff() ? 1 : 0), detector.getHighestPeerTerm());
+    }
+
+    /** Returns the records that the leader has to append now. */
+    List<LogRecord> decideLeaderRecords(ClusterState state) {
+        Duration now = detector.getRunningTime();
+        List<LogRecord> records = new ArrayList<>();
+        for (NodeState node : new TreeMap<>(state.getNodesMap()).values()) {
+            detector.findFailure(node).ifPresent(reason -> {
+                LOG.warn("Expiring node {}: {}", node.getId(), reason);
+                records.add(createExpiry(node));
+            });
+        }
+        if (!nodes.equals(state.getNodesMap()) || !nodes.keySet().stream().allMatch(detector::isReachable)) {
+            nodes = state.getNodesMap();
+            nextRebalanceTime = now.plus(timeouts.rebalanceDelay());
+        } else if (records.isEmpty() && now.compareTo(nextRebalanceTime) >= 0) {
+            nextRebalanceTime = now.plus(REBALANCE_INTERVAL);
+            if (ClusterTransitions.isRebalanceUseful(state)) {
+                records.add(ClusterTransitions.newRecord()
+                        .setRebalance(Rebalance.getDefaultInstance())
+                        .build());
+            }
+        }
+        if (now.compareTo(nextNoOperationTime) >= 0) {
+            nextNoOperationTime = now.plus(NO_OPERATION_INTERVAL);
+            records.add(createNoOperation());
+        }
+        return records;
+    }
+
+    static LogRecord createNoOperation() {
+        return ClusterTransitions.newRecord()
+                .setNoOperation(NoOperation.getDefaultInstance())
+                .build();
+    }
+
+    private static LogRecord createExpiry(NodeState node) {
+        return ClusterTransitions.newRecord()
+                .setExpireNode(ExpireNode.newBuilder().setNodeId(node.getId()).setIncarnation(node.getIncarnation()))
+                .build();
+    }
+}

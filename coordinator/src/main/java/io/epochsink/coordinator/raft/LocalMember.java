@@ -1,0 +1,155 @@
+package io.epochsink.coordinator.raft;
+
+import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.NodeState;
+import io.epochsink.protocol.v1.cluster.PeerStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This process's Raft member: its identity, its applied state, and the Ratis server behind the vote gate. The getters
+ * are thread-safe.
+ */
+final class LocalMember implements AutoCloseable {
+    private final ClusterConfig config;
+    private final NodeState node;
+    private final VoteGate gate;
+    private final AppliedState appliedState;
+    private final RaftProperties properties;
+    private final CompletableFuture<IOException> failure = new CompletableFuture<>();
+    /** The nodes whose latest probe came from this cluster. */
+    private final Set<String> verifiedIds = ConcurrentHashMap.newKeySet();
+
+    private volatile @Nullable RatisMember ratis;
+    private volatile PeerStatus lastStatus = PeerStatus.getDefaultInstance();
+    private Parameters parameters = new Parameters();
+    private boolean closed;
+
+    LocalMember(ClusterConfig config, VoteGate gate, int snapshotInterval, Consumer<ClusterState> listener) {
+        this.config = config;
+        this.gate = gate;
+        node = NodeState.newBuilder()
+                .setId(config.nodeId())
+                .setIncarnation(UUID.randomUUID().toString())
+                .setAddress(config.serviceAddress())
+                .build();
+        appliedState = new AppliedState(node, listener);
+        properties = RatisSettings.createProperties(config, snapshotInterval);
+    }
+
+    synchronized void start(ServerServiceDefinition peerService) throws IOException {
+        Files.createDirectories(config.getRaftDirectory());
+        parameters = RatisSettings.createParameters(
+                config.security(), new VoteGateInterceptor(gate, verifiedIds::contains), peerService);
+        startRatis();
+    }
+
+    NodeState getNode() {
+        return node;
+    }
+
+    VoteGate getGate() {
+        return gate;
+    }
+
+    AppliedState getAppliedState() {
+        return appliedState;
+    }
+
+    CompletableFuture<IOException> getFailure() {
+        return failure;
+    }
+
+    RatisMember getRatis() {
+        RatisMember current = ratis;
+        if (current == null) {
+            throw new IllegalStateException("node " + node.getId() + " is starting");
+        }
+        return current;
+    }
+
+    PeerStatus readStatus() {
+        // This is read first: a status must not combine an open gate with a log from before it opened.
+        boolean gateOpen = gate.isOpen();
+        PeerStatus status = getRatis()
+                .readStatus()
+                .setIncarnation(node.getIncarnation())
+                .setClusterUuid(appliedState.getState().getClusterUuid())
+                .setGateOpen(gateOpen)
+                .build();
+        lastStatus = status;
+        return status;
+    }
+
+    /** Like {@link #readStatus}, but while the Ratis server is closed it returns the last status, with no leader. */
+    PeerStatus readLatestStatus() {
+        try {
+            return readStatus();
+        } catch (IllegalStateException closedLog) {
+            return lastStatus.toBuilder().setId(node.getId()).clearLeaderId().build();
+        }
+    }
+
+    /** Returns whether {@code sender} is of this cluster. Only then are its Raft messages accepted. */
+    boolean verifySender(PeerStatus sender) {
+        if (findMismatch(sender.getId(), sender).isPresent()) {
+            verifiedIds.remove(sender.getId());
+            return false;
+        }
+        verifiedIds.add(sender.getId());
+        return true;
+    }
+
+    /** Returns why {@code status} is not that of the node {@code expectedId} of this cluster, if it is not. */
+    Optional<String> findMismatch(String expectedId, PeerStatus status) {
+        String clusterUuid = appliedState.getState().getClusterUuid();
+        if (!status.getId().equals(expectedId)) {
+            return Optional.of("node '%s' answers at the address of node '%s'".formatted(status.getId(), expectedId));
+        }
+        if (!clusterUuid.isEmpty()
+                && !status.getClusterUuid().isEmpty()
+                && !clusterUuid.equals(status.getClusterUuid())) {
+            return Optional.of("node '%s' belongs to cluster %s, not to %s"
+                    .formatted(expectedId, status.getClusterUuid(), clusterUuid));
+        }
+        return Optional.empty();
+    }
+
+    /** Returns whether the member has been closed or has failed for good. */
+    synchronized boolean isStopped() {
+        return closed || failure.isDone();
+    }
+
+    /** Replaces the Ratis server with one that is behind a closed gate. */
+    synchronized void restartRatis() throws IOException {
+        if (!isStopped()) {
+            gate.reset();
+            getRatis().close();
+            startRatis();
+        }
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        closed = true;
+        RatisMember current = ratis;
+        if (current != null) {
+            current.close();
+        }
+    }
+
+    private void startRatis() throws IOException {
+        ratis = RatisMember.start(
+                config, properties, parameters, new ClusterStateMachine(appliedState, failure::complete));
+    }
+}

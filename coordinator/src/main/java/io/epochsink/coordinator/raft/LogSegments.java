@@ -1,0 +1,63 @@
+package io.epochsink.coordinator.raft;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Works around two faults of Ratis 3.3 when a snapshot overtakes the log; see {@code journal/raft-member.md}. */
+final class LogSegments {
+    private static final Logger LOG = LoggerFactory.getLogger(LogSegments.class);
+    private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(10);
+
+    private LogSegments() {}
+
+    /**
+     * Deletes the segments that end before the snapshot, while the log is closed. Ratis would keep an open one, as a crash
+     * during the installation of a snapshot leaves it, and then reject every new entry for the gap after it. It also
+     * accepts a purged log whose snapshot is missing, and then never applies an entry.
+     */
+    static void deleteSegmentsBefore(RaftStorage storage, long snapshotIndex) throws IOException {
+        for (LogSegmentPath segment : LogSegmentPath.getLogSegmentPaths(storage)) {
+            LongSummaryStatistics indexes = new LongSummaryStatistics();
+            LogSegment.readSegmentFile(
+                    segment.getPath().toFile(),
+                    segment.getStartEnd(),
+                    RaftServerConfigKeys.Log.Appender.BUFFER_BYTE_LIMIT_DEFAULT,
+                    storage.getLogCorruptionPolicy(),
+                    null,
+                    entry -> indexes.accept(entry.getIndex()));
+            if (indexes.getCount() > 0 && indexes.getMin() > snapshotIndex + 1) {
+                throw new IOException(
+                        "the entries from index %d to the start of %s are in no snapshot and no readable segment"
+                                .formatted(snapshotIndex + 1, segment.getPath()));
+            }
+            if (indexes.getMax() >= snapshotIndex) {
+                return;
+            }
+            LOG.debug("Deleting {}, which ends before the snapshot at index {}", segment.getPath(), snapshotIndex);
+            Files.delete(segment.getPath());
+        }
+    }
+
+    /**
+     * Waits until the log has no queued write. Ratis drops the queue when it installs a snapshot, after which its files do
+     * not match its cache and the dropped appends are never answered.
+     */
+    static void waitUntilFlushed(RaftLog log) {
+        long startNanos = System.nanoTime();
+        while (log.getFlushIndex() < log.getNextIndex() - 1
+                && System.nanoTime() - startNanos < FLUSH_TIMEOUT.toNanos()) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+        }
+    }
+}

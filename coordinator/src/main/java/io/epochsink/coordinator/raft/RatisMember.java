@@ -1,0 +1,279 @@
+package io.epochsink.coordinator.raft;
+
+import com.google.common.base.Throwables;
+import com.google.protobuf.MessageLite;
+import io.epochsink.protocol.v1.cluster.LogBatch;
+import io.epochsink.protocol.v1.cluster.LogPosition;
+import io.epochsink.protocol.v1.cluster.Membership;
+import io.epochsink.protocol.v1.cluster.PeerStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.LeaderElectionManagementRequest;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpcWithProxy;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.ExitUtils;
+import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
+
+/** One run of the Ratis server, and every call into it. It starts with elections paused. */
+final class RatisMember implements AutoCloseable {
+    /** The same in every cluster, so that a node with an empty disk knows it. Probes compare the cluster UUID. */
+    private static final RaftGroupId GROUP_ID =
+            RaftGroupId.valueOf(UUID.fromString("65706f63-6873-696e-6b00-000000000001"));
+
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final ClientId clientId = ClientId.randomId();
+    private final AtomicLong callIds = new AtomicLong();
+    private boolean electionsEnabled = true;
+    private boolean electionTimerStale;
+
+    private RatisMember(RaftServer server) throws IOException {
+        this.server = server;
+        division = server.getDivision(GROUP_ID);
+    }
+
+    /**
+     * Starts the server. Ratis uses {@code config.peers()} as the configuration only while its log has none, but
+     * connects to a peer at the first address that it learns, which is the one given here.
+     */
+    static RatisMember start(
+            ClusterConfig config, RaftProperties properties, Parameters parameters, ClusterStateMachine stateMachine)
+            throws IOException {
+        // A failed bind would otherwise exit the JVM. The first call also replaces the process's exception handler.
+        Thread.UncaughtExceptionHandler handler = Thread.getDefaultUncaughtExceptionHandler();
+        ExitUtils.disableSystemExit();
+        Thread.setDefaultUncaughtExceptionHandler(handler);
+        RaftServer server = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(config.nodeId()))
+                .setGroup(RaftGroup.valueOf(GROUP_ID, toPeers(config.peers(), RaftPeerRole.FOLLOWER)))
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setProperties(properties)
+                .setParameters(parameters)
+                .setStateMachine(stateMachine)
+                .build();
+        try {
+            server.start();
+            RatisMember member = new RatisMember(server);
+            member.setElectionsEnabled(false);
+            if (!member.division.getInfo().isFollower()
+                    && !member.division.getInfo().isListener()) {
+                throw new IOException("an election started before the vote gate could pause it");
+            }
+            return member;
+        } catch (IOException | RuntimeException error) {
+            server.close();
+            throw new IOException(
+                    "cannot start the Raft member on %s with the directory %s: %s"
+                            .formatted(config.raftListenAddress(), config.getRaftDirectory(), describeFailure(error)),
+                    error);
+        }
+    }
+
+    boolean isRunning() {
+        return division.getInfo().isAlive() && !server.getLifeCycleState().isClosingOrClosed();
+    }
+
+    /** Returns the leader's id, or an empty string if none is known. */
+    String getLeaderId() {
+        RaftPeerId leaderId = division.getInfo().getLeaderId();
+        return leaderId == null ? "" : leaderId.toString();
+    }
+
+    /** Returns a status with the fields that Ratis knows. */
+    PeerStatus.Builder readStatus() {
+        // Elections and appends hold this lock, so the term, the leader and the log are consistent.
+        synchronized (division) {
+            TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
+            SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+            if (snapshot != null && (lastEntry == null || lastEntry.getIndex() < snapshot.getIndex())) {
+                lastEntry = snapshot.getTermIndex();
+            }
+            return PeerStatus.newBuilder()
+                    .setId(server.getId().toString())
+                    .setTerm(division.getInfo().getCurrentTerm())
+                    .setLastEntry(toPosition(lastEntry))
+                    .setAppliedIndex(division.getInfo().getLastAppliedIndex())
+                    .setLeaderId(getLeaderId())
+                    .setMembership(getMembership());
+        }
+    }
+
+    Membership getMembership() {
+        RaftConfiguration configuration = division.getRaftConf();
+        Membership.Builder membership = Membership.newBuilder();
+        configuration
+                .getCurrentPeers()
+                .forEach(peer -> membership.addVoters(peer.getId().toString()));
+        configuration
+                .getPreviousPeers()
+                .forEach(peer -> membership.addPreviousVoters(peer.getId().toString()));
+        for (RaftPeerRole role : List.of(RaftPeerRole.FOLLOWER, RaftPeerRole.LISTENER)) {
+            configuration
+                    .getAllPeers(role)
+                    .forEach(peer -> membership.putAddresses(peer.getId().toString(), peer.getAddress()));
+        }
+        return membership.build();
+    }
+
+    /** Allows or forbids this node to become a candidate. */
+    synchronized void setElectionsEnabled(boolean enabled) throws IOException {
+        if (enabled == electionsEnabled) {
+            return;
+        }
+        long callId = callIds.incrementAndGet();
+        server.leaderElectionManagement(
+                enabled
+                        ? LeaderElectionManagementRequest.newResume(clientId, server.getId(), GROUP_ID, callId)
+                        : LeaderElectionManagementRequest.newPause(clientId, server.getId(), GROUP_ID, callId));
+        electionsEnabled = enabled;
+        electionTimerStale = enabled;
+    }
+
+    /**
+     * A timer that expires while elections are paused is not set again when they resume, until a leader sends a heartbeat
+     * or the term changes. A new term would depose a leader, so it is used only while {@code isLeaderReported} is false.
+     */
+    synchronized void restoreElectionTimer(boolean isLeaderReported) throws IOException {
+        DivisionInfo info = division.getInfo();
+        if (info.isLeader() || (info.isFollower() && info.getLeaderId() != null)) {
+            electionTimerStale = false;
+        } else if (electionTimerStale && !isLeaderReported) {
+            becomeFollower(info.getCurrentTerm() + 1);
+            electionTimerStale = false;
+        }
+    }
+
+    /**
+     * Raises the stored term to {@code term} and restarts the election timer. Ratis has no call for this, so it is given
+     * a vote request from a voter with an empty log, whose reply goes nowhere.
+     */
+    void becomeFollower(long term) throws IOException {
+        if (division.getInfo().isListener()) {
+            return;
+        }
+        RaftPeerId candidate =
+                division.getRaftConf().getCurrentPeers().iterator().next().getId();
+        server.requestVote(RequestVoteRequestProto.newBuilder()
+                .setServerRequest(RaftRpcRequestProto.newBuilder()
+                        .setRequestorId(candidate.toByteString())
+                        .setReplyId(server.getId().toByteString())
+                        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP_ID)))
+                .setCandidateTerm(term)
+                .setCandidateLastEntry(TermIndexProto.newBuilder().setIndex(-1))
+                .build());
+    }
+
+    /** Replaces the connections to {@code peerId}. It blocks for up to some seconds while the old ones close. */
+    void reconnect(String peerId) {
+        ((RaftServerRpcWithProxy<?, ?>) server.getServerRpc()).getProxies().resetProxy(RaftPeerId.valueOf(peerId));
+    }
+
+    CompletableFuture<RaftClientReply> append(LogBatch batch) throws IOException {
+        return server.submitClientRequestAsync(RaftClientRequest.newBuilder()
+                .setClientId(clientId)
+                .setServerId(server.getId())
+                .setGroupId(GROUP_ID)
+                .setCallId(callIds.incrementAndGet())
+                .setType(RaftClientRequest.writeRequestType())
+                .setMessage(toMessage(batch))
+                .build());
+    }
+
+    /** Changes the configuration to {@code next}, unless it no longer has the members of {@code current}. */
+    CompletableFuture<RaftClientReply> changeMembership(Membership current, Membership next) throws IOException {
+        SetConfigurationRequest.Arguments arguments = SetConfigurationRequest.Arguments.newBuilder()
+                .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+                .setServersInCurrentConf(selectPeers(current, RaftPeerRole.FOLLOWER))
+                .setListenersInCurrentConf(selectPeers(current, RaftPeerRole.LISTENER))
+                .setServersInNewConf(selectPeers(next, RaftPeerRole.FOLLOWER))
+                .setListenersInNewConf(selectPeers(next, RaftPeerRole.LISTENER))
+                .build();
+        return server.setConfigurationAsync(
+                new SetConfigurationRequest(clientId, server.getId(), GROUP_ID, callIds.incrementAndGet(), arguments));
+    }
+
+    CompletableFuture<RaftClientReply> transferLeadership(String newLeaderId, Duration timeout) throws IOException {
+        return server.transferLeadershipAsync(new TransferLeadershipRequest(
+                clientId,
+                server.getId(),
+                GROUP_ID,
+                callIds.incrementAndGet(),
+                RaftPeerId.valueOf(newLeaderId),
+                timeout.toMillis()));
+    }
+
+    @Override
+    public void close() throws IOException {
+        server.close();
+    }
+
+    static Message toMessage(MessageLite message) {
+        return Message.valueOf(UnsafeByteOperations.unsafeWrap(message.toByteArray()));
+    }
+
+    static LogPosition toPosition(@Nullable TermIndex entry) {
+        return entry == null || entry.getTerm() <= 0
+                ? LogPosition.getDefaultInstance()
+                : LogPosition.newBuilder()
+                        .setTerm(entry.getTerm())
+                        .setIndex(entry.getIndex())
+                        .build();
+    }
+
+    private static List<RaftPeer> selectPeers(Membership membership, RaftPeerRole role) {
+        Map<String, String> addresses = new TreeMap<>(membership.getAddressesMap());
+        addresses.keySet().removeIf(id -> membership.getVotersList().contains(id) != (role == RaftPeerRole.FOLLOWER));
+        return toPeers(addresses, role);
+    }
+
+    private static List<RaftPeer> toPeers(Map<String, String> addresses, RaftPeerRole role) {
+        return addresses.entrySet().stream()
+                .map(entry -> RaftPeer.newBuilder()
+                        .setId(entry.getKey())
+                        .setAddress(entry.getValue())
+                        .setStartupRole(role)
+                        .build())
+                .toList();
+    }
+
+    /** Ratis wraps the exception that names the file or the port in several that do not. */
+    private static String describeFailure(Exception error) {
+        List<Throwable> chain = Throwables.getCausalChain(error);
+        Throwable cause =
+                chain.stream().filter(IOException.class::isInstance).findFirst().orElse(error);
+        Throwable root = chain.get(chain.size() - 1);
+        String description = String.valueOf(cause.getMessage());
+        return description.contains(String.valueOf(root.getMessage()))
+                ? description
+                : description + ": " + root.getMessage();
+    }
+}

@@ -1,0 +1,157 @@
+package io.epochsink.coordinator.raft;
+
+import io.epochsink.protocol.v1.cluster.LogPosition;
+import io.epochsink.protocol.v1.cluster.Membership;
+import io.epochsink.protocol.v1.cluster.PeerStatus;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a restarted node from acting on what its disk may have lost: entries that it acknowledged, and votes.
+ *
+ * <p>A node cannot tell that its disk is old, so every start passes three phases:
+ *
+ * <ol>
+ *   <li>It asks the other voters for their term and last entry, and neither votes nor acknowledges.
+ *   <li>The highest of each is its <em>floor</em>. It acknowledges only leaders from the floor's term on, and votes
+ *       only in later terms, for a log that reaches the floor. Refusing all votes would deadlock a whole-cluster
+ *       restart.
+ *   <li>Once its own term and log reach the floor, the gate is open and it may be a candidate.
+ * </ol>
+ *
+ * <p>{@code models/vote_gate.pml} checks these rules. The class is thread-safe.
+ */
+final class VoteGate {
+    static final Comparator<LogPosition> LOG_ORDER =
+            Comparator.comparingLong(LogPosition::getTerm).thenComparingLong(LogPosition::getIndex);
+
+    /** Bounds from above every term and every committed entry of this node's earlier incarnations. */
+    record Floor(long term, LogPosition lastEntry) {}
+
+    private final Map<String, PeerStatus> replies = new TreeMap<>();
+    private boolean bootstrap;
+    private volatile @Nullable Floor floor;
+    private volatile boolean open;
+    private volatile String blockedBy = "starting";
+
+    VoteGate(boolean bootstrap) {
+        this.bootstrap = bootstrap;
+    }
+
+    boolean isOpen() {
+        return open;
+    }
+
+    Optional<Floor> getFloor() {
+        return Optional.ofNullable(floor);
+    }
+
+    /** Returns what a closed gate is waiting for. */
+    String getBlockedBy() {
+        return blockedBy;
+    }
+
+    boolean allowsAppend(long leaderTerm) {
+        Floor current = floor;
+        return current != null && leaderTerm >= current.term();
+    }
+
+    /** A pre-vote binds the voter to nothing, so only the candidate's log matters for it. */
+    boolean allowsVote(boolean preVote, long candidateTerm, LogPosition candidateLastEntry) {
+        Floor current = floor;
+        return current != null
+                && (preVote || candidateTerm > current.term())
+                && LOG_ORDER.compare(candidateLastEntry, current.lastEntry()) >= 0;
+    }
+
+    /** Records the reply to a probe that was sent after every election round of the previous incarnation had ended. */
+    synchronized void recordReply(PeerStatus reply) {
+        if (floor == null) {
+            replies.put(reply.getId(), reply);
+        }
+    }
+
+    /** Discards the reply of a peer that has stopped answering, so that a floor comes from replies of about one time. */
+    synchronized void discardReply(String peerId) {
+        if (floor == null) {
+            replies.remove(peerId);
+        }
+    }
+
+    /** Returns to the first phase, because a storage error may have lost entries while the process ran on. */
+    synchronized void reset() {
+        bootstrap &= !open;
+        open = false;
+        floor = null;
+        replies.clear();
+        blockedBy = "restarting the Raft server";
+    }
+
+    /** Returns the configuration of the most recent log that is known, because that on an old disk may be obsolete. */
+    synchronized Membership getLatestMembership(PeerStatus local) {
+        return findLatest(local).getMembership();
+    }
+
+    /** Moves to the next phase if the replies and the {@code local} status permit it. */
+    synchronized void update(PeerStatus local) {
+        if (floor == null) {
+            findFloor(local);
+        }
+        Floor current = floor;
+        if (open || current == null) {
+            return;
+        }
+        if (current.lastEntry().getTerm() == 0 && local.getLastEntry().getTerm() == 0 && !bootstrap) {
+            blockedBy = "every voter has an empty log; start with --bootstrap to create a cluster";
+        } else if (local.getTerm() < current.term()
+                || LOG_ORDER.compare(local.getLastEntry(), current.lastEntry()) < 0) {
+            blockedBy = getLatestMembership(local).containsAddresses(local.getId())
+                    ? "catching up to Raft log index " + current.lastEntry().getIndex()
+                    : "waiting to be added to the cluster";
+        } else {
+            open = true;
+        }
+    }
+
+    private void findFloor(PeerStatus local) {
+        PeerStatus latest = findLatest(local);
+        long highestTerm =
+                replies.values().stream().mapToLong(PeerStatus::getTerm).reduce(local.getTerm(), Math::max);
+        SortedSet<String> silentVoters = Quorums.getAllVoters(latest.getMembership());
+        silentVoters.remove(local.getId());
+        silentVoters.removeAll(replies.keySet());
+        if (silentVoters.isEmpty() || hasIntactQuorumWithLeader(latest.getMembership(), highestTerm)) {
+            floor = new Floor(highestTerm, latest.getLastEntry());
+        } else {
+            blockedBy = "waiting for the voters " + silentVoters + " to report their Raft logs";
+        }
+    }
+
+    /**
+     * Peers with closed gates do not count, since they may have lost the same entry as this node. The leader is needed
+     * because it still counts this node's earlier acknowledgements, even of entries that no other follower has yet.
+     */
+    private boolean hasIntactQuorumWithLeader(Membership membership, long highestTerm) {
+        return Quorums.isQuorum(
+                        membership,
+                        id -> replies.getOrDefault(id, PeerStatus.getDefaultInstance())
+                                .getGateOpen())
+                && replies.values().stream()
+                        .anyMatch(reply -> reply.getTerm() == highestTerm
+                                && reply.getLeaderId().equals(reply.getId()));
+    }
+
+    private PeerStatus findLatest(PeerStatus local) {
+        PeerStatus latest = local;
+        for (PeerStatus reply : replies.values()) {
+            if (LOG_ORDER.compare(reply.getLastEntry(), latest.getLastEntry()) > 0) {
+                latest = reply;
+            }
+        }
+        return latest;
+    }
+}

@@ -1,0 +1,171 @@
+package io.epochsink.coordinator.table;
+
+import io.epochsink.protocol.v1.AdoptWatermark;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.JobUpdate;
+import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.api.JobPosition;
+import io.epochsink.table.api.TableView;
+import io.epochsink.table.api.Watermark;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a job continue from the table's watermark: at submission, after coordinator state was lost or restored, and
+ * when a prepared epoch must be discarded.
+ *
+ * <p>A request that nobody remembers may still be in flight, even for a job that looks new. So the watermark is read
+ * only after {@code main} has moved, which invalidates every such request.
+ */
+final class Adoption {
+    private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+    private enum Step {
+        VALIDATE_TABLE,
+        /** A deposed committer also finds the table ahead of its state, and must not disturb its successor. */
+        CONFIRM_TERM,
+        LOAD_BASE,
+        MOVE_BRANCH,
+        READ_POSITION,
+        RECORD
+    }
+
+    private final CommitContext context;
+    private final JobState initialJob;
+    private Step step;
+    private boolean callInFlight;
+    private long nextCallNanos;
+    private long baseLoadNumber;
+    private long baseSnapshotId;
+    /** The first load that starts after the base is known. An overlapping one can return an older head. */
+    private long laterLoadNumber;
+
+    private JobUpdate.@Nullable Builder update;
+    private String error = "";
+
+    Adoption(CommitContext context, JobState job) {
+        this.context = context;
+        initialJob = job;
+        step = job.getAdopted() ? Step.CONFIRM_TERM : Step.VALIDATE_TABLE;
+        nextCallNanos = context.loop.getNanoTime();
+    }
+
+    /** Returns whether the adoption is recorded, or its condition can no longer hold. */
+    boolean isFinished(JobState job) {
+        // If the watermark is at the committed epoch, the adoption shows only in the discarded prepared epoch.
+        return job.getAdopted() != initialJob.getAdopted()
+                || !job.getCommitted().equals(initialJob.getCommitted())
+                || (initialJob.getPreparedCount() > 0 && !job.getPreparedList().contains(initialJob.getPrepared(0)));
+    }
+
+    boolean needsFence() {
+        return step == Step.MOVE_BRANCH;
+    }
+
+    String getError() {
+        return error;
+    }
+
+    /** Takes the next step, and returns the update to record once there is one. */
+    Optional<JobUpdate.Builder> advance(JobState job, TableView view) {
+        if (step == Step.VALIDATE_TABLE) {
+            startCall(
+                    () -> context.environment.warehouse().createOrValidateTable(job.getSpec()),
+                    ignored -> step = Step.CONFIRM_TERM);
+        }
+        if (step == Step.CONFIRM_TERM) {
+            startCall(() -> context.environment.log().append(context.createRecord(List.of())), result -> {
+                if (result.getRejection().isEmpty()) {
+                    baseLoadNumber = context.loader.requestLoad();
+                    step = Step.LOAD_BASE;
+                }
+            });
+        }
+        if (step == Step.LOAD_BASE && context.loader.hasLoaded(baseLoadNumber)) {
+            baseSnapshotId = view.getHeadSnapshotId();
+            laterLoadNumber = context.loader.requestLoad();
+            step = Step.MOVE_BRANCH;
+        }
+        Optional<Watermark> watermark = view.findWatermark(job.getSpec().getName());
+        boolean branchMoved = context.loader.hasLoaded(laterLoadNumber) && view.getHeadSnapshotId() != baseSnapshotId;
+        if ((step == Step.MOVE_BRANCH || step == Step.READ_POSITION) && branchMoved && watermark.isPresent()) {
+            step = Step.READ_POSITION;
+            startCall(
+                    () -> context.store.readPosition(watermark.get(), job.getCommitted()),
+                    position -> recordPosition(job, view, watermark.get(), position));
+        }
+        if (update != null && update.hasAdoptWatermark()) {
+            update.getAdoptWatermarkBuilder()
+                    .setExpectedRoundNumber(job.getRound().getNumber());
+        }
+        return Optional.ofNullable(update);
+    }
+
+    private void recordPosition(JobState job, TableView view, Watermark watermark, JobPosition position) {
+        int fixedSliceCount = job.getSpec().getFixedSliceCount();
+        int savedSliceCount = position.checkpoint().getEndOffsetsCount();
+        // With more fixed slices keys hash differently, and the new slices would read saved records again from offset
+        // 0.
+        boolean compatible = fixedSliceCount == 0
+                ? position.slices().size() == savedSliceCount
+                : position.slices().isEmpty() && (savedSliceCount == 0 || fixedSliceCount == savedSliceCount);
+        if (!compatible) {
+            throw new InvalidJobException(("Table %s holds epochs of an earlier job with this name, whose %d slices"
+                            + " differ from those of this job's source. Delete the job, and submit it with the earlier source or under another name")
+                    .formatted(context.table, savedSliceCount));
+        }
+        update = JobUpdate.newBuilder()
+                .setAdoptWatermark(AdoptWatermark.newBuilder()
+                        .setExpectedDigest(job.getCommitted().getDigest())
+                        .setJobUuid(watermark.jobUuid())
+                        .setCheckpoint(position.checkpoint())
+                        .addAllSlices(position.slices())
+                        .setLayout(view.getLayout(job.getSpec())));
+        step = Step.RECORD;
+    }
+
+    /** Starts the current step's call, unless it is in flight or failed a moment ago. */
+    private <T> void startCall(Supplier<CompletableFuture<T>> call, Consumer<T> onSuccess) {
+        if (callInFlight || !context.alarm.checkDeadline(nextCallNanos)) {
+            return;
+        }
+        callInFlight = true;
+        Step calledStep = step;
+        context.loop.whenComplete(
+                call.get(),
+                value -> {
+                    error = "";
+                    try {
+                        onSuccess.accept(value);
+                    } catch (InvalidJobException invalid) {
+                        recordError(invalid);
+                    }
+                    finishCall(calledStep);
+                },
+                failure -> {
+                    recordError(failure);
+                    finishCall(calledStep);
+                });
+    }
+
+    private void recordError(Throwable failure) {
+        error = String.valueOf(failure.getMessage());
+        if (failure instanceof InvalidJobException) {
+            update = JobUpdate.newBuilder().setFailJob(error);
+            step = Step.RECORD;
+        }
+    }
+
+    private void finishCall(Step calledStep) {
+        callInFlight = false;
+        if (step == calledStep) {
+            nextCallNanos = context.loop.getNanoTime() + RETRY_DELAY.toNanos();
+        }
+        context.alarm.wakeNow();
+    }
+}

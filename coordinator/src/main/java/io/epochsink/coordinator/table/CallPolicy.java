@@ -1,0 +1,135 @@
+package io.epochsink.coordinator.table;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.EvictingQueue;
+import io.epochsink.runtime.EventLoop;
+import io.epochsink.table.api.CallOutcome;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+
+/**
+ * Learns from a table's commit calls when an extra call is worth making: a hedge, or a read during a call.
+ *
+ * <p>A catalog that serves one call at a time never answers a later call before an earlier one. So a hedge that
+ * overtakes shows that calls overlap, whatever their latencies are, and only that pays for further hedges.
+ */
+final class CallPolicy {
+    private static final int MAX_CALLS_IN_FLIGHT = 4;
+    /** Each further hedge on one base needs this much more credit, so that a wrong guess queues only one call. */
+    private static final int RESERVE_PER_HEDGE = 8;
+    /** Hedging a call that is this fast gains nothing that is noticeable within an epoch. */
+    private static final Duration MIN_HEDGE_DELAY = Duration.ofMillis(100);
+
+    private static final Duration INITIAL_HEDGE_DELAY = Duration.ofMillis(250);
+    private static final double HEDGE_QUANTILE = 0.35;
+    private static final int MIN_SAMPLE_COUNT = 5;
+    private static final int POLLS_PER_HEDGE_DELAY = 4;
+
+    /** A commit call that has been sent. */
+    record Call(long number, long startNanos) {}
+
+    private final EventLoop loop;
+    private final CommitSettings settings;
+    private final Credit hedgeCredit;
+    private final Credit pollCredit;
+    private final Queue<Duration> recentLatencies = EvictingQueue.create(64);
+    private final Map<Long, Call> callsInFlight = new HashMap<>();
+    private Duration hedgeDelay = INITIAL_HEDGE_DELAY;
+    private long callCount;
+
+    CallPolicy(EventLoop loop, CommitSettings settings) {
+        this.loop = loop;
+        this.settings = settings;
+        // Where calls overlap, about 40% of hedges overtake, which earns 2.4 units for each one spent.
+        hedgeCredit = new Credit(loop, () -> hedgeDelay, /* initialBalance= */ 8, /* reward= */ 6, /* limit= */ 32);
+        pollCredit = new Credit(loop, () -> hedgeDelay, /* initialBalance= */ 64, /* reward= */ 32, /* limit= */ 256);
+    }
+
+    long getCallCount() {
+        return callCount;
+    }
+
+    int getCallsInFlight() {
+        return callsInFlight.size();
+    }
+
+    /** Returns how long after the last of {@code racingCallCount} calls another is sent; empty if none is. */
+    Optional<Duration> findHedgeDelay(int racingCallCount) {
+        boolean allowed = switch (settings.hedging()) {
+            case OFF -> false;
+            case ALWAYS -> true;
+            case ADAPTIVE -> hedgeCredit.isAvailable((racingCallCount - 1) * RESERVE_PER_HEDGE);
+        };
+        return allowed && racingCallCount < MAX_CALLS_IN_FLIGHT ? Optional.of(hedgeDelay) : Optional.empty();
+    }
+
+    /** Returns the interval of reads while a call is in flight; empty if the table is read only after replies. */
+    Optional<Duration> findPollInterval() {
+        return settings.pollDuringCalls() && pollCredit.isAvailable(0)
+                ? Optional.of(hedgeDelay.dividedBy(POLLS_PER_HEDGE_DELAY))
+                : Optional.empty();
+    }
+
+    /**
+     * Returns the call that the first call on a new base should wait for. In a catalog that serializes calls, a queued
+     * request gains no time, lacks the epochs that become ready meanwhile, and shuts out other clients.
+     */
+    Optional<Call> findBlockingCall() {
+        return settings.hedging() == HedgingMode.ADAPTIVE && hedgeCredit.isExhausted()
+                ? Optional.ofNullable(callsInFlight.get(callCount))
+                : Optional.empty();
+    }
+
+    Call startCall(boolean hedge) {
+        if (hedge) {
+            hedgeCredit.spend();
+        }
+        Call call = new Call(++callCount, loop.getNanoTime());
+        callsInFlight.put(call.number(), call);
+        return call;
+    }
+
+    void endCall(Call call, CallOutcome outcome) {
+        callsInFlight.remove(call.number());
+        if (outcome instanceof CallOutcome.Throttled) {
+            hedgeCredit.forfeit();
+            pollCredit.forfeit();
+        } else if (!(outcome instanceof CallOutcome.Failed)) {
+            // Only against the preceding call: one call that was lost must not make every later one an overtaker.
+            if (callsInFlight.containsKey(call.number() - 1)) {
+                hedgeCredit.earn();
+            }
+            recordLatency(loop.getElapsed(call.startNanos()));
+        }
+    }
+
+    void recordPoll() {
+        pollCredit.spend();
+    }
+
+    /** A read showed a commit at least one poll interval before any reply did. */
+    void recordEarlySettlement(Duration lead) {
+        if (lead.compareTo(hedgeDelay.dividedBy(POLLS_PER_HEDGE_DELAY)) >= 0) {
+            pollCredit.earn();
+        }
+    }
+
+    String describe() {
+        boolean hedging = settings.hedging() == HedgingMode.ALWAYS
+                || (settings.hedging() == HedgingMode.ADAPTIVE && !hedgeCredit.isExhausted());
+        return (hedging ? "hedging after " + hedgeDelay.toMillis() + " ms" : "one call at a time")
+                + (settings.pollDuringCalls() && !pollCredit.isExhausted() ? ", polling during calls" : "");
+    }
+
+    private void recordLatency(Duration latency) {
+        recentLatencies.add(latency);
+        if (recentLatencies.size() >= MIN_SAMPLE_COUNT) {
+            List<Duration> sorted = recentLatencies.stream().sorted().toList();
+            hedgeDelay = Comparators.max(MIN_HEDGE_DELAY, sorted.get((int) (HEDGE_QUANTILE * sorted.size())));
+        }
+    }
+}

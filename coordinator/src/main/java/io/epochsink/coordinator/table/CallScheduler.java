@@ -1,0 +1,237 @@
+package io.epochsink.coordinator.table;
+
+import com.google.common.collect.Comparators;
+import io.epochsink.protocol.v1.TableStatus;
+import io.epochsink.runtime.ExponentialBackoff;
+import io.epochsink.table.api.BuildResult;
+import io.epochsink.table.api.CallOutcome;
+import io.epochsink.table.api.CommitBatch;
+import io.epochsink.table.api.CommitRequest;
+import io.epochsink.table.api.TableView;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends, hedges and retries a table's commit calls.
+ *
+ * <p>Every request is pinned to a base, so of all requests on one base at most one is applied, however many are sent
+ * and however late they arrive. An attempt therefore needs no outcome: it ends when a view shows another head.
+ */
+final class CallScheduler {
+    private static final Logger LOG = LoggerFactory.getLogger(CallScheduler.class);
+    private static final ExponentialBackoff BACKOFF =
+            new ExponentialBackoff(Duration.ofMillis(50), Duration.ofSeconds(1));
+    private static final Duration MAX_THROTTLE_DELAY = Duration.ofMinutes(1);
+    /** After this long a call may have been lost, and another is sent beside it whatever the policy says. */
+    private static final Duration LOST_CALL_TIMEOUT = Duration.ofSeconds(10);
+    /** An older request is built again, which checks that its files still exist. */
+    private static final Duration MAX_REQUEST_AGE = Duration.ofSeconds(5);
+
+    private static final Duration SLOW_ATTEMPT = Duration.ofSeconds(1);
+
+    private record BuiltRequest(TableView base, CommitBatch batch, CommitRequest request, long builtNanos) {}
+
+    /** The calls on one base. */
+    private static final class Attempt {
+        final long baseSnapshotId;
+        final long startNanos;
+        boolean building;
+        int callsInFlight;
+        int endedCount;
+        long lastCallNanos;
+        long retryNanos;
+        /** The load that shows the result of the last call that ended. */
+        long settlingLoadNumber;
+        /** When a view showed another head. */
+        long settledNanos;
+
+        @Nullable
+        BuiltRequest lastRequest;
+
+        Attempt(long baseSnapshotId, long startNanos) {
+            this.baseSnapshotId = baseSnapshotId;
+            this.startNanos = startNanos;
+            retryNanos = startNanos;
+        }
+    }
+
+    private final CommitContext context;
+    private final CallPolicy policy;
+    private final Consumer<BuildResult> onUnbuilt;
+    private @Nullable Attempt attempt;
+    private long throttledUntilNanos;
+    private String error = "";
+
+    /** {@code onUnbuilt} receives the reason for which a batch gave no request. */
+    CallScheduler(CommitContext context, Consumer<BuildResult> onUnbuilt) {
+        this.context = context;
+        this.onUnbuilt = onUnbuilt;
+        policy = new CallPolicy(context.loop, context.environment.settings());
+        throttledUntilNanos = context.loop.getNanoTime();
+    }
+
+    /** Ends the attempt if {@code view} shows that its base is no longer the head, and polls for that otherwise. */
+    void observeView(TableView view) {
+        Attempt current = attempt;
+        if (current == null) {
+            return;
+        }
+        if (current.baseSnapshotId != view.getHeadSnapshotId()) {
+            current.settledNanos = context.loop.getNanoTime();
+            attempt = null;
+            error = "";
+        } else if (current.callsInFlight > 0) {
+            policy.findPollInterval().ifPresent(interval -> {
+                if (context.alarm.checkTimeout(current.startNanos, interval)
+                        && context.loader.requestPeriodicLoad(interval)) {
+                    policy.recordPoll();
+                }
+            });
+        }
+    }
+
+    /** Returns whether no call on the current head is being built or in flight. */
+    boolean isIdle() {
+        return attempt == null || (!attempt.building && attempt.callsInFlight == 0);
+    }
+
+    /** Sends {@code batch} on {@code view} and returns true, if a call is due. */
+    boolean sendIfDue(TableView view, CommitBatch batch) {
+        if (attempt == null || (isIdle() && attempt.endedCount == 0)) {
+            attempt = new Attempt(view.getHeadSnapshotId(), context.loop.getNanoTime());
+        }
+        Attempt current = attempt;
+        if (!isCallDue(current)) {
+            return false;
+        }
+        BuiltRequest last = current.lastRequest;
+        // A commit to another branch takes the request's sequence number without moving the head.
+        if (last != null
+                && last.base().equals(view)
+                && last.batch().equals(batch)
+                && context.loop.getElapsed(last.builtNanos()).compareTo(MAX_REQUEST_AGE) < 0) {
+            sendRequest(current, last.request());
+        } else {
+            buildRequest(current, view, batch);
+        }
+        return true;
+    }
+
+    void describe(TableStatus.Builder status) {
+        status.setCallsInFlight(policy.getCallsInFlight())
+                .setRequestCount(policy.getCallCount())
+                .setPolicy(policy.describe())
+                .setBlockedBy(error);
+        if (attempt != null && attempt.callsInFlight > 0) {
+            Duration elapsed = context.loop.getElapsed(attempt.startNanos);
+            if (elapsed.compareTo(SLOW_ATTEMPT) >= 0) {
+                status.setBlockedBy("The catalog has not committed to table %s for %d ms%s"
+                        .formatted(context.table, elapsed.toMillis(), error.isEmpty() ? "" : ". " + error));
+            }
+        }
+    }
+
+    /** Prevents a request that is being built from being sent. */
+    void close() {
+        attempt = null;
+    }
+
+    private boolean isCallDue(Attempt current) {
+        return !current.building
+                && context.loader.hasLoaded(current.settlingLoadNumber)
+                && context.alarm.checkDeadline(throttledUntilNanos)
+                && context.alarm.checkDeadline(current.retryNanos)
+                && (current.callsInFlight == 0 ? isCatalogFree() : isHedgeDue(current));
+    }
+
+    private boolean isCatalogFree() {
+        return policy.findBlockingCall()
+                .map(call -> context.alarm.checkTimeout(call.startNanos(), LOST_CALL_TIMEOUT))
+                .orElse(true);
+    }
+
+    private boolean isHedgeDue(Attempt current) {
+        return context.alarm.checkTimeout(
+                current.lastCallNanos,
+                policy.findHedgeDelay(current.callsInFlight).orElse(LOST_CALL_TIMEOUT));
+    }
+
+    private void buildRequest(Attempt current, TableView view, CommitBatch batch) {
+        current.building = true;
+        context.loop.whenComplete(
+                context.store.buildRequest(view, batch),
+                result -> {
+                    current.building = false;
+                    if (!(result instanceof BuildResult.Built built)) {
+                        onUnbuilt.accept(result);
+                    } else if (attempt == current) {
+                        current.lastRequest =
+                                new BuiltRequest(view, batch, built.request(), context.loop.getNanoTime());
+                        sendRequest(current, built.request());
+                    }
+                    context.alarm.wakeNow();
+                },
+                failure -> {
+                    current.building = false;
+                    recordError("Cannot build a commit request: " + failure.getMessage());
+                    retryAfterLoad(current);
+                });
+    }
+
+    private void sendRequest(Attempt current, CommitRequest request) {
+        CallPolicy.Call call = policy.startCall(current.callsInFlight > 0);
+        current.lastCallNanos = call.startNanos();
+        current.callsInFlight++;
+        context.loop.whenComplete(
+                context.store.sendRequest(request),
+                outcome -> endCall(current, call, outcome),
+                failure -> endCall(current, call, new CallOutcome.Failed(failure.toString())));
+        context.alarm.wakeNow();
+    }
+
+    /** No outcome proves anything, so each leads to a load. A retry happens only if that shows the same head. */
+    private void endCall(Attempt current, CallPolicy.Call call, CallOutcome outcome) {
+        current.callsInFlight--;
+        policy.endCall(call, outcome);
+        context.environment
+                .observer()
+                .onCommitCallEnded(context.table, outcome, context.loop.getElapsed(call.startNanos()));
+        if (outcome instanceof CallOutcome.Throttled throttled) {
+            throttledUntilNanos = context.loop.getNanoTime()
+                    + Comparators.min(throttled.retryAfter(), MAX_THROTTLE_DELAY)
+                            .toNanos();
+        }
+        if (attempt != current) {
+            if (current.endedCount++ == 0) {
+                policy.recordEarlySettlement(context.loop.getElapsed(current.settledNanos));
+            }
+            context.alarm.wakeNow();
+            return;
+        }
+        if (outcome instanceof CallOutcome.Throttled) {
+            recordError("The catalog throttles commit calls");
+        } else if (outcome instanceof CallOutcome.Failed failed) {
+            recordError("A commit call failed: " + failed.error());
+        }
+        retryAfterLoad(current);
+    }
+
+    /** A retry is built again, so that the store can leave out what the catalog has refused. */
+    private void retryAfterLoad(Attempt current) {
+        current.lastRequest = null;
+
+        current.retryNanos = context.loop.getNanoTime()
+                + BACKOFF.getDelay(current.endedCount++).toNanos();
+        current.settlingLoadNumber = context.loader.requestLoad();
+    }
+
+    private void recordError(String message) {
+        if (error.isEmpty()) {
+            LOG.warn("Table {}: {}", context.table, message);
+        }
+        error = message;
+    }
+}

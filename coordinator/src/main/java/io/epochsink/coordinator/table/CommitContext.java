@@ -1,0 +1,53 @@
+package io.epochsink.coordinator.table;
+
+import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.protocol.Limits;
+import io.epochsink.protocol.v1.CommitterRecord;
+import io.epochsink.protocol.v1.JobUpdate;
+import io.epochsink.protocol.v1.LogRecord;
+import io.epochsink.runtime.Alarm;
+import io.epochsink.runtime.EventLoop;
+import io.epochsink.table.api.TableStore;
+import java.util.List;
+
+/** What the parts of one table committer share. */
+final class CommitContext {
+    final CommitEnvironment environment;
+    final EventLoop loop;
+    final String table;
+    final long term;
+    final Alarm alarm;
+    final TableStore store;
+    final TableLoader loader;
+
+    CommitContext(CommitEnvironment environment, String table, long term, Runnable advance) {
+        this.environment = environment;
+        this.table = table;
+        this.term = term;
+        loop = environment.loop();
+        alarm = new Alarm(loop, advance);
+        store = environment.warehouse().openTable(table);
+        loader = new TableLoader(table, store, loop, alarm);
+    }
+
+    /** Omits the last updates if they exceed a record, as several adoptions can. The next plan holds them again. */
+    LogRecord createRecord(List<JobUpdate> updates) {
+        return ClusterTransitions.newRecord()
+                .setCommitterRecord(CommitterRecord.newBuilder()
+                        .setTable(table)
+                        .setTerm(term)
+                        .addAllUpdates(limitUpdates(updates)))
+                .build();
+    }
+
+    static List<JobUpdate> limitUpdates(List<JobUpdate> updates) {
+        long sizeBytes = 0;
+        for (int index = 0; index < updates.size(); index++) {
+            sizeBytes += updates.get(index).getSerializedSize();
+            if (index > 0 && sizeBytes > Limits.MAX_SLICE_LIST_BYTES) {
+                return updates.subList(0, index);
+            }
+        }
+        return updates;
+    }
+}

@@ -1,0 +1,61 @@
+package io.epochsink.coordinator.table;
+
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.table.api.TableView;
+import io.epochsink.table.api.Watermark;
+import java.util.List;
+import java.util.Optional;
+
+/** How a job's watermark in the table relates to its replicated state. The table outranks the log. */
+sealed interface Comparison {
+    /** The table is at the committed epoch or at a prepared one, {@code inTable}; {@code remaining} follow it. */
+    record Consistent(Checkpoint inTable, List<PreparedEpoch> remaining) implements Comparison {}
+
+    /** The job is new, or the table has epochs that the log does not know, so the log must adopt the watermark. */
+    record TableAhead() implements Comparison {}
+
+    /** The table lacks a saved epoch, or the view is older than the state. */
+    record TableBehind(String reason) implements Comparison {}
+
+    static Comparison compare(JobState job, TableView view) {
+        String table = job.getSpec().getTable();
+        Checkpoint committed = job.getCommitted();
+        Optional<Watermark> found = view.findWatermark(job.getSpec().getName());
+        if (found.isPresent() && found.get().isRolledBack()) {
+            return new TableBehind("Table %s was rolled back: its main branch lacks epochs %d to %d of the job"
+                    .formatted(
+                            table,
+                            found.get().lastEpochOnMain() + 1,
+                            found.get().epoch()));
+        }
+        if (!job.getAdopted()) {
+            return new TableAhead();
+        }
+        if (found.isEmpty() || !found.get().jobUuid().equals(job.getUuid())) {
+            return new TableBehind(("Table %s was dropped or recreated, or its watermark was removed: it lacks the"
+                            + " job's saved epochs up to %d")
+                    .formatted(table, committed.getEpoch()));
+        }
+        Watermark watermark = found.get();
+        List<PreparedEpoch> prepared = job.getPreparedList();
+        if (watermark.matches(committed)) {
+            return new Consistent(committed, prepared);
+        }
+        for (int index = 0; index < prepared.size(); index++) {
+            Checkpoint checkpoint = prepared.get(index).getCheckpoint();
+            if (watermark.matches(checkpoint)) {
+                return new Consistent(checkpoint, prepared.subList(index + 1, prepared.size()));
+            }
+        }
+        return watermark.epoch() > committed.getEpoch()
+                ? new TableAhead()
+                : new TableBehind("Table %s lacks saved epoch %d: the job's watermark is at %s %d"
+                        .formatted(
+                                table,
+                                committed.getEpoch(),
+                                watermark.epoch() == committed.getEpoch() ? "a different epoch" : "epoch",
+                                watermark.epoch()));
+    }
+}

@@ -1,0 +1,185 @@
+package io.epochsink.coordinator.table;
+
+import io.epochsink.coordinator.state.Jobs;
+import io.epochsink.protocol.v1.ChangeLayout;
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.CommitEpoch;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.JobUpdate;
+import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.table.api.CommitBatch;
+import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.api.TableView;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Derives, from one job's replicated state and a view of the table, what to record and what to commit next. */
+final class JobReconciler {
+    private static final Logger LOG = LoggerFactory.getLogger(JobReconciler.class);
+    /** A catalog may answer from a cache for a moment, and stopping a job needs an operator to undo. */
+    private static final Duration CONFIRMATION_DELAY = Duration.ofSeconds(1);
+
+    /** A view that lacked a saved epoch. Only a load that started later can confirm that. */
+    private static final class Suspicion {
+        final long sinceNanos;
+        long confirmingLoadNumber;
+
+        Suspicion(long sinceNanos) {
+            this.sinceNanos = sinceNanos;
+        }
+    }
+
+    private final CommitContext context;
+    private JobState job;
+    private @Nullable Adoption adoption;
+    private @Nullable Suspicion suspicion;
+    private @Nullable String failure;
+    /** The job's latest unverified term, and the first load that started in it. */
+    private long unverifiedTerm;
+
+    private long verifyingLoadNumber;
+
+    JobReconciler(CommitContext context, JobState job) {
+        this.context = context;
+        this.job = job;
+    }
+
+    /** Returns whether {@code next} is a state of this job, and not of one that was submitted under its name. */
+    boolean isSameJob(JobState next) {
+        return next.getUuid().equals(job.getUuid()) && next.getAdopted() == job.getAdopted();
+    }
+
+    void setJob(JobState next) {
+        if (!next.getCommitted().equals(job.getCommitted())) {
+            suspicion = null;
+        }
+        if (Jobs.isFailed(job) || Jobs.isFailed(next)) {
+            // After a resume, everything is checked again.
+            adoption = null;
+            suspicion = null;
+            failure = null;
+        }
+        job = next;
+        if (!Jobs.isVerified(job) && unverifiedTerm != job.getOwner().getTerm()) {
+            unverifiedTerm = job.getOwner().getTerm();
+            verifyingLoadNumber = context.loader.requestLoad();
+        }
+        if (adoption != null && adoption.isFinished(job)) {
+            adoption = null;
+        }
+    }
+
+    void discardPreparedEpochs(String missingFile) {
+        if (adoption == null && job.getPreparedCount() > 0) {
+            LOG.warn("Job {}: staged file {} is missing; its epoch is staged again", getName(), missingFile);
+            adoption = new Adoption(context, job);
+        }
+    }
+
+    void failJob(String reason) {
+        failure = reason;
+    }
+
+    String describeDelay() {
+        return adoption == null ? "" : adoption.getError();
+    }
+
+    void reconcile(TableView view, CommitPlan plan) {
+        try {
+            planNextStep(view, plan);
+        } catch (InvalidJobException invalid) {
+            failure = String.valueOf(invalid.getMessage());
+        }
+        if (failure != null && !Jobs.isFailed(job)) {
+            addUpdate(plan, JobUpdate.newBuilder().setFailJob(failure));
+        }
+    }
+
+    private void planNextStep(TableView view, CommitPlan plan) {
+        Comparison comparison = Comparison.compare(job, view);
+        if (comparison instanceof Comparison.Consistent consistent) {
+            recordCommit(consistent.inTable(), plan);
+        }
+        if (Jobs.isFailed(job) || failure != null) {
+            return;
+        }
+        if (comparison instanceof Comparison.TableBehind behind) {
+            confirmLoss(behind.reason());
+        } else {
+            suspicion = null;
+            planProgress(view, comparison, plan);
+        }
+    }
+
+    private void recordCommit(Checkpoint inTable, CommitPlan plan) {
+        if (inTable.getEpoch() > job.getCommitted().getEpoch()) {
+            CommitEpoch.Builder commit =
+                    CommitEpoch.newBuilder().setEpoch(inTable.getEpoch()).setDigest(inTable.getDigest());
+            addUpdate(plan, JobUpdate.newBuilder().setCommitEpoch(commit));
+        }
+    }
+
+    private void confirmLoss(String reason) {
+        if (suspicion == null) {
+            suspicion = new Suspicion(context.loop.getNanoTime());
+            context.loader.requestLoad();
+        }
+        if (!context.alarm.checkTimeout(suspicion.sinceNanos, CONFIRMATION_DELAY)) {
+            return;
+        }
+        if (suspicion.confirmingLoadNumber == 0) {
+            suspicion.confirmingLoadNumber = context.loader.requestLoad();
+        } else if (context.loader.hasLoaded(suspicion.confirmingLoadNumber)) {
+            failure = reason;
+        }
+    }
+
+    private void planProgress(TableView view, Comparison comparison, CommitPlan plan) {
+        if (adoption == null && comparison instanceof Comparison.Consistent consistent) {
+            verifyTerm(plan);
+            planEpochs(view, consistent.remaining(), plan);
+            return;
+        }
+        if (adoption == null) {
+            adoption = new Adoption(context, job);
+        }
+        adoption.advance(job, view).ifPresent(update -> addUpdate(plan, update));
+        if (adoption.needsFence()) {
+            plan.requireFence();
+            if (view.findWatermark(getName()).isEmpty()) {
+                plan.addNewJob(getName(), job.getUuid());
+            }
+        }
+    }
+
+    private void verifyTerm(CommitPlan plan) {
+        if (!Jobs.isVerified(job) && context.loader.hasLoaded(verifyingLoadNumber)) {
+            addUpdate(plan, JobUpdate.newBuilder().setVerifyTerm(unverifiedTerm));
+        }
+    }
+
+    private void planEpochs(TableView view, List<PreparedEpoch> remaining, CommitPlan plan) {
+        TableLayout layout = view.getLayout(job.getSpec());
+        if (!layout.equals(job.getLayout())) {
+            ChangeLayout.Builder change =
+                    ChangeLayout.newBuilder().setExpected(job.getLayout()).setLayout(layout);
+            addUpdate(plan, JobUpdate.newBuilder().setChangeLayout(change));
+        }
+        if (!remaining.isEmpty()) {
+            int epochCount = Math.min(remaining.size(), job.getSpec().getMaxSnapshotsPerRequest());
+            plan.addEpochs(new CommitBatch.JobEpochs(getName(), job.getUuid(), remaining.subList(0, epochCount)));
+        }
+    }
+
+    private void addUpdate(CommitPlan plan, JobUpdate.Builder update) {
+        plan.addUpdate(update.setJob(getName()).setJobUuid(job.getUuid()).build());
+    }
+
+    private String getName() {
+        return job.getSpec().getName();
+    }
+}

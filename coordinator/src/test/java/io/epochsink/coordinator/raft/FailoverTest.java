@@ -1,0 +1,93 @@
+package io.epochsink.coordinator.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.protocol.v1.ClusterState;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class FailoverTest {
+    enum Fault {
+        STOP,
+        ISOLATE,
+        BLOCK_OUTGOING,
+        BLOCK_INCOMING
+    }
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @EnumSource(Fault.class)
+    void jobsLeaveAFailedLeaderAndReturn(Fault fault) throws Exception {
+        try (TestCluster cluster = startWithJobs()) {
+            checkFailover(cluster, cluster.waitForLeader(), fault);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(Fault.class)
+    void jobsLeaveAFailedFollowerAndReturn(Fault fault) throws Exception {
+        try (TestCluster cluster = startWithJobs()) {
+            checkFailover(cluster, cluster.getOtherIds(cluster.waitForLeader()).get(0), fault);
+        }
+    }
+
+    @Test
+    void drainMovesJobsAndLeadership() throws Exception {
+        try (TestCluster cluster = startWithJobs()) {
+            String leaderId = cluster.waitForLeader();
+            ClusterMember member = cluster.getMember(leaderId);
+
+            cluster.retry("the leader has drained", () -> member.drain().get());
+
+            cluster.waitUntil("another node leads", () -> !member.getStatus().isLeader());
+            assertThat(getOwnerIds(member.getState())).isNotEmpty().doesNotContain(leaderId);
+        }
+    }
+
+    private TestCluster startWithJobs() throws Exception {
+        TestCluster cluster = new TestCluster(directory, 3);
+        cluster.startAll();
+        for (int index = 0; index < 6; index++) {
+            cluster.submitJob("c0", "job" + index);
+        }
+        return cluster;
+    }
+
+    private static void checkFailover(TestCluster cluster, String failingNodeId, Fault fault) throws Exception {
+        List<String> survivorIds = cluster.getOtherIds(failingNodeId);
+        ClusterMember failingNode = cluster.getMember(failingNodeId);
+        ClusterMember survivor = cluster.getMember(survivorIds.get(0));
+        cluster.waitUntil(
+                "the failing node owns a job",
+                () -> getOwnerIds(survivor.getState()).contains(failingNodeId));
+
+        switch (fault) {
+            case STOP -> cluster.stop(failingNodeId);
+            case ISOLATE -> cluster.isolate(failingNodeId);
+            case BLOCK_OUTGOING -> survivorIds.forEach(id -> cluster.blockLink(failingNodeId, id));
+            case BLOCK_INCOMING -> survivorIds.forEach(id -> cluster.blockLink(id, failingNodeId));
+        }
+
+        cluster.waitUntil("only survivors own jobs", () -> survivorIds.containsAll(getOwnerIds(survivor.getState())));
+        cluster.waitUntil("the failing node is out of contact", () -> !failingNode.isInContact());
+        cluster.submitJob(survivorIds.get(1), "during-fault");
+
+        cluster.healLinks();
+        cluster.startAll();
+        cluster.waitUntil(
+                "a job has returned", () -> getOwnerIds(survivor.getState()).contains(failingNodeId));
+        assertThat(cluster.readState(failingNodeId).getJobsMap()).containsKey("during-fault");
+    }
+
+    private static List<String> getOwnerIds(ClusterState state) {
+        return state.getJobsMap().values().stream()
+                .map(job -> job.getOwner().getNodeId())
+                .toList();
+    }
+}

@@ -1,0 +1,141 @@
+package io.epochsink.coordinator.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MembershipTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void singleNodeGrowsToThreeVotersAndItsFounderIsRemoved() throws Exception {
+        try (TestCluster cluster = growToThreeVoters()) {
+            cluster.retry(
+                    "c0 leads",
+                    () -> cluster.getMember("c1").transferLeadership("c0").get());
+
+            cluster.getMember("c1").removeMember("c0").get();
+
+            cluster.waitUntil(
+                    "c0 is expired", () -> !cluster.getMember("c1").getState().containsNodes("c0"));
+            cluster.waitUntil(
+                    "c0 is out of contact", () -> !cluster.getMember("c0").isInContact());
+            assertThat(cluster.readState("c2")
+                            .getJobsOrThrow("parcels")
+                            .getOwner()
+                            .getNodeId())
+                    .isIn("c1", "c2");
+            assertThat(cluster.getMember("c2").getStatus().members())
+                    .map(ClusterStatus.Member::id)
+                    .containsExactly("c1", "c2");
+        }
+    }
+
+    @Test
+    void wipedFounderRejoinsAlthoughItsPeersListOnlyItself() throws Exception {
+        try (TestCluster cluster = growToThreeVoters()) {
+            cluster.stop("c0");
+            cluster.wipeDisk("c0");
+
+            cluster.startAll();
+
+            assertThat(cluster.getDeliveredStates("c0")).allMatch(state -> state.containsJobs("parcels"));
+        }
+    }
+
+    @Test
+    void founderOfAnotherClusterIsKeptApart() throws Exception {
+        try (TestCluster cluster = growToThreeVoters()) {
+            cluster.stopAll();
+            cluster.wipeDisk("c0");
+            cluster.startAll();
+            cluster.submitJob("c0", "foreign");
+
+            ClusterMember former = cluster.start("c1");
+            cluster.start("c2");
+
+            assertThatThrownBy(() -> former.readState().get()).hasCauseInstanceOf(TimeoutException.class);
+            assertThat(former.getStatus().blockedBy()).contains("[c0]");
+            assertThat(cluster.readState("c0").getJobsMap()).containsOnlyKeys("foreign");
+        }
+    }
+
+    @Test
+    void listenerRunsJobsRestartsAndIsPromoted() throws Exception {
+        try (TestCluster cluster = new TestCluster(directory, 3)) {
+            cluster.startAll();
+            addNode(cluster, "c3", MemberRole.LISTENER);
+            for (int index = 0; index < 4; index++) {
+                cluster.submitJob("c3", "job" + index);
+            }
+            cluster.waitUntil(
+                    "c3 owns a job",
+                    () -> cluster.getMember("c3").getState().getJobsMap().values().stream()
+                            .anyMatch(job -> job.getOwner().getNodeId().equals("c3")));
+            assertThat(cluster.getMember("c3").getStatus().members().get(3).role())
+                    .isEqualTo(MemberRole.LISTENER);
+
+            cluster.stop("c3");
+            cluster.start("c3");
+            cluster.waitUntilReady();
+            cluster.getMember("c3")
+                    .addMember("c3", cluster.getAddress("c3"), MemberRole.VOTER)
+                    .get();
+            cluster.retry(
+                    "c3 leads",
+                    () -> cluster.getMember("c0").transferLeadership("c3").get());
+
+            cluster.submitJob("c1", "after-promotion");
+        }
+    }
+
+    @Test
+    void changesThatCannotWorkAreRefused() throws Exception {
+        try (TestCluster cluster = new TestCluster(directory, 3)) {
+            cluster.startAll();
+            ClusterMember member = cluster.getMember("c0");
+            cluster.stop("c2");
+            cluster.readState("c0");
+
+            assertRefused(member.addMember("c3", cluster.getAddress("c3"), MemberRole.VOTER), "start the node");
+            assertRefused(member.addMember("c3", cluster.getAddress("c1"), MemberRole.VOTER), "node 'c1' answers at");
+            assertRefused(member.addMember("c1", cluster.getAddress("c3"), MemberRole.VOTER), "already a member");
+            assertRefused(member.addMember("c 3", cluster.getAddress("c3"), MemberRole.VOTER), "does not match");
+            assertRefused(member.addMember("c3", "no-port", MemberRole.VOTER), "not HOST:PORT");
+            assertRefused(member.removeMember("c9"), "no member has the id 'c9'");
+            assertRefused(member.removeMember("c1"), "no reachable majority");
+            assertRefused(member.transferLeadership("c9"), "no voter has the id 'c9'");
+
+            member.removeMember("c2").get();
+            cluster.submitJob("c1", "parcels");
+        }
+    }
+
+    private TestCluster growToThreeVoters() throws Exception {
+        TestCluster cluster = new TestCluster(directory, 1);
+        cluster.startAll();
+        cluster.submitJob("c0", "parcels");
+        addNode(cluster, "c1", MemberRole.VOTER);
+        addNode(cluster, "c2", MemberRole.VOTER);
+        return cluster;
+    }
+
+    private static void addNode(TestCluster cluster, String id, MemberRole role) throws Exception {
+        ClusterMember member = cluster.start(id);
+        cluster.waitUntil(id + " waits", () -> member.getStatus().blockedBy().contains("waiting to be added"));
+        cluster.getMember("c0").addMember(id, cluster.getAddress(id), role).get();
+        cluster.waitUntilReady();
+    }
+
+    private static void assertRefused(CompletableFuture<Void> future, String expectedReason) {
+        assertThatThrownBy(future::get)
+                .hasCauseInstanceOf(RequestRefusedException.class)
+                .hasMessageContaining(expectedReason);
+    }
+}

@@ -1,0 +1,53 @@
+package io.epochsink.coordinator.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.Resources;
+import com.google.protobuf.TextFormat;
+import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.coordinator.state.Transition;
+import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.LogRecord;
+import io.epochsink.protocol.v1.cluster.LogBatch;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+/** Later releases must read the checked-in log entry and snapshot of each format version. */
+class StoredFormatFixturesTest {
+    @Test
+    void version1LogEntryIsRead() throws IOException {
+        LogBatch batch = LogBatch.parseFrom(readFixture("log-entry-v1.bin"));
+
+        StoredFormats.checkBatch(batch);
+        assertThat(batch)
+                .isEqualTo(TextFormat.parse(new String(readFixture("log-entry-v1.txtpb"), UTF_8), LogBatch.class));
+    }
+
+    @Test
+    void version1SnapshotIsRead() throws IOException {
+        assertThat(StoredFormats.decodeSnapshot(readFixture("snapshot-v1.bin"))).isEqualTo(readExpectedState());
+    }
+
+    /** Nodes of different releases would diverge if the effect of a record changed within its version. */
+    @Test
+    void version1RecordsKeepTheirEffect() throws IOException {
+        ClusterState state = ClusterTransitions.INITIAL_STATE;
+        for (LogRecord record :
+                LogBatch.parseFrom(readFixture("log-entry-v1.bin")).getRecordsList()) {
+            Transition transition = ClusterTransitions.apply(state, record);
+            assertThat(transition.result().getRejection()).as("%s", record).isEmpty();
+            state = transition.state();
+        }
+
+        assertThat(state).isEqualTo(readExpectedState());
+    }
+
+    private static ClusterState readExpectedState() throws IOException {
+        return TextFormat.parse(new String(readFixture("snapshot-v1.txtpb"), UTF_8), ClusterState.class);
+    }
+
+    private static byte[] readFixture(String name) throws IOException {
+        return Resources.toByteArray(Resources.getResource(StoredFormatFixturesTest.class, name));
+    }
+}

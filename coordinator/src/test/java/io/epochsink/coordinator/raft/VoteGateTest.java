@@ -1,0 +1,131 @@
+package io.epochsink.coordinator.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.protocol.v1.cluster.LogPosition;
+import io.epochsink.protocol.v1.cluster.Membership;
+import io.epochsink.protocol.v1.cluster.PeerStatus;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class VoteGateTest {
+    private static final List<String> THREE = List.of("a", "b", "c");
+    private static final List<String> FIVE = List.of("a", "b", "c", "d", "e");
+
+    private final VoteGate gate = new VoteGate(false);
+
+    @Test
+    void refusesEverythingUntilBothOtherVotersHaveReplied() {
+        gate.recordReply(createStatus("b", THREE, 4, 4, 10).setLeaderId("b").build());
+        gate.update(createStatus("a", THREE, 4, 4, 10).build());
+
+        assertThat(gate.isOpen()).isFalse();
+        assertThat(gate.allowsAppend(9)).isFalse();
+        assertThat(gate.allowsVote(true, 9, createPosition(9, 99))).isFalse();
+        assertThat(gate.getBlockedBy()).contains("[c]");
+    }
+
+    @Test
+    void votesAndAcknowledgesOnlyAboveTheFloor() {
+        gate.recordReply(createStatus("b", THREE, 7, 3, 50).build());
+        gate.recordReply(createStatus("c", THREE, 5, 4, 20).build());
+        gate.update(createStatus("a", THREE, 2, 2, 5).build());
+
+        assertThat(gate.getFloor()).contains(new VoteGate.Floor(7, createPosition(4, 20)));
+        assertThat(gate.allowsAppend(6)).isFalse();
+        assertThat(gate.allowsAppend(7)).isTrue();
+        assertThat(gate.allowsVote(false, 7, createPosition(4, 20))).isFalse();
+        assertThat(gate.allowsVote(true, 7, createPosition(4, 20))).isTrue();
+        assertThat(gate.allowsVote(false, 8, createPosition(4, 19))).isFalse();
+        assertThat(gate.allowsVote(false, 8, createPosition(3, 50))).isFalse();
+        assertThat(gate.allowsVote(false, 8, createPosition(4, 20))).isTrue();
+    }
+
+    @Test
+    void opensOnceBothTheTermAndTheLogReachTheFloor() {
+        gate.recordReply(createStatus("b", THREE, 7, 4, 20).build());
+        gate.recordReply(createStatus("c", THREE, 7, 4, 20).build());
+
+        gate.update(createStatus("a", THREE, 6, 4, 20).build());
+        assertThat(gate.isOpen()).isFalse();
+        gate.update(createStatus("a", THREE, 7, 4, 19).build());
+        assertThat(gate.isOpen()).isFalse();
+        gate.update(createStatus("a", THREE, 7, 4, 20).build());
+        assertThat(gate.isOpen()).isTrue();
+    }
+
+    @Test
+    void majorityOfFiveMustBeOpenAndIncludeTheLatestLeader() {
+        PeerStatus local = createStatus("a", FIVE, 1, 1, 1).build();
+        gate.recordReply(createStatus("b", FIVE, 3, 3, 9).setLeaderId("e").build());
+        gate.recordReply(createStatus("c", FIVE, 3, 3, 9).setLeaderId("e").build());
+        gate.recordReply(createStatus("d", FIVE, 2, 2, 8).setLeaderId("d").build());
+        gate.update(local);
+        assertThat(gate.getFloor()).as("the leader of term 3 is silent").isEmpty();
+
+        gate.recordReply(createStatus("d", FIVE, 4, 4, 10).setLeaderId("d").build());
+        gate.recordReply(createStatus("c", FIVE, 3, 3, 9).setGateOpen(false).build());
+        gate.update(local);
+        assertThat(gate.getFloor()).as("c is recovering too").isEmpty();
+
+        gate.recordReply(createStatus("c", FIVE, 4, 4, 10).build());
+        gate.update(local);
+        assertThat(gate.getFloor()).contains(new VoteGate.Floor(4, createPosition(4, 10)));
+    }
+
+    @Test
+    void votersComeFromTheMostRecentLog() {
+        gate.recordReply(createStatus("b", THREE, 2, 2, 30).build());
+        gate.update(createStatus("a", List.of("a"), 1, 1, 5).build());
+
+        assertThat(gate.getFloor()).isEmpty();
+    }
+
+    @Test
+    void resetGateNeedsNewRepliesAndDoesNotBootstrapAgain() {
+        VoteGate bootstrapGate = new VoteGate(true);
+        PeerStatus empty = createStatus("a", List.of("a"), 0, 0, 0).build();
+        bootstrapGate.update(empty);
+        assertThat(bootstrapGate.isOpen()).isTrue();
+
+        bootstrapGate.reset();
+        assertThat(bootstrapGate.allowsAppend(9)).isFalse();
+        bootstrapGate.update(empty);
+        assertThat(bootstrapGate.isOpen()).isFalse();
+    }
+
+    @Test
+    void discardedReplyDoesNotCount() {
+        gate.recordReply(createStatus("b", THREE, 1, 1, 1).build());
+        gate.discardReply("b");
+        gate.recordReply(createStatus("c", THREE, 1, 1, 1).build());
+        gate.update(createStatus("a", THREE, 1, 1, 1).build());
+
+        assertThat(gate.getFloor()).isEmpty();
+    }
+
+    @Test
+    void bootstrapHasNoEffectIfAnyVoterHasALog() {
+        VoteGate bootstrapGate = new VoteGate(true);
+        bootstrapGate.recordReply(createStatus("b", THREE, 0, 0, 0).build());
+        bootstrapGate.recordReply(createStatus("c", THREE, 1, 1, 0).build());
+        bootstrapGate.update(createStatus("a", THREE, 1, 0, 0).build());
+
+        assertThat(bootstrapGate.isOpen()).isFalse();
+        assertThat(bootstrapGate.allowsVote(false, 2, createPosition(0, 0))).isFalse();
+    }
+
+    private static PeerStatus.Builder createStatus(
+            String id, List<String> voters, long term, long lastTerm, long lastIndex) {
+        return PeerStatus.newBuilder()
+                .setId(id)
+                .setGateOpen(true)
+                .setTerm(term)
+                .setLastEntry(createPosition(lastTerm, lastIndex))
+                .setMembership(Membership.newBuilder().addAllVoters(voters));
+    }
+
+    private static LogPosition createPosition(long term, long index) {
+        return LogPosition.newBuilder().setTerm(term).setIndex(index).build();
+    }
+}

@@ -1,0 +1,182 @@
+package io.epochsink.coordinator.table;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.epochsink.coordinator.state.ReplicatedLog;
+import io.epochsink.protocol.v1.ApplyResult;
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.JobUpdate;
+import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.table.api.BuildResult;
+import io.epochsink.table.api.CallOutcome;
+import io.epochsink.table.api.CommitBatch;
+import io.epochsink.table.api.CommitRequest;
+import io.epochsink.table.api.CompletedEpoch;
+import io.epochsink.table.api.JobPosition;
+import io.epochsink.table.api.TableStore;
+import io.epochsink.table.api.TableView;
+import io.epochsink.table.api.Warehouse;
+import io.epochsink.table.api.Watermark;
+import io.epochsink.testing.ManualEventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AdoptionTest {
+    private static final int SAVED_SLICE_COUNT = 12;
+
+    /** A table in which each snapshot has added one epoch of the job. */
+    private record View(long epoch) implements TableView {
+        @Override
+        public long getHeadSnapshotId() {
+            return epoch;
+        }
+
+        @Override
+        public Optional<Watermark> findWatermark(String job) {
+            return Optional.of(new Watermark("uuid", epoch, ByteString.EMPTY, "", epoch));
+        }
+
+        @Override
+        public TableLayout getLayout(JobSpec spec) {
+            return TableLayout.getDefaultInstance();
+        }
+    }
+
+    /** The test completes each load. No request is ever built. */
+    private static final class ScriptedStore implements Warehouse, TableStore {
+        final List<CompletableFuture<TableView>> loads = new ArrayList<>();
+        final List<Long> readEpochs = new ArrayList<>();
+
+        @Override
+        public CompletableFuture<TableView> loadTable() {
+            CompletableFuture<TableView> load = new CompletableFuture<>();
+            loads.add(load);
+            return load;
+        }
+
+        @Override
+        public CompletableFuture<JobPosition> readPosition(Watermark watermark, Checkpoint ancestor) {
+            readEpochs.add(watermark.epoch());
+            Checkpoint checkpoint = Checkpoint.newBuilder()
+                    .setEpoch(watermark.epoch())
+                    .addAllEndOffsets(Collections.nCopies(SAVED_SLICE_COUNT, 1L))
+                    .build();
+            return completedFuture(new JobPosition(checkpoint, List.of()));
+        }
+
+        @Override
+        public CompletableFuture<BuildResult> buildRequest(TableView base, CommitBatch batch) {
+            return new CompletableFuture<>();
+        }
+
+        @Override
+        public CompletableFuture<Void> createOrValidateTable(JobSpec spec) {
+            return completedFuture(null);
+        }
+
+        @Override
+        public TableStore openTable(String table) {
+            return this;
+        }
+
+        @Override
+        public boolean isExternalCommitWaiting() {
+            return false;
+        }
+
+        @Override
+        public boolean hasPendingMaintenance() {
+            return false;
+        }
+
+        @Override
+        public CompletableFuture<CallOutcome> sendRequest(CommitRequest request) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public CompletableFuture<PreparedEpoch> writeEpoch(CompletedEpoch epoch) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public CompletableFuture<Boolean> hasSchemaChanged(JobState job) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public CompletableFuture<Void> probeTable(String table) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void close() {}
+    }
+
+    private final ManualEventLoop loop = new ManualEventLoop();
+    private final ScriptedStore store = new ScriptedStore();
+    private final List<JobUpdate> updates = new ArrayList<>();
+
+    /** The counterexample of the mutation {@code OVERLAPPING_FENCE_LOAD} in {@code models/calls.pml}. */
+    @Test
+    void olderViewOfAnOverlappingLoadIsNotTakenForAMovedBranch() {
+        startCommitter(SAVED_SLICE_COUNT);
+        completeLoad(0, 5);
+
+        // Load 1 hangs, so load 2 starts beside it. The catalog serves load 2, applies epoch 6, and serves load 1.
+        loop.advance(Duration.ofMillis(1_500));
+        assertThat(store.loads).hasSize(3);
+        completeLoad(1, 6);
+        completeLoad(2, 5);
+        assertThat(store.readEpochs).isEmpty();
+
+        completeLoad(3, 7);
+        assertThat(store.readEpochs).containsExactly(7L);
+        assertThat(updates.get(0).getAdoptWatermark().getCheckpoint().getEpoch())
+                .isEqualTo(7);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 6, 24})
+    void jobWithAnotherSliceCountThanTheTablesFails(int sliceCount) {
+        startCommitter(sliceCount);
+        completeLoad(0, 5);
+        completeLoad(1, 5);
+        completeLoad(2, 6);
+
+        assertThat(updates.get(0).getFailJob()).contains("whose 12 slices differ");
+    }
+
+    private void startCommitter(int sliceCount) {
+        ReplicatedLog log = record -> {
+            updates.addAll(record.getCommitterRecord().getUpdatesList());
+            return completedFuture(ApplyResult.getDefaultInstance());
+        };
+        JobState job = JobState.newBuilder()
+                .setSpec(JobSpec.newBuilder().setFixedSliceCount(sliceCount))
+                .build();
+        new TableCommitter(
+                        new CommitEnvironment(loop, log, store, CommitSettings.DEFAULTS, new CommitObserver() {}),
+                        "db.table",
+                        1)
+                .onJobStates(List.of(job));
+        loop.runDueTasks();
+    }
+
+    private void completeLoad(int loadIndex, long epoch) {
+        store.loads.get(loadIndex).complete(new View(epoch));
+        loop.runDueTasks();
+    }
+}

@@ -1,0 +1,203 @@
+package io.epochsink.parquet;
+
+import io.epochsink.protocol.v1.ColumnStatistics;
+import io.epochsink.storage.ByteSink;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
+
+/** Buffers one column's open page and the compressed pages of its open chunk. Pages are plain-encoded, version 1. */
+final class ColumnWriter {
+    private static final List<Encoding> ENCODINGS = List.of(Encoding.PLAIN, Encoding.RLE);
+    private static final int INITIAL_CAPACITY = 128;
+
+    private final LeafColumn column;
+    private final PhysicalType physicalType;
+    private final int maxDefinitionLevel;
+    private final boolean isRepeated;
+    private final PageCodec codec;
+    private final ValueStatistics fileStatistics;
+    private long fileBytes;
+
+    private final List<byte[]> chunkPages = new ArrayList<>();
+    private PageCodec chunkCodec;
+    private ValueStatistics chunkStatistics;
+    private long chunkBytes;
+    private long chunkUncompressedBytes;
+
+    // The open page. It has one definition level per entry even if the column is required, and one byte per boolean.
+    private ByteSink repetitionLevels = new ByteSink(0);
+    private ByteSink definitionLevels = new ByteSink(INITIAL_CAPACITY);
+    private ByteSink values = new ByteSink(INITIAL_CAPACITY);
+
+    /** Scratch space that the columns of one file share. */
+    record PageBuffers(ByteSink uncompressed, ByteSink compressed) {}
+
+    ColumnWriter(LeafColumn column, PageCodec codec) {
+        this.column = column;
+        this.codec = codec;
+        chunkCodec = codec;
+        physicalType = column.physicalType();
+        maxDefinitionLevel = column.maxDefinitionLevel();
+        isRepeated = column.maxRepetitionLevel() > 0;
+        fileStatistics = new ValueStatistics(column);
+        chunkStatistics = new ValueStatistics(column);
+    }
+
+    void writeLevels(int repetitionLevel, int definitionLevel) {
+        if (isRepeated) {
+            repetitionLevels.write(repetitionLevel);
+        }
+        definitionLevels.write(definitionLevel);
+    }
+
+    void writeValue(int repetitionLevel, Object value) {
+        writeLevels(repetitionLevel, maxDefinitionLevel);
+        switch (physicalType) {
+            case BOOLEAN -> values.write((Boolean) value ? 1 : 0);
+            case INT32 -> values.writeInt(value instanceof Integer number ? number : (int) getUnscaledValue(value));
+            case INT64 -> values.writeLong(value instanceof Long number ? number : getUnscaledValue(value));
+            case FLOAT -> values.writeInt(Float.floatToIntBits((Float) value));
+            case DOUBLE -> values.writeLong(Double.doubleToLongBits((Double) value));
+            case FIXED -> values.write((byte[]) value);
+            case BYTE_ARRAY -> {
+                byte[] bytes = (byte[]) value;
+                values.writeInt(bytes.length);
+                values.write(bytes);
+            }
+            case SIGNED_FIXED -> {
+                byte[] bytes = ((BigDecimal) value).unscaledValue().toByteArray();
+                values.writeRepeated(bytes[0] < 0 ? -1 : 0, column.valueWidth() - bytes.length);
+                values.write(bytes);
+            }
+        }
+    }
+
+    private static long getUnscaledValue(Object decimal) {
+        return ((BigDecimal) decimal).unscaledValue().longValue();
+    }
+
+    /** Appends the entries of an uncompressed page that this class wrote for an equal column. */
+    void appendPage(byte[] page, int entryCount) {
+        ByteBuffer source = PhysicalType.wrapBytes(page);
+        if (isRepeated) {
+            LevelCodec.decodeLevels(source, entryCount, column.maxRepetitionLevel(), repetitionLevels);
+        }
+        int firstEntry = definitionLevels.getSize();
+        if (maxDefinitionLevel > 0) {
+            LevelCodec.decodeLevels(source, entryCount, maxDefinitionLevel, definitionLevels);
+        } else {
+            definitionLevels.writeRepeated(0, entryCount);
+        }
+        if (physicalType == PhysicalType.BOOLEAN) {
+            int presentCount = 0;
+            for (int index = firstEntry; index < definitionLevels.getSize(); index++) {
+                presentCount += definitionLevels.getArray()[index] == (byte) maxDefinitionLevel ? 1 : 0;
+            }
+            LevelCodec.unpackBits(source, presentCount, 1, values);
+        } else {
+            values.write(page, source.position(), source.remaining());
+        }
+    }
+
+    boolean isPageFull(ParquetLayout layout) {
+        return layout.isPageFull(definitionLevels.getSize(), values.getSize());
+    }
+
+    /** Returns the compressed size of the pages that the open chunk has. */
+    long getChunkBytes() {
+        return chunkBytes;
+    }
+
+    /** Compresses the open page. It must be called between rows. */
+    void flushPage(PageBuffers buffers, boolean endsChunk) throws IOException {
+        int entryCount = definitionLevels.getSize();
+        if (entryCount == 0) {
+            return;
+        }
+        ByteSink page = buffers.uncompressed();
+        encodePage(entryCount, page);
+        ByteSink compressed = buffers.compressed();
+        if (endsChunk && chunkPages.isEmpty()) {
+            chunkCodec = codec.selectChunkCodec(page.getSize());
+        }
+        chunkCodec.compressPage(page, compressed);
+        CRC32 checksum = new CRC32();
+        checksum.update(compressed.getArray(), 0, compressed.getSize());
+        PageHeader header = new PageHeader(PageType.DATA_PAGE, page.getSize(), compressed.getSize())
+                .setCrc((int) checksum.getValue())
+                .setData_page_header(new DataPageHeader(entryCount, Encoding.PLAIN, Encoding.RLE, Encoding.RLE));
+        page.truncate(0);
+        Util.writePageHeader(header, page);
+        chunkUncompressedBytes += (long) page.getSize() + header.getUncompressed_page_size();
+        page.write(compressed.getArray(), 0, compressed.getSize());
+        chunkPages.add(page.toByteArray());
+        chunkBytes += page.getSize();
+
+        chunkStatistics.addPage(entryCount, values.getArray(), values.getSize());
+        repetitionLevels.truncate(0);
+        definitionLevels.truncate(0);
+        values.truncate(0);
+    }
+
+    private void encodePage(int entryCount, ByteSink page) {
+        page.truncate(0);
+        if (isRepeated) {
+            LevelCodec.encodeLevels(repetitionLevels.getArray(), entryCount, column.maxRepetitionLevel(), page);
+        }
+        if (maxDefinitionLevel > 0) {
+            LevelCodec.encodeLevels(definitionLevels.getArray(), entryCount, maxDefinitionLevel, page);
+        }
+        if (physicalType == PhysicalType.BOOLEAN) {
+            LevelCodec.packBits(values.getArray(), 0, values.getSize(), 1, page);
+        } else {
+            page.write(values.getArray(), 0, values.getSize());
+        }
+    }
+
+    /** Frees the buffers of the open page, which must be empty. */
+    void releaseBuffers() {
+        repetitionLevels = new ByteSink(0);
+        definitionLevels = new ByteSink(0);
+        values = new ByteSink(0);
+    }
+
+    /** Moves the flushed pages to {@code output}, where they start at {@code fileOffset}. */
+    ColumnChunk finishChunk(List<byte[]> output, long fileOffset) {
+        ColumnMetaData metadata = new ColumnMetaData(
+                        physicalType.getThriftType(),
+                        ENCODINGS,
+                        column.path(),
+                        chunkCodec.thriftCodec(),
+                        chunkStatistics.getValueCount(),
+                        chunkUncompressedBytes,
+                        chunkBytes,
+                        fileOffset)
+                .setStatistics(StatisticsConverter.convertToParquet(column, chunkStatistics));
+        output.addAll(chunkPages);
+        fileStatistics.addStatistics(chunkStatistics);
+        fileBytes += chunkBytes;
+        chunkPages.clear();
+        chunkCodec = codec;
+        chunkStatistics = new ValueStatistics(column);
+        chunkBytes = 0;
+        chunkUncompressedBytes = 0;
+        return new ColumnChunk(0).setMeta_data(metadata);
+    }
+
+    @Nullable
+    ColumnStatistics createFileStatistics() {
+        return StatisticsConverter.convertToIceberg(column, fileStatistics, fileBytes);
+    }
+}

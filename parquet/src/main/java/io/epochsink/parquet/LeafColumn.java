@@ -1,0 +1,20 @@
+package io.epochsink.parquet;
+
+import java.util.List;
+import org.apache.iceberg.MetricsModes.MetricsMode;
+import org.apache.iceberg.types.Type;
+
+/**
+ * A primitive field, which is one Parquet column.
+ *
+ * @param valueWidth the bytes of one buffered value; 0 for {@link PhysicalType#BYTE_ARRAY}
+ */
+record LeafColumn(
+        int fieldId,
+        List<String> path,
+        Type icebergType,
+        PhysicalType physicalType,
+        int valueWidth,
+        int maxDefinitionLevel,
+        int maxRepetitionLevel,
+        MetricsMode metricsMode) {}

@@ -1,0 +1,193 @@
+package io.epochsink.parquet;
+
+import io.epochsink.protocol.v1.ColumnStatistics;
+import io.epochsink.protocol.v1.StagedFile;
+import io.epochsink.storage.ByteSink;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnOrder;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.TypeDefinedOrder;
+import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes one Parquet file in memory. The package documentation defines the representation of rows. */
+public final class ParquetFileWriter {
+    /** Readers parse this syntax. The version names the subset of Parquet that this class writes. */
+    static final String CREATED_BY = "epochsink version 1.0.0 (build plain)";
+
+    static final String SCHEMA_KEY = "iceberg.schema";
+
+    private static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
+    private static final double MAX_ROW_GROUP_OVERSHOOT = 1.25;
+    private static final ColumnOrder TYPE_ORDER = ColumnOrder.TYPE_ORDER(new TypeDefinedOrder());
+
+    private final ParquetLayout layout;
+    private final FieldShredder rootShredder;
+    private final ColumnWriter[] columns;
+    private final List<RowGroup> rowGroups = new ArrayList<>();
+    private final List<byte[]> output = new ArrayList<>(List.of(MAGIC));
+    private ColumnWriter.PageBuffers buffers = createBuffers();
+    private long outputBytes = MAGIC.length;
+    private long drainedBytes;
+    private long rowGroupBytes;
+    private long rowGroupRowCount;
+
+    public ParquetFileWriter(ParquetLayout layout) {
+        this.layout = layout;
+        rootShredder = layout.getRootShredder();
+        columns = new ColumnWriter[layout.getColumns().size()];
+        for (int index = 0; index < columns.length; index++) {
+            columns[index] = new ColumnWriter(layout.getColumns().get(index), layout.getCodec());
+        }
+    }
+
+    public void writeRow(@Nullable Object[] row) {
+        rootShredder.shredValue(row, 0, columns);
+        finishRows(1);
+    }
+
+    /** Returns the compressed size so far, which excludes open pages. */
+    public long getFlushedBytes() {
+        return outputBytes + rowGroupBytes;
+    }
+
+    /** Compresses the open pages and frees their buffers. */
+    public void releaseMemory() {
+        for (ColumnWriter column : columns) {
+            flushPage(column, false);
+            column.releaseBuffers();
+        }
+        buffers = createBuffers();
+    }
+
+    /** Completes the file. The writer cannot be used afterwards. */
+    public EncodedFile finishFile() {
+        finishRowGroup();
+        StagedFile.Builder description = StagedFile.newBuilder();
+        for (RowGroup rowGroup : rowGroups) {
+            description.setRowCount(description.getRowCount() + rowGroup.getNum_rows());
+            description.addSplitOffsets(rowGroup.getFile_offset());
+        }
+        for (ColumnWriter column : columns) {
+            ColumnStatistics statistics = column.createFileStatistics();
+            if (statistics != null) {
+                description.addColumns(statistics);
+            }
+        }
+        ByteSink footer = encodeFooter(description.getRowCount());
+        output.add(footer.toByteArray());
+        outputBytes += footer.getSize();
+        return new EncodedFile(
+                drainOutput(getDrainableBytes()),
+                description.setSizeBytes(outputBytes).build());
+    }
+
+    /** Returns the size of the finished row groups that are still in memory. */
+    long getDrainableBytes() {
+        return outputBytes - drainedBytes;
+    }
+
+    /** Removes and returns at least {@code minBytes} of the drainable bytes. {@link #finishFile} then returns only the rest. */
+    byte[] drainOutput(long minBytes) {
+        int bufferCount = 0;
+        long byteCount = 0;
+        while (byteCount < minBytes) {
+            byteCount += output.get(bufferCount++).length;
+        }
+        List<byte[]> drained = output.subList(0, bufferCount);
+        ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(byteCount));
+        drained.forEach(content::put);
+        drained.clear();
+        drainedBytes += byteCount;
+        return content.array();
+    }
+
+    /** Appended rows cannot be split, so a row group ends early if they would take it far beyond its size. */
+    void reserveBytes(long compressedBytes) {
+        if (rowGroupBytes + compressedBytes > layout.getRowGroupBytes() * MAX_ROW_GROUP_OVERSHOOT) {
+            finishRowGroup();
+        }
+    }
+
+    /** The caller appends the same rows to every column, and then calls {@link #finishRows}. */
+    void appendPage(int columnIndex, byte[] page, int entryCount) {
+        ColumnWriter column = columns[columnIndex];
+        column.appendPage(page, entryCount);
+        if (column.isPageFull(layout)) {
+            flushPage(column, false);
+        }
+    }
+
+    void finishRows(long rowCount) {
+        rowGroupRowCount += rowCount;
+        for (ColumnWriter column : columns) {
+            if (column.isPageFull(layout)) {
+                flushPage(column, false);
+            }
+        }
+        if (rowGroupBytes >= layout.getRowGroupBytes()) {
+            finishRowGroup();
+        }
+    }
+
+    private void flushPage(ColumnWriter column, boolean endsChunk) {
+        long previousBytes = column.getChunkBytes();
+        try {
+            column.flushPage(buffers, endsChunk);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot encode a Parquet page", e);
+        }
+        rowGroupBytes += column.getChunkBytes() - previousBytes;
+    }
+
+    void finishRowGroup() {
+        if (rowGroupRowCount == 0) {
+            return;
+        }
+        long startOffset = outputBytes;
+        long uncompressedBytes = 0;
+        List<ColumnChunk> chunks = new ArrayList<>(columns.length);
+        for (ColumnWriter column : columns) {
+            flushPage(column, true);
+            ColumnChunk chunk = column.finishChunk(output, outputBytes);
+            chunks.add(chunk);
+            outputBytes += chunk.getMeta_data().getTotal_compressed_size();
+            uncompressedBytes += chunk.getMeta_data().getTotal_uncompressed_size();
+        }
+        rowGroups.add(new RowGroup(chunks, uncompressedBytes, rowGroupRowCount)
+                .setFile_offset(startOffset)
+                .setTotal_compressed_size(outputBytes - startOffset));
+        rowGroupBytes = 0;
+        rowGroupRowCount = 0;
+    }
+
+    private ByteSink encodeFooter(long rowCount) {
+        FileMetaData metadata = new FileMetaData(1, layout.getSchemaElements(), rowCount, rowGroups)
+                .setKey_value_metadata(List.of(new KeyValue(SCHEMA_KEY).setValue(layout.getSchemaJson())))
+                .setCreated_by(CREATED_BY)
+                .setColumn_orders(Collections.nCopies(columns.length, TYPE_ORDER));
+        ByteSink footer = buffers.uncompressed();
+        footer.truncate(0);
+        try {
+            Util.writeFileMetaData(metadata, footer);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot encode a Parquet footer", e);
+        }
+        footer.writeInt(footer.getSize());
+        footer.write(MAGIC);
+        return footer;
+    }
+
+    private static ColumnWriter.PageBuffers createBuffers() {
+        return new ColumnWriter.PageBuffers(new ByteSink(0), new ByteSink(0));
+    }
+}

@@ -1,0 +1,131 @@
+package io.epochsink.parquet;
+
+import io.epochsink.parquet.FieldShredder.Shape;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.iceberg.MetricsModes.MetricsMode;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.avro.AvroSchemaUtil;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types.NestedField;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.ListType;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.MapType;
+import org.apache.parquet.format.SchemaElement;
+
+/** Maps an Iceberg schema to Parquet as the Iceberg specification's appendix prescribes, with three-level lists. */
+final class SchemaConverter {
+    private static final Pattern PLAIN_NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_]*");
+    /** Levels are buffered as one byte each. */
+    private static final int MAX_LEVEL = 255;
+
+    private final IntFunction<MetricsMode> metricsModes;
+    private final List<SchemaElement> elements = new ArrayList<>();
+    private final List<LeafColumn> columns = new ArrayList<>();
+
+    /** {@code elements} is the footer's depth-first list. */
+    record ConvertedSchema(List<SchemaElement> elements, List<LeafColumn> columns, FieldShredder root) {}
+
+    private record Position(List<String> path, int definitionLevel, int repetitionLevel) {
+        Position enterField(String name, int addedDefinitionLevels, int addedRepetitionLevels) {
+            return new Position(
+                    Stream.concat(path.stream(), Stream.of(name)).toList(),
+                    definitionLevel + addedDefinitionLevels,
+                    repetitionLevel + addedRepetitionLevels);
+        }
+    }
+
+    private SchemaConverter(IntFunction<MetricsMode> metricsModes) {
+        this.metricsModes = metricsModes;
+    }
+
+    static ConvertedSchema convertSchema(Schema schema, IntFunction<MetricsMode> metricsModes) {
+        SchemaConverter converter = new SchemaConverter(metricsModes);
+        SchemaElement rootElement = new SchemaElement("table");
+        converter.elements.add(rootElement);
+        FieldShredder root = converter.convertStruct(rootElement, schema.columns(), new Position(List.of(), 0, 0));
+        return new ConvertedSchema(List.copyOf(converter.elements), List.copyOf(converter.columns), root);
+    }
+
+    private FieldShredder convertStruct(SchemaElement element, List<NestedField> fields, Position position) {
+        if (fields.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "Cannot write struct " + position.path() + " to Parquet: it has no fields");
+        }
+        element.setNum_children(fields.size());
+        int firstColumn = columns.size();
+        FieldShredder[] children = new FieldShredder[fields.size()];
+        for (int index = 0; index < children.length; index++) {
+            children[index] = convertField(fields.get(index), position);
+        }
+        return createShredder(Shape.STRUCT, firstColumn, position, children);
+    }
+
+    private FieldShredder convertField(NestedField field, Position parent) {
+        // The check avoids loading Avro for the usual names.
+        String name = PLAIN_NAME.matcher(field.name()).matches()
+                ? field.name()
+                : AvroSchemaUtil.makeCompatibleName(field.name());
+        Position position = parent.enterField(name, field.isOptional() ? 1 : 0, 0);
+        if (position.definitionLevel() > MAX_LEVEL) {
+            throw new IllegalArgumentException("Cannot write " + position.path() + ": it is nested too deeply");
+        }
+        SchemaElement element = new SchemaElement(name)
+                .setField_id(field.fieldId())
+                .setRepetition_type(field.isOptional() ? FieldRepetitionType.OPTIONAL : FieldRepetitionType.REQUIRED);
+        elements.add(element);
+        Type type = field.type();
+        if (type.isStructType()) {
+            return convertStruct(element, type.asStructType().fields(), position);
+        }
+        if (type.isListType() || type.isMapType()) {
+            return convertRepeated(element, type, position);
+        }
+        PrimitiveMapping mapping = PrimitiveMapping.annotateElement(element, type);
+        columns.add(new LeafColumn(
+                field.fieldId(),
+                position.path(),
+                type,
+                mapping.physicalType(),
+                mapping.valueWidth(),
+                position.definitionLevel(),
+                position.repetitionLevel(),
+                metricsModes.apply(field.fieldId())));
+        return createShredder(Shape.PRIMITIVE, columns.size() - 1, position);
+    }
+
+    private FieldShredder convertRepeated(SchemaElement element, Type type, Position position) {
+        int firstColumn = columns.size();
+        SchemaElement group = new SchemaElement(type.isListType() ? "list" : "key_value")
+                .setRepetition_type(FieldRepetitionType.REPEATED);
+        elements.add(group);
+        element.setNum_children(1);
+        Position groupPosition = position.enterField(group.getName(), 1, 1);
+        List<NestedField> fields = type.asNestedType().fields();
+        FieldShredder child;
+        if (type.isListType()) {
+            element.setConverted_type(ConvertedType.LIST).setLogicalType(LogicalType.LIST(new ListType()));
+            group.setNum_children(1);
+            child = convertField(fields.get(0), groupPosition);
+        } else {
+            element.setConverted_type(ConvertedType.MAP).setLogicalType(LogicalType.MAP(new MapType()));
+            child = convertStruct(group, fields, groupPosition);
+        }
+        return createShredder(Shape.REPEATED, firstColumn, position, child);
+    }
+
+    private FieldShredder createShredder(Shape shape, int firstColumn, Position position, FieldShredder... children) {
+        return new FieldShredder(
+                shape,
+                children,
+                firstColumn,
+                columns.size(),
+                position.definitionLevel(),
+                position.repetitionLevel() + 1);
+    }
+}

@@ -1,0 +1,51 @@
+package io.epochsink.parquet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Types;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Util;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ChunkCodecTest {
+    private static final Schema SCHEMA = new Schema(Types.NestedField.required(1, "id", Types.LongType.get()));
+
+    @ParameterizedTest
+    @CsvSource({
+        "511, , , UNCOMPRESSED",
+        "512, , , ZSTD",
+        "1, compression-level, 3, ZSTD",
+        "1, compression-codec, gzip, GZIP",
+        "11, page-row-limit, 10, ZSTD"
+    })
+    void leavesOnlyASmallChunkUncompressedAndOnlyByDefault(
+            int rowCount, String property, String value, CompressionCodec expectedCodec) throws IOException {
+        Map<String, String> properties = new HashMap<>();
+        if (property != null) {
+            properties.put("write.parquet." + property, value);
+        }
+        ParquetFileWriter writer = new ParquetFileWriter(new ParquetLayout(SCHEMA, properties));
+        for (long id = 0; id < rowCount; id++) {
+            writer.writeRow(new Object[] {id});
+        }
+        byte[] file = writer.finishFile().content();
+        int footerEnd = file.length - 8;
+        int footerBytes = PhysicalType.wrapBytes(file).getInt(footerEnd);
+        FileMetaData footer =
+                Util.readFileMetaData(new ByteArrayInputStream(file, footerEnd - footerBytes, footerBytes));
+        assertThat(footer.getRow_groups()
+                        .get(0)
+                        .getColumns()
+                        .get(0)
+                        .getMeta_data()
+                        .getCodec())
+                .isEqualTo(expectedCodec);
+    }
+}

@@ -1,0 +1,60 @@
+package io.epochsink.table.metadata;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import org.apache.avro.file.CodecFactory;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.io.BinaryEncoder;
+import org.apache.avro.io.Encoder;
+import org.apache.avro.io.EncoderFactory;
+
+/** Writes Avro files whose records are encoded field by field, with no intermediate objects. */
+final class AvroFiles {
+    static final int NULL_BRANCH = 0;
+    static final int VALUE_BRANCH = 1;
+
+    private AvroFiles() {}
+
+    /** Writes the fields of one record in the order of the file's schema. */
+    interface RecordEncoder<T> {
+        void encodeRecord(T value, Encoder out) throws IOException;
+    }
+
+    static <T> byte[] encodeFile(
+            org.apache.avro.Schema schema,
+            CodecFactory codec,
+            Map<String, String> metadata,
+            List<T> values,
+            RecordEncoder<T> encoder) {
+        ByteArrayOutputStream content = new ByteArrayOutputStream();
+        ByteArrayOutputStream record = new ByteArrayOutputStream();
+        // The file writer's own encoder is unbuffered, and takes a lock for each byte.
+        BinaryEncoder out = EncoderFactory.get().binaryEncoder(record, null);
+        try (DataFileWriter<Object> writer = new DataFileWriter<>(new GenericDatumWriter<>())) {
+            metadata.forEach(writer::setMeta);
+            writer.setMeta("format-version", Manifests.TABLE_FORMAT_VERSION)
+                    .setCodec(codec)
+                    .create(schema, content);
+            for (T value : values) {
+                record.reset();
+                encoder.encodeRecord(value, out);
+                out.flush();
+                writer.appendEncoded(ByteBuffer.wrap(record.toByteArray()));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot encode an Avro file of " + schema.getName(), e);
+        }
+        return content.toByteArray();
+    }
+
+    /** Writes the branch of an optional field, and returns {@code present}. */
+    static boolean writePresence(boolean present, Encoder out) throws IOException {
+        out.writeIndex(present ? VALUE_BRANCH : NULL_BRANCH);
+        return present;
+    }
+}

@@ -1,0 +1,67 @@
+package io.epochsink.table.metadata;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.epochsink.table.api.InvalidJobException;
+import org.apache.iceberg.Snapshot;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The value of the table property {@code epochsink.watermark.JOB}.
+ *
+ * @param digest in hexadecimal; empty at epoch 0
+ * @param snapshotId the snapshot that added the epoch, which may have expired
+ * @param firstSequenceNumber that of the snapshot which created the watermark
+ * @param ledger the location of the epoch's ledger entry; empty at epoch 0
+ * @param rowCount the rows that the job has added to this table in all its epochs
+ * @param sourceTime the source-time watermark, in ISO 8601
+ */
+public record JobWatermark(
+        String jobUuid,
+        long epoch,
+        String digest,
+        long snapshotId,
+        long sequenceNumber,
+        long firstSequenceNumber,
+        String ledger,
+        long rowCount,
+        long deadLetterCount,
+        @Nullable String sourceTime) {
+    public static final String PROPERTY_PREFIX = "epochsink.watermark.";
+
+    public JobWatermark {
+        requireNonNull(jobUuid, "job_uuid is missing");
+        requireNonNull(ledger, "ledger is missing");
+        checkArgument(digest != null && digest.matches("([0-9a-f]{64})?"), "digest is not a SHA-256: %s", digest);
+    }
+
+    /** Returns the watermark of a job that starts at {@code snapshot}. */
+    public static JobWatermark createInitial(String jobUuid, Snapshot snapshot) {
+        return new JobWatermark(
+                jobUuid,
+                0,
+                "",
+                snapshot.snapshotId(),
+                snapshot.sequenceNumber(),
+                snapshot.sequenceNumber(),
+                "",
+                0,
+                0,
+                null);
+    }
+
+    /** Throws {@link InvalidJobException} if {@code json} is not a watermark. */
+    public static JobWatermark parseJson(String job, String json) {
+        return JsonProperties.parseValue(PROPERTY_PREFIX + job, json, JobWatermark.class);
+    }
+
+    public String toJson() {
+        return JsonProperties.formatValue(this);
+    }
+
+    public ByteString decodeDigest() {
+        return ByteString.fromHex(digest);
+    }
+}

@@ -1,0 +1,65 @@
+package io.epochsink.table.metadata;
+
+import com.google.common.collect.Lists;
+import java.util.List;
+import org.apache.iceberg.TableMetadata;
+
+/**
+ * The value of the table property {@code epochsink.lineage}: the ancestry of epochsink's snapshots, in a form that
+ * outlives them, and the row counts that an audit reconciles.
+ *
+ * <p>Sequence numbers order all snapshots of a table. Each epochsink snapshot descends from the previous one, except
+ * the first after a rollback. So the list of those exceptions determines the ancestry of any two.
+ *
+ * @param snapshotId epochsink's latest snapshot
+ * @param dataSequenceNumber the highest sequence number at which that snapshot's ancestors added files; 0 if none did
+ * @param rowCount the rows in that snapshot's data files
+ * @param watermarkRowCount the sum of the row counts of all watermarks at that snapshot
+ * @param externalRowCount the net rows in that snapshot that are due to other clients, or to jobs without a watermark
+ * @param forks in increasing order
+ */
+public record Lineage(
+        long snapshotId,
+        long sequenceNumber,
+        long dataSequenceNumber,
+        long rowCount,
+        long watermarkRowCount,
+        long externalRowCount,
+        long firstCommitUnixMs,
+        List<Fork> forks) {
+    public static final String PROPERTY = "epochsink.lineage";
+    /** The lineage of a table to which epochsink has not committed. */
+    public static final Lineage EMPTY = new Lineage(-1, 0, 0, 0, 0, 0, 0, List.of());
+
+    /** The snapshot with {@code sequenceNumber} descends from that with {@code parentSequenceNumber}. */
+    public record Fork(long sequenceNumber, long parentSequenceNumber) {}
+
+    public Lineage {
+        forks = List.copyOf(forks);
+    }
+
+    public static Lineage readFrom(TableMetadata metadata) {
+        String json = metadata.properties().get(PROPERTY);
+        return json == null ? EMPTY : JsonProperties.parseValue(PROPERTY, json, Lineage.class);
+    }
+
+    public String toJson() {
+        return JsonProperties.formatValue(this);
+    }
+
+    /** Takes the sequence numbers of two epochsink snapshots. A snapshot is its own ancestor. */
+    public boolean isAncestor(long ancestor, long descendant) {
+        long position = descendant;
+        for (Fork fork : Lists.reverse(forks)) {
+            if (fork.sequenceNumber() <= position && ancestor < fork.sequenceNumber()) {
+                position = fork.parentSequenceNumber();
+            }
+        }
+        return ancestor <= position;
+    }
+
+    /** Returns the external row count at a later head, given its rows and the rows of its watermarks. */
+    public long computeExternalRowCount(long headRowCount, long headWatermarkRowCount) {
+        return externalRowCount + (headRowCount - rowCount) - (headWatermarkRowCount - watermarkRowCount);
+    }
+}

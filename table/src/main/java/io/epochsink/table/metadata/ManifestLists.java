@@ -1,0 +1,151 @@
+package io.epochsink.table.metadata;
+
+import static io.epochsink.table.metadata.AvroFiles.NULL_BRANCH;
+import static io.epochsink.table.metadata.AvroFiles.writePresence;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.table.v1.ManifestInfo;
+import io.epochsink.table.v1.PartitionSummary;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.avro.file.CodecFactory;
+import org.apache.avro.io.Encoder;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.GenericManifestFile;
+import org.apache.iceberg.GenericPartitionFieldSummary;
+import org.apache.iceberg.InternalData;
+import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.avro.AvroSchemaUtil;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
+import org.apache.iceberg.io.CloseableIterable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and writes the manifest lists of one table, and caches the latest ones. Iceberg's own writer is not public, and
+ * is reachable only through commit code that deletes files after errors.
+ */
+public final class ManifestLists {
+    private static final int CACHE_SIZE = 16;
+    private static final org.apache.avro.Schema AVRO_SCHEMA = AvroSchemaUtil.convert(
+            new Schema(
+                    ManifestFile.PATH,
+                    ManifestFile.LENGTH,
+                    ManifestFile.SPEC_ID,
+                    ManifestFile.MANIFEST_CONTENT.asRequired(),
+                    ManifestFile.SEQUENCE_NUMBER.asRequired(),
+                    ManifestFile.MIN_SEQUENCE_NUMBER.asRequired(),
+                    ManifestFile.SNAPSHOT_ID,
+                    ManifestFile.ADDED_FILES_COUNT.asRequired(),
+                    ManifestFile.EXISTING_FILES_COUNT.asRequired(),
+                    ManifestFile.DELETED_FILES_COUNT.asRequired(),
+                    ManifestFile.ADDED_ROWS_COUNT.asRequired(),
+                    ManifestFile.EXISTING_ROWS_COUNT.asRequired(),
+                    ManifestFile.DELETED_ROWS_COUNT.asRequired(),
+                    ManifestFile.PARTITION_SUMMARIES,
+                    ManifestFile.KEY_METADATA),
+            "manifest_file");
+
+    private final ObjectStorage storage;
+    private final Cache<String, List<ManifestInfo>> cache = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumSize(CACHE_SIZE)
+            .build();
+
+    public ManifestLists(ObjectStorage storage) {
+        this.storage = storage;
+    }
+
+    /** Returns the manifests of {@code snapshot}, or none if it is null. */
+    public List<ManifestInfo> readList(@Nullable Snapshot snapshot) {
+        if (snapshot == null) {
+            return List.of();
+        }
+        String location = requireNonNull(snapshot.manifestListLocation(), "The snapshot has no manifest list");
+        List<ManifestInfo> manifests = cache.getIfPresent(location);
+        if (manifests == null) {
+            manifests = readList(storage, location);
+            cache.put(location, manifests);
+        }
+        return manifests;
+    }
+
+    /** Reads a manifest list without a cache. */
+    public static List<ManifestInfo> readList(ObjectStorage storage, String location) {
+        try (CloseableIterable<ManifestFile> manifests = InternalData.read(
+                        FileFormat.AVRO, new InMemoryInputFile(location, storage.getObject(location)))
+                .setRootType(GenericManifestFile.class)
+                .setCustomType(ManifestFile.PARTITION_SUMMARIES_ELEMENT_ID, GenericPartitionFieldSummary.class)
+                .project(ManifestFile.schema())
+                .build()) {
+            List<ManifestInfo> result = new ArrayList<>();
+            manifests.forEach(manifest -> result.add(Manifests.toInfo(manifest)));
+            return List.copyOf(result);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot read manifest list " + location, e);
+        }
+    }
+
+    /** Returns the content of the snapshot's manifest list, which the caller stores. */
+    public byte[] encodeList(Snapshot snapshot, List<ManifestInfo> manifests) {
+        Map<String, String> metadata = Map.of(
+                "snapshot-id", Long.toString(snapshot.snapshotId()),
+                "parent-snapshot-id", String.valueOf(snapshot.parentId()),
+                "sequence-number", Long.toString(snapshot.sequenceNumber()));
+        cache.put(snapshot.manifestListLocation(), manifests);
+        return AvroFiles.encodeFile(
+                AVRO_SCHEMA,
+                CodecFactory.deflateCodec(Manifests.COMPRESSION_LEVEL),
+                metadata,
+                manifests,
+                ManifestLists::encodeEntry);
+    }
+
+    private static void encodeEntry(ManifestInfo manifest, Encoder out) throws IOException {
+        out.writeString(manifest.getLocation());
+        out.writeLong(manifest.getSizeBytes());
+        out.writeInt(manifest.getSpecId());
+        out.writeInt((manifest.getHoldsDeleteFiles() ? ManifestContent.DELETES : ManifestContent.DATA).id());
+        out.writeLong(manifest.getSequenceNumber());
+        out.writeLong(manifest.getMinSequenceNumber());
+        out.writeLong(manifest.getSnapshotId());
+        out.writeInt(manifest.getAddedFileCount());
+        out.writeInt(manifest.getExistingFileCount());
+        out.writeInt(manifest.getDeletedFileCount());
+        out.writeLong(manifest.getAddedRowCount());
+        out.writeLong(manifest.getExistingRowCount());
+        out.writeLong(manifest.getDeletedRowCount());
+        if (writePresence(!manifest.getLacksPartitions(), out)) {
+            out.writeArrayStart();
+            out.setItemCount(manifest.getPartitionsCount());
+            for (PartitionSummary summary : manifest.getPartitionsList()) {
+                out.startItem();
+                writeSummary(summary, out);
+            }
+            out.writeArrayEnd();
+        }
+        // No key metadata: an encrypted table is refused.
+        out.writeIndex(NULL_BRANCH);
+    }
+
+    private static void writeSummary(PartitionSummary summary, Encoder out) throws IOException {
+        out.writeBoolean(summary.getContainsNull());
+        if (writePresence(summary.hasContainsNan(), out)) {
+            out.writeBoolean(summary.getContainsNan());
+        }
+        if (writePresence(summary.hasLowerBound(), out)) {
+            out.writeBytes(summary.getLowerBound().toByteArray());
+        }
+        if (writePresence(summary.hasUpperBound(), out)) {
+            out.writeBytes(summary.getUpperBound().toByteArray());
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package io.epochsink.table.metadata;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochsink.storage.HedgedUploader;
+import io.epochsink.storage.ObjectStorage;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+
+/** Stores the objects that are on the commit path: in parallel, and with a second PUT beside one that is slow. */
+public final class MetadataUploader implements AutoCloseable {
+    private static final Duration HEDGING_TIMEOUT = Duration.ofSeconds(3);
+
+    private final ObjectStorage storage;
+    private final HedgedUploader uploader;
+
+    public MetadataUploader(ObjectStorage storage) {
+        this.storage = storage;
+        uploader = new HedgedUploader(storage);
+    }
+
+    /** Blocks until every object is stored. The keys are locations. */
+    public void storeObjects(Map<String, byte[]> objects) {
+        Map<String, CompletableFuture<Void>> uploads = new LinkedHashMap<>();
+        objects.forEach((location, content) -> uploads.put(
+                location,
+                uploader.uploadObject(location, content).orTimeout(HEDGING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)));
+        uploads.forEach((location, upload) -> {
+            try {
+                upload.join();
+            } catch (CompletionException e) {
+                // The uploader retries without reporting why. A plain PUT fails with the cause.
+                storage.putObject(location, requireNonNull(objects.get(location)));
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        uploader.close();
+    }
+}

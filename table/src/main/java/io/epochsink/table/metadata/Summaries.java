@@ -1,0 +1,34 @@
+package io.epochsink.table.metadata;
+
+import java.util.OptionalLong;
+import org.apache.iceberg.Snapshot;
+
+/** The keys that epochsink adds to snapshot summaries. */
+public final class Summaries {
+    /** Present in every snapshot that epochsink commits to {@code main}, and in no other. */
+    public static final String OPERATION_ID = "epochsink.operation-id";
+
+    /** In the copy of an expired snapshot, which replaces it as the target of a reference: the original's. */
+    public static final String RESTORED_SEQUENCE_NUMBER = "epochsink.restored-sequence-number";
+
+    public static final String EPOCH_PREFIX = "epochsink.epoch.";
+    public static final String SOURCE_TIME_PREFIX = "epochsink.source-time.";
+
+    private Summaries() {}
+
+    public static boolean isOwnSnapshot(Snapshot snapshot) {
+        return snapshot.summary() != null && snapshot.summary().containsKey(OPERATION_ID);
+    }
+
+    /** Returns the sequence number of the expired snapshot of which {@code snapshot} is a copy. */
+    public static OptionalLong findRestoredSequenceNumber(Snapshot snapshot) {
+        String value = snapshot.summary() == null ? null : snapshot.summary().get(RESTORED_SEQUENCE_NUMBER);
+        return value == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(value));
+    }
+
+    /** Returns the epoch of {@code job} that {@code snapshot} adds. */
+    public static OptionalLong findEpoch(Snapshot snapshot, String job) {
+        String epoch = isOwnSnapshot(snapshot) ? snapshot.summary().get(EPOCH_PREFIX + job) : null;
+        return epoch == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(epoch));
+    }
+}

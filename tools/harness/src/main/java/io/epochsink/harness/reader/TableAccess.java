@@ -1,0 +1,102 @@
+package io.epochsink.harness.reader;
+
+import io.epochsink.harness.util.WallClock;
+import io.epochsink.runtime.DaemonThreads;
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.storage.ObjectStorageFileIO;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.AlreadyExistsException;
+import org.apache.iceberg.exceptions.NoSuchTableException;
+import org.apache.iceberg.exceptions.RESTException;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.rest.RESTCatalog;
+
+/** An ordinary client of a REST catalog and its storage, which retries through their faults. Thread-safe. */
+public final class TableAccess implements AutoCloseable {
+    private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(15);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+    private final RESTCatalog catalog = new RESTCatalog();
+    private final ObjectStorage storage;
+    private final FileIO fileIo;
+    private final ExecutorService readers;
+
+    public TableAccess(Map<String, String> catalogProperties, int threadCount) {
+        Map<String, String> properties = new HashMap<>(catalogProperties);
+        properties.remove("type");
+        properties.put("io-impl", ObjectStorageFileIO.class.getName());
+        properties.put("rest.client.socket-timeout-ms", "30000");
+        properties.put("rest-metrics-reporting-enabled", "false");
+        catalog.initialize("harness", properties);
+        storage = ObjectStorage.create(properties);
+        fileIo = new ObjectStorageFileIO(storage);
+        readers = Executors.newFixedThreadPool(threadCount, DaemonThreads.createFactory("table-reader"));
+    }
+
+    public Optional<Table> findTable(String name) {
+        try {
+            return Optional.of(callWithRetries(() -> catalog.loadTable(TableIdentifier.parse(name))));
+        } catch (NoSuchTableException e) {
+            return Optional.empty();
+        }
+    }
+
+    public Table loadTable(String name) {
+        return findTable(name).orElseThrow(() -> new IllegalStateException("Table " + name + " does not exist"));
+    }
+
+    public RESTCatalog getCatalog() {
+        return catalog;
+    }
+
+    FileIO getFileIo() {
+        return fileIo;
+    }
+
+    byte[] readObject(String location) {
+        return callWithRetries(() -> storage.getObject(location));
+    }
+
+    <T, R> List<R> mapInParallel(List<T> inputs, Function<T, R> function) {
+        List<CompletableFuture<R>> results = inputs.stream()
+                .map(input -> CompletableFuture.supplyAsync(() -> function.apply(input), readers))
+                .toList();
+        return results.stream().map(CompletableFuture::join).toList();
+    }
+
+    /** Retries a failure of the service. A missing table or file is an answer, and is thrown. */
+    static <T> T callWithRetries(Supplier<T> call) {
+        long startNanos = System.nanoTime();
+        while (true) {
+            try {
+                return call.get();
+            } catch (RESTException | AlreadyExistsException | UncheckedIOException e) {
+                // Iceberg reports status 409 as AlreadyExistsException, even for a read.
+                if (System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
+                    throw e;
+                }
+                WallClock.sleepFor(RETRY_DELAY);
+            }
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        readers.shutdownNow();
+        catalog.close();
+        storage.close();
+    }
+}

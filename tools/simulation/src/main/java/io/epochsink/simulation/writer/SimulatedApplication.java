@@ -1,0 +1,98 @@
+package io.epochsink.simulation.writer;
+
+import io.epochsink.protocol.v1.Slice;
+import io.epochsink.runtime.EventLoop;
+import io.epochsink.writer.AppendResult;
+import io.epochsink.writer.Assignment;
+import io.epochsink.writer.Payload;
+import io.epochsink.writer.SavedEpoch;
+import io.epochsink.writer.SliceWriter;
+import io.epochsink.writer.Writer;
+import io.epochsink.writer.WriterClient;
+import io.epochsink.writer.WriterListener;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A program that copies its assigned slices from the source to one writer, through the public API alone. */
+public final class SimulatedApplication implements WriterListener {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(400);
+    private static final int PAYLOAD_BYTES = 40;
+
+    private final EventLoop loop;
+    private final SimulatedSource source;
+    private final Consumer<SavedEpoch> onSaved;
+    private final Writer writer;
+    private List<SliceWriter> slices = List.of();
+    private int knownSliceCount;
+
+    public SimulatedApplication(
+            EventLoop loop,
+            WriterClient client,
+            String job,
+            String writerId,
+            SimulatedSource source,
+            Consumer<SavedEpoch> onSaved) {
+        this.loop = loop;
+        this.source = source;
+        this.onSaved = onSaved;
+        writer = client.startWriter(job, writerId, this);
+        pollSource();
+    }
+
+    public Writer getWriter() {
+        return writer;
+    }
+
+    public List<SliceWriter> getSlices() {
+        return slices;
+    }
+
+    @Override
+    public void onAssigned(Assignment assignment) {
+        slices = assignment.slices();
+        knownSliceCount = assignment.getJobSliceCount();
+        readSource();
+    }
+
+    @Override
+    public void beforeEpochClose() {
+        readSource();
+    }
+
+    @Override
+    public void onSaved(SavedEpoch epoch) {
+        onSaved.accept(epoch);
+    }
+
+    /** The payload repeats the slice and offset, so that a record which the log returns for another is noticed. */
+    static byte[] encodePayload(int slice, long offset) {
+        return ByteBuffer.allocate(PAYLOAD_BYTES).putInt(slice).putLong(offset).array();
+    }
+
+    private void pollSource() {
+        readSource();
+        List<Slice> discovered = source.discoverSlices(knownSliceCount);
+        if (!discovered.isEmpty()) {
+            writer.addSlices(discovered);
+        }
+        loop.schedule(POLL_INTERVAL, this::pollSource);
+    }
+
+    private void readSource() {
+        slices.forEach(this::readSlice);
+    }
+
+    private void readSlice(SliceWriter slice) {
+        for (long offset : source.getRecords(slice.getSlice())
+                .tailMap(slice.getNextOffset())
+                .keySet()) {
+            if (slice.tryAppend(offset, Payload.ofJson(encodePayload(slice.getSlice(), offset)))
+                    != AppendResult.APPENDED) {
+                return;
+            }
+        }
+        slice.markCaughtUp();
+    }
+}

@@ -47,6 +47,7 @@ final class ClientFixture implements WriterListener {
     final WriterClient client;
     final Writer writer;
     EpochStager stager = request -> CompletableFuture.completedFuture(stageRecords(request));
+    long maxStagedRecordCount = Long.MAX_VALUE;
     JobSpec spec = JobSpec.newBuilder().setName(JOB_NAME).setFixedSliceCount(4).build();
     /** Added to the client's clock; raising it is a pause of the process, during which no task runs. */
     Duration pausedTime = Duration.ZERO;
@@ -149,9 +150,11 @@ final class ClientFixture implements WriterListener {
     /** Reads the request's records into {@link #stagedRecords}. A record's event time is its offset. */
     StagedEpoch stageRecords(StagingRequest request) {
         Map<Integer, Long> maxEventTimes = new HashMap<>();
+        Map<Integer, Long> recordCounts = new HashMap<>();
         long rowCount = 0;
-        try (RecordCursor cursor = request.records().get()) {
-            for (; cursor.next(); rowCount++) {
+        try (RecordCursor cursor = request.openCursor()) {
+            for (; rowCount < maxStagedRecordCount && cursor.next(); rowCount++) {
+                recordCounts.merge(cursor.getSlice(), 1L, Long::sum);
                 stagedRecords.add(new StagedRecord(cursor.getSlice(), cursor.getOffset(), cursor.getEncoding()));
                 maxEventTimes.put(cursor.getSlice(), cursor.getOffset());
             }
@@ -160,7 +163,7 @@ final class ClientFixture implements WriterListener {
                 .setName(request.epoch() + "-" + request.align().getRound().getNumber())
                 .setRowCount(rowCount)
                 .build();
-        return new StagedEpoch(List.of(file), List.of(), maxEventTimes);
+        return new StagedEpoch(List.of(file), List.of(), maxEventTimes, recordCounts, Map.of());
     }
 
     @Override

@@ -10,7 +10,6 @@ import io.epochsink.protocol.v1.WriterMessage;
 import io.epochsink.writer.ClientFixture.StagedRecord;
 import io.epochsink.writer.log.MemoryLogDisk;
 import io.epochsink.writer.staging.BadRecordException;
-import io.epochsink.writer.staging.EpochTooLargeException;
 import io.epochsink.writer.staging.RecordEncoding;
 import io.epochsink.writer.staging.StagedEpoch;
 import java.time.Duration;
@@ -22,8 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class EpochTest {
-    private static final StagedEpoch NO_FILES = new StagedEpoch(List.of(), List.of(), Map.of());
-
     private final ClientFixture fixture = new ClientFixture();
     private final ScriptedNode owner = fixture.owner;
 
@@ -79,20 +76,19 @@ class EpochTest {
     }
 
     @Test
-    void epochsThatAreStagedOutOfOrderAreReportedInOrder() {
+    void nextEpochIsStagedAfterThePreviousOneIsReported() {
         List<CompletableFuture<StagedEpoch>> stagings = holdStagings();
         SliceWriter slice = fixture.completeRound(1, 1, Map.of(0, 0L)).get(0);
         for (int epoch = 1; epoch <= 2; epoch++) {
             appendRecords(slice, 1, 10);
             fixture.sendProgress(1, epoch, 0);
         }
+        assertThat(stagings).hasSize(1);
 
-        stagings.get(1).complete(NO_FILES);
+        stagings.get(0).complete(new StagedEpoch(List.of(), List.of(), Map.of(), Map.of(0, 1L), Map.of()));
         fixture.loop.runDueTasks();
-        assertThat(owner.getReports()).isEmpty();
-        stagings.get(0).complete(NO_FILES);
-        fixture.loop.runDueTasks();
-        assertThat(owner.getReports()).extracting(Report::getEpoch).containsExactly(1L, 2L);
+        assertThat(owner.getReports()).extracting(Report::getEpoch).containsExactly(1L);
+        assertThat(stagings).hasSize(2);
     }
 
     @Test
@@ -217,13 +213,8 @@ class EpochTest {
     }
 
     @Test
-    void epochWithTooManyFilesIsCutAgain() {
-        fixture.stager = request -> {
-            StagedEpoch staged = fixture.stageRecords(request);
-            return staged.files().get(0).getRowCount() > 4
-                    ? CompletableFuture.failedFuture(new EpochTooLargeException(4, "too many partitions"))
-                    : CompletableFuture.completedFuture(staged);
-        };
+    void recordsThatTheStagerOmitsGoToTheNextEpoch() {
+        fixture.maxStagedRecordCount = 4;
         appendRecords(fixture.completeRound(1, 1, Map.of(0, 0L)).get(0), 10, 10);
         fixture.sendProgress(1, 3, 0);
 

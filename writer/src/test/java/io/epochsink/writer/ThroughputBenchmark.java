@@ -31,6 +31,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -137,12 +138,14 @@ public final class ThroughputBenchmark {
     }
 
     private static CompletableFuture<StagedEpoch> readRecords(StagingRequest request) {
-        try (RecordCursor cursor = request.records().get()) {
+        Map<Integer, Long> recordCounts = new HashMap<>();
+        try (RecordCursor cursor = request.openCursor()) {
             while (cursor.next()) {
-                cursor.getPayload();
+                recordCounts.merge(cursor.getSlice(), 1L, Long::sum);
             }
         }
-        return CompletableFuture.completedFuture(new StagedEpoch(List.of(), List.of(), Map.of()));
+        return CompletableFuture.completedFuture(
+                new StagedEpoch(List.of(), List.of(), Map.of(), recordCounts, Map.of()));
     }
 
     private static TableLayout createLayout(Path directory, int columnCount) {

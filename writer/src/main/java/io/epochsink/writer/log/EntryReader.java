@@ -115,9 +115,16 @@ final class EntryReader implements Closeable {
     }
 
     /** Returns the point from which a replay with {@code offsets} continues after the current entry. */
-    ReplayPoint getReplayPoint(SliceOffsets offsets) {
-        long position = bodyIndex == bodyLength ? framePosition : framePosition - bodyLength - frameHeader.length;
-        return new ReplayPoint(extents.get(extentIndex).segmentId(), position, offsets);
+    ReplayPoint getPointAfterEntry(SliceOffsets offsets) {
+        return bodyIndex == bodyLength
+                ? new ReplayPoint(extents.get(extentIndex).segmentId(), framePosition, offsets)
+                : getPointBeforeEntry(offsets);
+    }
+
+    /** Returns a point from which a replay with {@code offsets} reads the current entry again. */
+    ReplayPoint getPointBeforeEntry(SliceOffsets offsets) {
+        return new ReplayPoint(
+                extents.get(extentIndex).segmentId(), framePosition - bodyLength - frameHeader.length, offsets);
     }
 
     @Override

@@ -1,20 +1,31 @@
 package io.epochsink.writer.log;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.epochsink.protocol.v1.SliceRange;
+import io.epochsink.writer.staging.StagingInput;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntToLongFunction;
 
 /** Divides the replay of one round into consecutive epochs. It is used by one thread at a time. */
 public final class EpochCutter {
-    private static final long NOT_IDLE = -1;
     /** An epoch of at most this size is read once, and held in memory until it is saved. */
     private static final long MAX_LOADED_BYTES = 32 << 10;
 
-    private record Scan(ReplayPoint end, long recordCount, boolean hasBacklog) {}
+    /**
+     * The log at the time of a cut.
+     *
+     * @param nextOffsets of the appenders; an old segment can hold later records, which no epoch may take
+     * @param idleIndexes of the appenders that were idle
+     */
+    record Snapshot(List<Extent> extents, SliceOffsets nextOffsets, BitSet idleIndexes, LogStatistics statistics) {}
 
     private final WriterLog log;
     private final SegmentStore store;
@@ -33,54 +44,44 @@ public final class EpochCutter {
     /**
      * Takes the oldest records that are in no epoch yet. Appends continue while it reads them.
      *
+     * @param maxPayloadBytes the epoch ends with the record that reaches this positive limit
      * @param idleTimeout how long a slice must have been caught up to count as idle
      * @throws IOException if the log is unreadable or corrupt
      */
-    public LogEpoch cutEpoch(CutLimits limits, Duration idleTimeout) throws IOException {
-        ReplayPoint start = nextStart;
-        List<Extent> storedExtents;
+    public LogEpoch cutEpoch(long maxPayloadBytes, Duration idleTimeout) throws IOException {
+        List<Extent> extents;
         LogStatistics statistics;
-        long[] idleOffsets = new long[appenders.size()];
+        SliceOffsets nextOffsets = nextStart.offsets().copy();
+        BitSet idleIndexes = new BitSet();
         synchronized (log) {
             store.flushForCut();
-            storedExtents = store.getExtents(start);
+            extents = store.getExtents(nextStart);
             statistics = log.getStatistics();
-            for (int index = 0; index < idleOffsets.length; index++) {
-                SliceAppender appender = appenders.get(index);
-                idleOffsets[index] = appender.isIdle(idleTimeout) ? appender.nextOffset : NOT_IDLE;
+            for (int index = 0; index < appenders.size(); index++) {
+                nextOffsets.setOffset(index, appenders.get(index).nextOffset);
+                idleIndexes.set(index, appenders.get(index).isIdle(idleTimeout));
             }
         }
-
-        List<Extent> extents = loadIfSmall(storedExtents);
-        long[] recordCounts = new long[appenders.size()];
-        Scan scan = scanEntries(start, extents, limits, recordCounts);
-        nextStart = scan.end();
-        List<SliceRange> ranges = new ArrayList<>();
-        Set<Integer> idleSlices = new TreeSet<>();
-        for (int index = 0; index < idleOffsets.length; index++) {
-            SliceRange range = SliceRange.newBuilder()
-                    .setSlice(appenders.get(index).getSlice())
-                    .setStartOffset(start.offsets().getOffset(index))
-                    .setEndOffset(scan.end().offsets().getOffset(index))
-                    .setRecordCount(recordCounts[index])
-                    .build();
-            ranges.add(range);
-            if (idleOffsets[index] == range.getEndOffset()) {
-                idleSlices.add(range.getSlice());
-            }
-        }
-        return new LogEpoch(
-                new LogEpoch.Summary(
-                        List.copyOf(ranges), idleSlices, scan.recordCount(), scan.hasBacklog(), statistics),
-                start,
-                scan.end(),
-                appenders,
-                () -> new ReplayCursor(disk, extents, start.offsets(), scan.recordCount()));
+        Snapshot snapshot = new Snapshot(loadIfSmall(extents), nextOffsets, idleIndexes, statistics);
+        return scanEpoch(nextStart, snapshot, maxPayloadBytes, slice -> Long.MAX_VALUE);
     }
 
-    /** Undoes the cuts of {@code epoch} and of all later ones, none of which may be saved. */
-    public void restartAt(LogEpoch epoch) {
-        nextStart = epoch.start;
+    /**
+     * Replaces the latest cut, {@code epoch}, by one that holds only the first records of each slice. The next cut takes
+     * the others.
+     *
+     * @param recordCounts by slice; absent means 0
+     */
+    public LogEpoch shortenEpoch(LogEpoch epoch, Map<Integer, Long> recordCounts) throws IOException {
+        checkState(epoch.end.equals(nextStart), "Cannot shorten an epoch that is not the latest cut");
+        return scanEpoch(epoch.start, epoch.snapshot, Long.MAX_VALUE, slice -> recordCounts.getOrDefault(slice, 0L));
+    }
+
+    /** Returns the size of the frames that the next cut reads, which is at least that of their payloads. */
+    public long getPendingBytes() {
+        synchronized (log) {
+            return store.getBytesAfter(nextStart);
+        }
     }
 
     /** The scan and the encoder both read the frames, and for a small epoch most of that cost is system calls. */
@@ -99,23 +100,62 @@ public final class EpochCutter {
         return loaded;
     }
 
-    /** Finds the end of the epoch, and adds the records of each slice to {@code recordCounts}. */
-    private Scan scanEntries(ReplayPoint start, List<Extent> extents, CutLimits limits, long[] recordCounts)
+    /** Finds the end of the epoch, and makes it the start of the next one. */
+    private LogEpoch scanEpoch(
+            ReplayPoint start, Snapshot snapshot, long maxPayloadBytes, IntToLongFunction maxRecordCountBySlice)
             throws IOException {
         SliceOffsets offsets = start.offsets().copy();
-        long recordCount = 0;
+        SliceOffsets limits = snapshot.nextOffsets().copy();
+        long[] recordCounts = new long[appenders.size()];
         long payloadBytes = 0;
-        try (EntryReader reader = new EntryReader(disk, extents)) {
-            while (recordCount < limits.maxRecordCount() && payloadBytes < limits.maxPayloadBytes() && reader.next()) {
-                int index = offsets.followEntry(reader);
-                if (index >= 0) {
+        ReplayPoint end = null;
+        boolean hasBacklog = true;
+        try (EntryReader reader = new EntryReader(disk, snapshot.extents())) {
+            int unfinishedCount = appenders.size();
+            while (payloadBytes < maxPayloadBytes && (end == null || unfinishedCount > 0) && reader.next()) {
+                int index = offsets.followEntry(reader, limits);
+                if (index >= 0 && recordCounts[index] < maxRecordCountBySlice.applyAsLong(reader.slice)) {
                     recordCounts[index]++;
-                    recordCount++;
                     payloadBytes += reader.getPayloadLength();
+                } else if (index >= 0) {
+                    offsets.undoLastMove(index);
+                    limits.setOffset(index, offsets.getOffset(index));
+                    unfinishedCount--;
+                    end = end != null ? end : reader.getPointBeforeEntry(offsets);
                 }
             }
-            ReplayPoint end = extents.isEmpty() ? start : reader.getReplayPoint(offsets);
-            return new Scan(end, recordCount, reader.hasNext());
+            if (end == null) {
+                end = snapshot.extents().isEmpty() ? start : reader.getPointAfterEntry(offsets);
+                hasBacklog = reader.hasNext();
+            }
         }
+        nextStart = end;
+        LogEpoch.Summary summary = createSummary(start.offsets(), offsets, recordCounts, hasBacklog, snapshot);
+        StagingInput input = new StagingInput(
+                summary.recordCount(),
+                payloadBytes,
+                () -> new ReplayCursor(disk, snapshot.extents(), start.offsets(), offsets, summary.recordCount()));
+        return new LogEpoch(summary, start, end, appenders, snapshot, input);
+    }
+
+    private LogEpoch.Summary createSummary(
+            SliceOffsets start, SliceOffsets end, long[] recordCounts, boolean hasBacklog, Snapshot snapshot) {
+        List<SliceRange> ranges = new ArrayList<>();
+        Set<Integer> idleSlices = new TreeSet<>();
+        long recordCount = 0;
+        for (int index = 0; index < recordCounts.length; index++) {
+            int slice = appenders.get(index).getSlice();
+            ranges.add(SliceRange.newBuilder()
+                    .setSlice(slice)
+                    .setStartOffset(start.getOffset(index))
+                    .setEndOffset(end.getOffset(index))
+                    .setRecordCount(recordCounts[index])
+                    .build());
+            recordCount += recordCounts[index];
+            if (snapshot.idleIndexes().get(index) && snapshot.nextOffsets().getOffset(index) == end.getOffset(index)) {
+                idleSlices.add(slice);
+            }
+        }
+        return new LogEpoch.Summary(List.copyOf(ranges), idleSlices, recordCount, hasBacklog, snapshot.statistics());
     }
 }

@@ -1,10 +1,9 @@
 package io.epochsink.writer.log;
 
 import io.epochsink.protocol.v1.SliceRange;
-import io.epochsink.writer.staging.RecordCursor;
+import io.epochsink.writer.staging.StagingInput;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 
 /** The part of a log that belongs to one epoch. Its records stay on disk, unless they are few. */
 public final class LogEpoch {
@@ -27,29 +26,32 @@ public final class LogEpoch {
     final ReplayPoint start;
     final ReplayPoint end;
     final List<SliceAppender> appenders;
+    final EpochCutter.Snapshot snapshot;
 
     private final Summary summary;
-    private final Supplier<RecordCursor> cursors;
+    private final StagingInput input;
 
     LogEpoch(
             Summary summary,
             ReplayPoint start,
             ReplayPoint end,
             List<SliceAppender> appenders,
-            Supplier<RecordCursor> cursors) {
+            EpochCutter.Snapshot snapshot,
+            StagingInput input) {
         this.summary = summary;
         this.start = start;
         this.end = end;
         this.appenders = appenders;
-        this.cursors = cursors;
+        this.snapshot = snapshot;
+        this.input = input;
     }
 
     public Summary getSummary() {
         return summary;
     }
 
-    /** Opens a cursor, from any thread. It throws UncheckedIOException if the log is corrupt or was truncated. */
-    public RecordCursor openCursor() {
-        return cursors.get();
+    /** Returns the records. Their cursors throw UncheckedIOException if the log is corrupt or was truncated. */
+    public StagingInput getInput() {
+        return input;
     }
 }

@@ -7,13 +7,16 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** Returns the first records of a list of extents that continue each slice from its start offset. */
+/** Returns the records of a list of extents that continue each slice from its start offset to its end offset. */
 final class ReplayCursor implements RecordCursor {
     private final EntryReader reader;
     private final SliceOffsets offsets;
+    private final SliceOffsets endOffsets;
     private long remainingCount;
 
-    ReplayCursor(LogDisk disk, List<Extent> extents, SliceOffsets startOffsets, long recordCount) {
+    ReplayCursor(
+            LogDisk disk, List<Extent> extents, SliceOffsets startOffsets, SliceOffsets endOffsets, long recordCount) {
+        this.endOffsets = endOffsets;
         remainingCount = recordCount;
         reader = new EntryReader(disk, extents);
         offsets = startOffsets.copy();
@@ -26,7 +29,7 @@ final class ReplayCursor implements RecordCursor {
                 if (!reader.next()) {
                     throw new IOException("The log lacks " + remainingCount + " records of an epoch");
                 }
-                if (offsets.followEntry(reader) >= 0) {
+                if (offsets.followEntry(reader, endOffsets) >= 0) {
                     remainingCount--;
                     return true;
                 }

@@ -1,8 +1,8 @@
 package io.epochsink.writer.log;
 
 /**
- * A boundary between epochs. If it lies within a frame, the position is that of the frame, and the offsets make a
- * replay skip the frame's earlier entries.
+ * A boundary between epochs. The position is that of the frame with the first entry that belongs to a later epoch, and
+ * the offsets make a replay skip the entries of earlier epochs.
  *
  * @param offsets never modified
  */

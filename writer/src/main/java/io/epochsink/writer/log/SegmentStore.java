@@ -155,6 +155,15 @@ final class SegmentStore {
         return extents;
     }
 
+    /** Returns the size of the frames after {@code start}, including the one that is being filled. */
+    long getBytesAfter(ReplayPoint start) {
+        long sizeBytes = frame.getSize();
+        for (Extent extent : getExtents(start)) {
+            sizeBytes += extent.getSize();
+        }
+        return sizeBytes;
+    }
+
     /** Deletes the sealed segments that {@code isGarbage} accepts, which is called once for each, oldest first. */
     boolean deleteSegments(Predicate<Segment> isGarbage) {
         List<Segment> candidates = List.copyOf(segments);

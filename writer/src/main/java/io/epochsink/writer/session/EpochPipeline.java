@@ -1,5 +1,6 @@
 package io.epochsink.writer.session;
 
+import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.Progress;
 import io.epochsink.protocol.v1.Report;
@@ -10,8 +11,8 @@ import io.epochsink.writer.log.EpochCutter;
 import io.epochsink.writer.log.LogEpoch;
 import io.epochsink.writer.log.Rewind;
 import io.epochsink.writer.log.SliceAppender;
-import io.epochsink.writer.staging.EpochTooLargeException;
 import io.epochsink.writer.staging.StagedEpoch;
+import io.epochsink.writer.staging.StagingLimits;
 import io.epochsink.writer.staging.StagingRequest;
 import java.time.Duration;
 import java.time.Instant;
@@ -33,11 +34,11 @@ final class EpochPipeline {
     /** How long the first epoch waits for new slices to be read. Without it, their first records miss one commit. */
     static final Duration NEW_SLICE_READ_TIMEOUT = Duration.ofMillis(50);
 
-    static final int MAX_STAGING_EPOCH_COUNT = 8;
     // Far above any window that a coordinator grants; it bounds memory if closed_epoch is invalid.
     static final int MAX_UNSAVED_EPOCH_COUNT = 1_024;
 
-    private static final StagedEpoch NO_FILES = new StagedEpoch(List.of(), List.of(), Map.of());
+    private static final StagingLimits LIMITS =
+            new StagingLimits(Limits.MAX_FILES_PER_REPORT - 1, Limits.MAX_MESSAGE_BYTES / 4);
 
     /** The pipeline's results. */
     interface Observer {
@@ -178,14 +179,14 @@ final class EpochPipeline {
         while (cutter != null
                 && !isStopped
                 && closeTimes.ceilingKey(nextEpoch) != null
-                && unreported.size() < MAX_STAGING_EPOCH_COUNT
+                && unreported.isEmpty()
                 && unreported.size() + unsaved.size() < MAX_UNSAVED_EPOCH_COUNT) {
             OpenEpoch epoch =
                     new OpenEpoch(nextEpoch, closeTimes.ceilingEntry(nextEpoch).getValue());
             nextEpoch++;
             unreported.addLast(epoch);
             loop.whenComplete(
-                    logWorker.cutEpoch(cutter, sizeLimit.takeNextLimits(), idleTimeout),
+                    logWorker.cutEpoch(cutter, sizeLimit.takeNextLimit(), idleTimeout),
                     records -> stageEpoch(epoch, records),
                     error -> failEpoch(epoch, error));
         }
@@ -197,13 +198,13 @@ final class EpochPipeline {
         }
         epoch.records = records;
         if (records.getSummary().recordCount() == 0) {
-            completeEpoch(epoch, NO_FILES);
+            completeEpoch(epoch, StagedEpoch.EMPTY);
             return;
         }
         try {
             epoch.staging = context.stager()
-                    .stageEpoch(
-                            new StagingRequest(align, assignment.getMemberIndex(), epoch.number, records::openCursor));
+                    .stageEpoch(new StagingRequest(
+                            align, assignment.getMemberIndex(), epoch.number, List.of(records.getInput()), LIMITS));
             loop.whenComplete(epoch.staging, staged -> completeEpoch(epoch, staged), error -> failEpoch(epoch, error));
         } catch (RuntimeException error) {
             failEpoch(epoch, error);
@@ -211,6 +212,21 @@ final class EpochPipeline {
     }
 
     private void completeEpoch(OpenEpoch epoch, StagedEpoch staged) {
+        LogEpoch records = Objects.requireNonNull(epoch.records);
+        if (!epoch.isCancelled
+                && staged.recordCounts().values().stream()
+                                .mapToLong(Long::longValue)
+                                .sum()
+                        < records.getSummary().recordCount()) {
+            loop.whenComplete(
+                    logWorker.shortenEpoch(Objects.requireNonNull(cutter), records, staged.recordCounts()),
+                    shortened -> {
+                        epoch.records = shortened;
+                        completeEpoch(epoch, staged);
+                    },
+                    error -> failEpoch(epoch, error));
+            return;
+        }
         epoch.staged = staged;
         reportStagedEpochs();
     }
@@ -223,9 +239,7 @@ final class EpochPipeline {
     private void reportStagedEpochs() {
         while (!unreported.isEmpty()) {
             OpenEpoch epoch = unreported.getFirst();
-            if (epoch.error instanceof EpochTooLargeException tooLarge) {
-                cutAgain(epoch, tooLarge.getMaxRecordCount());
-            } else if (epoch.error != null) {
+            if (epoch.error != null) {
                 fail(epoch.error);
             } else if (epoch.staged != null) {
                 unreported.removeFirst();
@@ -235,14 +249,6 @@ final class EpochPipeline {
             }
         }
         closeDueEpochs();
-    }
-
-    /** Returns the records of {@code epoch} and of all later ones to the log, and limits the next cut. */
-    private void cutAgain(OpenEpoch epoch, long maxRecordCount) {
-        cancelUnreportedEpochs();
-        logWorker.restartCutsAt(Objects.requireNonNull(cutter), Objects.requireNonNull(epoch.records));
-        sizeLimit.limitRecordCount(maxRecordCount);
-        nextEpoch = epoch.number;
     }
 
     private void reportEpoch(OpenEpoch epoch, LogEpoch records, StagedEpoch staged) {

@@ -5,7 +5,6 @@ import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.Refusal;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.WriterAssignment;
-import io.epochsink.writer.log.CutLimits;
 import io.epochsink.writer.log.EpochCutter;
 import io.epochsink.writer.log.LogEpoch;
 import io.epochsink.writer.log.Rewind;
@@ -16,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -51,16 +51,24 @@ final class LogWorker {
                         executor);
     }
 
-    void restartCutsAt(EpochCutter cutter, LogEpoch epoch) {
-        executor.execute(() -> cutter.restartAt(epoch));
+    CompletableFuture<LogEpoch> shortenEpoch(EpochCutter cutter, LogEpoch epoch, Map<Integer, Long> recordCounts) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return cutter.shortenEpoch(epoch, recordCounts);
+                    } catch (IOException error) {
+                        throw new UncheckedIOException(error);
+                    }
+                },
+                executor);
     }
 
-    CompletableFuture<LogEpoch> cutEpoch(EpochCutter cutter, CutLimits limits, Duration idleTimeout) {
+    CompletableFuture<LogEpoch> cutEpoch(EpochCutter cutter, long maxPayloadBytes, Duration idleTimeout) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     listener.beforeEpochClose();
                     try {
-                        return cutter.cutEpoch(limits, idleTimeout);
+                        return cutter.cutEpoch(maxPayloadBytes, idleTimeout);
                     } catch (IOException error) {
                         throw new UncheckedIOException(error);
                     }

@@ -5,7 +5,12 @@ import java.util.List;
 import java.util.Map;
 
 /** A {@link StagedEpoch} before upload. Its files have partitions, but no names. */
-record EncodedEpoch(List<EncodedFile> files, List<EncodedFile> deadLetterFiles, Map<Integer, Long> maxEventTimeMicros) {
+record EncodedEpoch(
+        List<EncodedFile> files,
+        List<EncodedFile> deadLetterFiles,
+        Map<Integer, Long> maxEventTimeMicros,
+        Map<Integer, Long> recordCounts,
+        Map<Integer, Long> deadLetterCounts) {
     long getSizeBytes() {
         return sumSizes(files) + sumSizes(deadLetterFiles);
     }

@@ -2,13 +2,13 @@ package io.epochsink.writer.staging;
 
 import io.epochsink.parquet.EncodedFile;
 import io.epochsink.parquet.ParquetFileWriter;
-import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.StagedFile;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,10 +20,6 @@ import org.jspecify.annotations.Nullable;
  * before any column receives it, so a bad record leaves no partial row.
  */
 final class EpochEncoder {
-    /** One file of a report is reserved for dead letters. */
-    private static final int MAX_DATA_FILES = Limits.MAX_FILES_PER_REPORT - 1;
-
-    private static final int MAX_DESCRIPTION_BYTES = Limits.MAX_MESSAGE_BYTES / 4;
     /** After this much input, the open pages of all partitions are compressed. */
     private static final int MAX_BUFFERED_BYTES = 8 << 20;
 
@@ -33,21 +29,24 @@ final class EpochEncoder {
     private final List<EncodedFile> files = new ArrayList<>();
     private final Map<Integer, Long> maxEventTimeMicros = new HashMap<>();
     private @Nullable DeadLetterWriter deadLetters;
-    private int recordCount;
+    private final Map<Integer, Long> recordCounts = new HashMap<>();
+    private final Map<Integer, Long> deadLetterCounts = new HashMap<>();
+    private final BitSet truncatedSlices = new BitSet();
     private long bufferedBytes;
-    private long descriptionBytes;
 
     private EpochEncoder(StagingPlan plan, StagingRequest request) {
         this.plan = plan;
         this.request = request;
     }
 
-    /** Throws {@link BadRecordException} or {@link EpochTooLargeException}. */
+    /** Throws {@link BadRecordException}. */
     static EncodedEpoch encodeEpoch(StagingPlan plan, StagingRequest request) {
         EpochEncoder encoder = new EpochEncoder(plan, request);
-        try (RecordCursor cursor = request.records().get()) {
+        try (RecordCursor cursor = request.openCursor()) {
             while (cursor.next()) {
-                encoder.addRecord(cursor);
+                if (!encoder.truncatedSlices.get(cursor.getSlice())) {
+                    encoder.addRecord(cursor);
+                }
             }
         }
         return encoder.finishEpoch();
@@ -75,7 +74,9 @@ final class EpochEncoder {
                 addBadRecord(cursor, Arrays.copyOfRange(bytes, start, start + rawLength), e.getReason());
             }
         }
-        recordCount++;
+        if (!truncatedSlices.get(cursor.getSlice())) {
+            recordCounts.merge(cursor.getSlice(), 1L, Long::sum);
+        }
         bufferedBytes += length;
         if (bufferedBytes > MAX_BUFFERED_BYTES && openFiles.size() > 1) {
             openFiles.values().forEach(ParquetFileWriter::releaseMemory);
@@ -87,8 +88,9 @@ final class EpochEncoder {
         List<@Nullable Object> partition = plan.partitioner().computePartition(row);
         ParquetFileWriter file = openFiles.get(partition);
         if (file == null) {
-            if (files.size() + openFiles.size() == MAX_DATA_FILES) {
-                throw new EpochTooLargeException(recordCount, "they need more than " + MAX_DATA_FILES + " files");
+            if (files.size() + openFiles.size() >= request.limits().maxFileCount()) {
+                truncatedSlices.set(slice);
+                return;
             }
             file = new ParquetFileWriter(plan.parquetLayout());
             openFiles.put(partition, file);
@@ -122,6 +124,7 @@ final class EpochEncoder {
         if (deadLetters == null) {
             deadLetters = new DeadLetterWriter(request.align(), request.epoch());
         }
+        deadLetterCounts.merge(cursor.getSlice(), 1L, Long::sum);
         deadLetters.writeRecord(cursor.getSlice(), cursor.getOffset(), rawBytes, reason);
     }
 
@@ -131,16 +134,15 @@ final class EpochEncoder {
                 .addAllPartition(plan.partitioner().serializePartition(partition))
                 .build();
         files.add(new EncodedFile(file.content(), description));
-        descriptionBytes += description.getSerializedSize();
     }
 
     private EncodedEpoch finishEpoch() {
         openFiles.forEach(this::finishFile);
-        if (descriptionBytes > MAX_DESCRIPTION_BYTES && files.size() > 1) {
-            throw new EpochTooLargeException(
-                    recordCount / 2, "their files' statistics exceed " + MAX_DESCRIPTION_BYTES + " bytes");
-        }
         return new EncodedEpoch(
-                files, deadLetters == null ? List.of() : List.of(deadLetters.finishFile()), maxEventTimeMicros);
+                files,
+                deadLetters == null ? List.of() : List.of(deadLetters.finishFile()),
+                maxEventTimeMicros,
+                recordCounts,
+                deadLetterCounts);
     }
 }

@@ -3,12 +3,15 @@ package io.epochsink.writer.staging;
 import io.epochsink.protocol.v1.Align;
 import java.util.concurrent.CompletableFuture;
 
-/** Turns the records of one writer's epoch into Parquet files in object storage. */
+/** Turns the records of one staging group's epoch into Parquet files in object storage. */
 public interface EpochStager {
     /**
      * Stages the request's records without blocking, and retries storage errors until it succeeds or the future is
-     * cancelled. Fails with {@link BadRecordException} if the job's policy is to fail on a bad record, and with
-     * {@link EpochTooLargeException} if the files would not fit in one report.
+     * cancelled. Fails with {@link BadRecordException} if the job's policy is to fail on a bad record.
+     *
+     * <p>A record that does not fit the request's limits, or the stager's memory, is omitted together with all later
+     * records of its slice. Other slices continue, because their records may belong to files that exist. At least one
+     * record is staged.
      */
     CompletableFuture<StagedEpoch> stageEpoch(StagingRequest request);
 

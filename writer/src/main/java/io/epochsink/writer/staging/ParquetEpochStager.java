@@ -133,7 +133,9 @@ public final class ParquetEpochStager implements EpochStager, AutoCloseable {
         StagedEpoch staged = new StagedEpoch(
                 uploadFiles(request, epoch.files(), layout.getDataLocation(), uploads),
                 uploadFiles(request, epoch.deadLetterFiles(), layout.getDeadLetterDataLocation(), uploads),
-                epoch.maxEventTimeMicros());
+                epoch.maxEventTimeMicros(),
+                epoch.recordCounts(),
+                epoch.deadLetterCounts());
         var unusedCompletion = CompletableFuture.allOf(uploads.toArray(CompletableFuture<?>[]::new))
                 .whenComplete((ignored, failure) -> {
                     if (failure == null) {

@@ -1,12 +1,20 @@
 package io.epochsink.writer.staging;
 
 import io.epochsink.protocol.v1.Align;
-import java.util.function.Supplier;
+import java.util.List;
 
 /**
- * One member's part of one epoch.
+ * One staging group's part of one epoch.
  *
  * @param align the round, job and table layout; one instance is shared by the process's writers of the job
- * @param records opens a new cursor over the epoch's records; it may be called from any thread
+ * @param memberIndex of the group's first member, which is part of each file's name
+ * @param inputs hold disjoint slices; if not all records fit, those of earlier inputs have priority
  */
-public record StagingRequest(Align align, int memberIndex, long epoch, Supplier<RecordCursor> records) {}
+public record StagingRequest(
+        Align align, int memberIndex, long epoch, List<StagingInput> inputs, StagingLimits limits) {
+
+    /** Opens a cursor over the records of all inputs, in their order. It holds one input open at a time. */
+    public RecordCursor openCursor() {
+        return new ConcatenatedCursor(inputs);
+    }
+}

@@ -21,7 +21,6 @@ final class LogFixture {
             .setJobUuid("job-1")
             .setSpec(JobSpec.newBuilder().setFixedSliceCount(8))
             .build();
-    static final CutLimits NO_LIMITS = new CutLimits(Long.MAX_VALUE, Long.MAX_VALUE);
 
     record LoggedRecord(int slice, long offset, String payload) {
         static LoggedRecord of(int slice, long offset) {
@@ -62,12 +61,12 @@ final class LogFixture {
     }
 
     static LogEpoch cutAll(Rewind rewind) throws IOException {
-        return rewind.cutter().cutEpoch(NO_LIMITS, Duration.ofMinutes(1));
+        return rewind.cutter().cutEpoch(Long.MAX_VALUE, Duration.ofMinutes(1));
     }
 
     static List<LoggedRecord> readRecords(LogEpoch epoch) {
         List<LoggedRecord> records = new ArrayList<>();
-        try (RecordCursor cursor = epoch.openCursor()) {
+        try (RecordCursor cursor = epoch.getInput().cursors().get()) {
             while (cursor.next()) {
                 records.add(new LoggedRecord(
                         cursor.getSlice(),

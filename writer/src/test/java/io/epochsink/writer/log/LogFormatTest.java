@@ -30,7 +30,8 @@ class LogFormatTest {
 
         assertThat(rewind.appenders()).extracting(SliceAppender::getNextOffset).containsExactly(300L, (1L << 40) + 3);
         List<String> records = new ArrayList<>();
-        try (RecordCursor cursor = LogFixture.cutAll(rewind).openCursor()) {
+        try (RecordCursor cursor =
+                LogFixture.cutAll(rewind).getInput().cursors().get()) {
             while (cursor.next()) {
                 records.add(cursor.getSlice() + " " + cursor.getOffset() + " " + cursor.getEncoding() + " "
                         + UTF_8.decode(cursor.getPayload()));

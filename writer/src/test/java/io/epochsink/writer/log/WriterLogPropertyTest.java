@@ -31,7 +31,7 @@ class WriterLogPropertyTest {
         APPEND,
         APPEND_MANY,
         CUT,
-        CUT_AGAIN,
+        SHORTEN,
         SAVE,
         REALIGN,
         ANOTHER_WRITER_SAVES,
@@ -111,8 +111,8 @@ class WriterLogPropertyTest {
             switch (operation) {
                 case APPEND -> appendRecords(8);
                 case APPEND_MANY -> appendRecords(80);
-                case CUT -> cutEpoch(new CutLimits(1 + random.nextInt(3_000), 1 + random.nextInt(60)));
-                case CUT_AGAIN -> undoLastCut();
+                case CUT -> cutEpoch(1 + random.nextInt(3_000));
+                case SHORTEN -> shortenLastCut();
                 case SAVE -> saveEpoch();
                 case REALIGN -> realign();
                 case ANOTHER_WRITER_SAVES -> {
@@ -132,7 +132,7 @@ class WriterLogPropertyTest {
 
         /** Everything that was appended is saved, and then every slice has space. */
         void checkProgress() throws IOException {
-            cutEpoch(LogFixture.NO_LIMITS);
+            cutEpoch(Long.MAX_VALUE);
             while (!unsaved.isEmpty()) {
                 saveEpoch();
             }
@@ -211,9 +211,11 @@ class WriterLogPropertyTest {
             }
         }
 
-        private void cutEpoch(CutLimits limits) throws IOException {
-            LogEpoch epoch = rewind.cutter().cutEpoch(limits, Duration.ZERO);
-            assertThat(epoch.getSummary().recordCount()).isLessThanOrEqualTo(limits.maxRecordCount());
+        private void cutEpoch(long maxPayloadBytes) throws IOException {
+            addEpoch(rewind.cutter().cutEpoch(maxPayloadBytes, Duration.ZERO));
+        }
+
+        private void addEpoch(LogEpoch epoch) {
             for (SliceRange range : epoch.getSummary().ranges()) {
                 assertThat(range.getStartOffset()).isEqualTo(cutOffsets[range.getSlice()]);
                 cutOffsets[range.getSlice()] = range.getEndOffset();
@@ -222,12 +224,21 @@ class WriterLogPropertyTest {
             unsaved.addLast(epoch);
         }
 
-        private void undoLastCut() {
-            if (!unsaved.isEmpty()) {
-                LogEpoch epoch = unsaved.removeLast();
-                rewind.cutter().restartAt(epoch);
-                epoch.getSummary().ranges().forEach(range -> cutOffsets[range.getSlice()] = range.getStartOffset());
+        private void shortenLastCut() throws IOException {
+            if (unsaved.isEmpty()) {
+                return;
             }
+            LogEpoch epoch = unsaved.removeLast();
+            Map<Integer, Long> recordCounts = new TreeMap<>();
+            for (SliceRange range : epoch.getSummary().ranges()) {
+                cutOffsets[range.getSlice()] = range.getStartOffset();
+                recordCounts.put(range.getSlice(), random.nextLong(range.getRecordCount() + 1));
+            }
+            LogEpoch shortened = rewind.cutter().shortenEpoch(epoch, recordCounts);
+            assertThat(shortened.getSummary().ranges())
+                    .extracting(SliceRange::getRecordCount)
+                    .containsExactlyElementsOf(recordCounts.values());
+            addEpoch(shortened);
         }
 
         private void saveEpoch() {

@@ -211,7 +211,7 @@ class WriterLogTest {
         rewind.appenders().get(0).markCaughtUp();
 
         assertThat(rewind.cutter()
-                        .cutEpoch(LogFixture.NO_LIMITS, timeout)
+                        .cutEpoch(Long.MAX_VALUE, timeout)
                         .getSummary()
                         .idleSlices())
                 .containsExactly(0);
@@ -219,7 +219,7 @@ class WriterLogTest {
         appendRecord(rewind.appenders().get(0), 0);
         rewind.appenders().get(0).markCaughtUp();
         assertThat(rewind.cutter()
-                        .cutEpoch(LogFixture.NO_LIMITS, timeout)
+                        .cutEpoch(Long.MAX_VALUE, timeout)
                         .getSummary()
                         .idleSlices())
                 .isEmpty();
@@ -236,7 +236,7 @@ class WriterLogTest {
         for (int second = 0; second < 600; second++) {
             fixture.loop.advance(Duration.ofSeconds(1));
             assertThat(rewind.cutter()
-                            .cutEpoch(LogFixture.NO_LIMITS, timeout)
+                            .cutEpoch(Long.MAX_VALUE, timeout)
                             .getSummary()
                             .idleSlices())
                     .as("idle slices %d s after the last confirmation", second)

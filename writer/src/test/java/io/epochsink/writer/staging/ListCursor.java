@@ -28,6 +28,12 @@ final class ListCursor implements RecordCursor {
         this.entries = entries.iterator();
     }
 
+    static StagingInput createInput(List<Entry> entries) {
+        long payloadBytes =
+                entries.stream().mapToLong(entry -> entry.payload().remaining()).sum();
+        return new StagingInput(entries.size(), payloadBytes, () -> new ListCursor(entries));
+    }
+
     @Override
     public boolean next() {
         current = entries.hasNext() ? entries.next() : null;

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.StagedFileNames;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.BadRecordPolicy;
@@ -42,7 +41,7 @@ class ParquetEpochStagerTest {
 
     @Test
     void stagesNoFileForAnEmptyEpoch() {
-        assertThat(fixture.stageJson(ALIGN, List.of())).isEqualTo(new StagedEpoch(List.of(), List.of(), Map.of()));
+        assertThat(fixture.stageJson(ALIGN, List.of())).isEqualTo(StagedEpoch.EMPTY);
         assertThat(fixture.storage.objects).isEmpty();
     }
 
@@ -137,17 +136,12 @@ class ParquetEpochStagerTest {
     }
 
     @Test
-    void namesTheRecordCountThatFitsOneReport() {
+    void omitsTheRecordsPastTheFileLimit() {
         Align align = StagingFixture.createAlign(
                 SCHEMA, PartitionSpec.builderFor(SCHEMA).truncate("id", 2).build(), Map.of());
-        int fittingCount = 2 * (Limits.MAX_FILES_PER_REPORT - 1);
-        assertThatThrownBy(() -> fixture.stageJson(align, createLines(5_000)))
-                .cause()
-                .isInstanceOfSatisfying(
-                        EpochTooLargeException.class,
-                        failure -> assertThat(failure.getMaxRecordCount()).isEqualTo(fittingCount));
-        assertThat(fixture.storage.objects).isEmpty();
-        assertThat(fixture.stageJson(align, createLines(fittingCount)).files()).hasSize(fittingCount / 2);
+        StagedEpoch staged = fixture.stageJson(align, createLines(5_000));
+        assertThat(staged.files()).hasSize(StagingFixture.LIMITS.maxFileCount());
+        assertThat(staged.recordCounts()).isEqualTo(Map.of(0, 2L * StagingFixture.LIMITS.maxFileCount()));
     }
 
     @Test

@@ -168,7 +168,8 @@ public final class StagingBenchmark {
                             ? ListCursor.Entry.create(index % 5, index, encoding, encoder.encodeValues(values))
                             : ListCursor.Entry.createJson(index % 5, index, formatJson(values)));
         }
-        return new StagingRequest(ALIGN, memberIndex, 1, () -> new ListCursor(records));
+        return new StagingRequest(
+                ALIGN, memberIndex, 1, List.of(ListCursor.createInput(records)), StagingFixture.LIMITS);
     }
 
     private static String formatJson(Object[] values) {

@@ -31,6 +31,7 @@ import org.apache.iceberg.parquet.Parquet;
 final class StagingFixture implements AutoCloseable {
     static final long EPOCH = 12;
     static final int MEMBER_INDEX = 3;
+    static final StagingLimits LIMITS = new StagingLimits(999, 4 << 20);
 
     final MemoryStorage storage = new MemoryStorage();
     final ParquetEpochStager stager = ParquetEpochStager.create(storage);
@@ -54,7 +55,8 @@ final class StagingFixture implements AutoCloseable {
     }
 
     CompletableFuture<StagedEpoch> startStaging(Align align, List<ListCursor.Entry> records) {
-        return stager.stageEpoch(new StagingRequest(align, MEMBER_INDEX, EPOCH, () -> new ListCursor(records)))
+        return stager.stageEpoch(new StagingRequest(
+                        align, MEMBER_INDEX, EPOCH, List.of(ListCursor.createInput(records)), LIMITS))
                 .orTimeout(2, TimeUnit.MINUTES);
     }
 

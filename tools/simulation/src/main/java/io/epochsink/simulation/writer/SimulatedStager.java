@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** Reads an epoch from the writer's log and uploads it as one file. In a partition the upload waits, like a retry. */
 public record SimulatedStager(Scheduler scheduler, Network network, String machine, ObjectStore objects)
@@ -36,14 +37,19 @@ public record SimulatedStager(Scheduler scheduler, Network network, String machi
         network.openChannel(machine, Network.STORE).send(() -> {
             objects.putFile(location, rows);
             network.openChannel(Network.STORE, machine)
-                    .send(() -> result.complete(new StagedEpoch(List.of(file), List.of(), Map.of())));
+                    .send(() -> result.complete(new StagedEpoch(
+                            List.of(file),
+                            List.of(),
+                            Map.of(),
+                            rows.stream().collect(Collectors.groupingBy(ObjectStore.Row::slice, Collectors.counting())),
+                            Map.of())));
         });
         return result;
     }
 
     private List<ObjectStore.Row> readRows(StagingRequest request) {
         List<ObjectStore.Row> rows = new ArrayList<>();
-        try (RecordCursor cursor = request.records().get()) {
+        try (RecordCursor cursor = request.openCursor()) {
             while (cursor.next()) {
                 ObjectStore.Row row = new ObjectStore.Row(cursor.getSlice(), cursor.getOffset());
                 if (!cursor.getPayload()

@@ -5,7 +5,7 @@ import io.epochsink.harness.history.WriterEvent;
 import java.util.ArrayList;
 import java.util.List;
 
-/** When the events of each slice of a job were first reported saved to a writer, by Saved or by a resume offset. */
+/** When the events of each slice of a job were first reported saved to a writer. An Align is no such report. */
 public final class SliceProgress {
     private final List<List<Step>> stepsBySlice = new ArrayList<>();
 
@@ -24,8 +24,6 @@ public final class SliceProgress {
         for (WriterEvent event : job.getEvents()) {
             if (event instanceof WriterEvent.Saved saved) {
                 addSteps(saved.timeMicros(), saved.slices(), saved.endOffsets());
-            } else if (event instanceof WriterEvent.Align align) {
-                addSteps(align.timeMicros(), align.slices(), align.offsets());
             }
         }
         for (int slice = 0; slice < stepsBySlice.size(); slice++) {

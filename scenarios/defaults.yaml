@@ -6,6 +6,7 @@ start_delay: 6s
 warmup: 10s
 drain_timeout: 120s
 cluster:
+  launcher: ""
   coordinators: 3
   writer_processes: 8
   placement: spread
@@ -30,13 +31,20 @@ load:
   hot_key_fraction: 0.2
   idle_slices: 0
   payload_bytes: 24
+  payload_bytes_p99: 0
+  late_event_fraction: 0
+  max_lateness: 1h
   bad_record_fraction: 0
 store:
   mode: independent
   storage: simulator
   commit_latency: {median: 300ms, p99: 2s}
-  put_latency: {median: 0s, p99: 0s}
-  get_latency: {median: 0s, p99: 0s}
+  load_latency: {median: 20ms, p99: 120ms}
+  put_latency: {median: 30ms, p99: 200ms}
+  get_latency: {median: 20ms, p99: 100ms}
+  transfer_ms_per_mb: 12
+  commit_ms_per_mb: 40
+  ms_per_key: 0.3
 reader:
   concurrent: false
   slow_scan_delay: 0s

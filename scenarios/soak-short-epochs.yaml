@@ -1,5 +1,6 @@
+extends: steady-no-latency
 description: >-
-  Over 100,000 epochs of 10 ms against a catalog with no latency. One call takes about 20 ms of CPU, so it carries a chain
+  Over 100,000 epochs of 10 ms against a store with no latency. One call takes about 20 ms of CPU, so it carries a chain
   of epochs. See committed_epochs, "early" and "late".
 duration: 25m
 cluster: {writer_processes: 2}

@@ -2,6 +2,7 @@ package io.epochsink.tablesim;
 
 import io.epochsink.tablesim.api.Latency;
 import io.epochsink.tablesim.api.Settings;
+import io.epochsink.tablesim.api.SizeLatency;
 import io.epochsink.tablesim.api.StoreMode;
 import java.io.IOException;
 import java.io.Writer;
@@ -73,13 +74,34 @@ public final class TableSimCommand implements Callable<Integer> {
     private String commitLatency = "300,2000";
 
     @Option(names = "--load-latency", paramLabel = LATENCY_LABEL, description = "The latency of a table load.")
-    private String loadLatency = "0";
+    private String loadLatency = "20,120";
 
     @Option(names = "--get-latency", paramLabel = LATENCY_LABEL, description = "The latency of S3 reads.")
-    private String getLatency = "0";
+    private String getLatency = "20,100";
 
-    @Option(names = "--put-latency", paramLabel = LATENCY_LABEL, description = "The latency of S3 uploads and deletes.")
-    private String putLatency = "0";
+    @Option(
+            names = "--put-latency",
+            paramLabel = LATENCY_LABEL,
+            description = "The latency of S3 uploads, deletes and listings.")
+    private String putLatency = "30,200";
+
+    @Option(
+            names = "--transfer-ms-per-mb",
+            paramLabel = "MS",
+            description = "Added to a table load or an S3 request for each MB of its bodies.")
+    private double transferMillisPerMegabyte = 12;
+
+    @Option(
+            names = "--commit-ms-per-mb",
+            paramLabel = "MS",
+            description = "Added to a commit call for each MB of table metadata.")
+    private double commitMillisPerMegabyte = 40;
+
+    @Option(
+            names = "--ms-per-key",
+            paramLabel = "MS",
+            description = "Added to an S3 request for each key that it lists or deletes.")
+    private double millisPerKey = 0.3;
 
     @Option(names = "--reject-multiple-snapshots", description = "Rejects a commit that adds more than one snapshot.")
     private boolean rejectMultipleSnapshots;
@@ -134,6 +156,7 @@ public final class TableSimCommand implements Callable<Integer> {
                     parseLatency(loadLatency),
                     parseLatency(getLatency),
                     parseLatency(putLatency),
+                    new SizeLatency(transferMillisPerMegabyte, commitMillisPerMegabyte, millisPerKey),
                     rejectMultipleSnapshots);
             return new TableSimConfig(
                     dataDirectory,

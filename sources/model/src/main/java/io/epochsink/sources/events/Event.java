@@ -4,7 +4,7 @@ package io.epochsink.sources.events;
  * The column values of one generated event, in the order of {@link EventModel#COLUMNS}.
  *
  * @param eventId {@code JOB:SLICE:OFFSET}
- * @param eventTimeMicros the scheduled arrival, in microseconds since the Unix epoch
+ * @param eventTimeMicros the scheduled arrival, or an earlier time if the event is late, in microseconds since the Unix epoch
  */
 public record Event(
         String eventId,

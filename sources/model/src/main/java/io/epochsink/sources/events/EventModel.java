@@ -27,6 +27,7 @@ public final class EventModel {
             createColumn("distance_km", "double"),
             createColumn("payload", "string"));
 
+    private static final double STANDARD_NORMAL_P99 = 2.3263;
     private static final List<String> PARCEL_EVENT_TYPES = List.of("collected", "sorted", "loaded", "delivered");
     private static final List<String> VEHICLE_EVENT_TYPES = List.of("departed", "position", "refuelled", "arrived");
     private static final byte[] PAYLOAD_ALPHABET =
@@ -40,7 +41,10 @@ public final class EventModel {
         EVENT_TYPE,
         AMOUNT,
         DISTANCE,
-        PAYLOAD
+        PAYLOAD,
+        PAYLOAD_LENGTH,
+        IS_LATE,
+        LATENESS
     }
 
     private final String jobName;
@@ -117,12 +121,12 @@ public final class EventModel {
                 jobName,
                 slice,
                 offset,
-                scheduledMicros,
+                scheduledMicros - drawLatenessMicros(eventSeed),
                 eventTypes.get(drawInt(eventSeed, Draw.EVENT_TYPE, eventTypes.size())),
                 (isVehicle ? "vehicle-" : "parcel-") + key,
                 drawInt(eventSeed, Draw.AMOUNT, 100_000),
                 drawInt(eventSeed, Draw.DISTANCE, 2_000_000) / 1e3,
-                createPayload(Hashes.computeHash(eventSeed, getCounter(Draw.PAYLOAD))));
+                createPayload(eventSeed));
     }
 
     /** Returns the event as one JSON object in UTF-8, without a line terminator. */
@@ -130,8 +134,31 @@ public final class EventModel {
         return EventJson.encodeEvent(createEvent(slice, offset), isBadRecord(slice, offset));
     }
 
-    private String createPayload(long payloadSeed) {
-        byte[] payload = new byte[options.payloadBytes()];
+    private long drawLatenessMicros(long eventSeed) {
+        if (Hashes.drawFraction(eventSeed, getCounter(Draw.IS_LATE)) >= options.lateEventFraction()) {
+            return 0;
+        }
+        return (long) (Hashes.drawFraction(eventSeed, getCounter(Draw.LATENESS))
+                * 1e3
+                * (double) options.maxLateness().toMillis());
+    }
+
+    private int drawPayloadLength(long eventSeed) {
+        if (options.payloadBytesP99() == options.payloadBytes()) {
+            return options.payloadBytes();
+        }
+        // The Box-Muller transform. StrictMath gives a checker on another machine the same lengths.
+        long lengthSeed = Hashes.computeHash(eventSeed, getCounter(Draw.PAYLOAD_LENGTH));
+        double gaussian = StrictMath.sqrt(-2 * StrictMath.log(1 - Hashes.drawFraction(lengthSeed, 0)))
+                * StrictMath.cos(2 * Math.PI * Hashes.drawFraction(lengthSeed, 1));
+        double factor = StrictMath.pow(
+                (double) options.payloadBytesP99() / options.payloadBytes(), gaussian / STANDARD_NORMAL_P99);
+        return (int) Math.min(GeneratorOptions.MAX_PAYLOAD_BYTES, Math.round(options.payloadBytes() * factor));
+    }
+
+    private String createPayload(long eventSeed) {
+        long payloadSeed = Hashes.computeHash(eventSeed, getCounter(Draw.PAYLOAD));
+        byte[] payload = new byte[drawPayloadLength(eventSeed)];
         for (int start = 0; start < payload.length; start += 12) {
             long bits = Hashes.computeHash(payloadSeed, start);
             for (int index = start; index < Math.min(start + 12, payload.length); index++, bits >>>= 5) {

@@ -112,6 +112,37 @@ class EventModelTest {
                 json.get("payload").textValue());
     }
 
+    @Test
+    void drawsPayloadLengthsWithTheGivenMedianAndTail() {
+        EventModel model = createModel("job", """
+        "slices": 4, "events_per_second": 50000, "duration": "1s", "payload_bytes": 500, "payload_bytes_p99": 8000""");
+
+        int[] lengths = streamEvents(model)
+                .mapToInt(event -> event.payload().length())
+                .sorted()
+                .toArray();
+
+        assertThat(lengths[lengths.length / 2]).isBetween(480, 520);
+        assertThat(lengths[lengths.length * 99 / 100]).isBetween(7_300, 8_700);
+    }
+
+    @Test
+    void datesLateEventsBeforeTheirArrival() {
+        EventModel model = createModel("job", """
+        "slices": 4, "events_per_second": 20000, "duration": "1s", "late_event_fraction": 0.1, "max_lateness": "10h\"""");
+
+        var latenessMinutes = streamEvents(model)
+                .mapToLong(event ->
+                        model.getScheduledMicros(event.slice(), event.sourceOffset()) - event.eventTimeMicros())
+                .filter(micros -> micros != 0)
+                .map(micros -> micros / 60_000_000)
+                .summaryStatistics();
+
+        assertThat(latenessMinutes.getCount()).isBetween(1_850L, 2_150L);
+        assertThat(latenessMinutes.getMin()).isBetween(0L, 5L);
+        assertThat(latenessMinutes.getMax()).isBetween(595L, 599L);
+    }
+
     private static EventModel createModel(String jobName, String options) {
         return EventModel.fromSpec(JobSpec.newBuilder()
                 .setName(jobName)

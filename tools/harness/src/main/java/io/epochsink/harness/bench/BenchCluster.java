@@ -73,6 +73,13 @@ final class BenchCluster implements AutoCloseable {
                 /* servesStatusPage= */ false);
         cluster = LocalCluster.createCluster(options, ports);
         cluster.getProcesses(Role.COORDINATOR).forEach(ClusterProcess::enableGcLog);
+        if (!scenario.cluster().launcher().isEmpty()) {
+            String launcher =
+                    Path.of(scenario.cluster().launcher()).toAbsolutePath().toString();
+            for (Role role : List.of(Role.WRITER, Role.COORDINATOR)) {
+                cluster.getProcesses(role).forEach(process -> process.setLauncher(launcher));
+            }
+        }
         if (usesMinio) {
             cluster.addProcess(Minio.planProcess(directory, ports));
         }

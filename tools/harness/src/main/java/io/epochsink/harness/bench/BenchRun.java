@@ -14,11 +14,11 @@ import io.epochsink.harness.history.InjectedFault;
 import io.epochsink.harness.load.RunPlan;
 import io.epochsink.harness.measure.ResourceSampler;
 import io.epochsink.harness.measure.ResourceUsage;
+import io.epochsink.harness.measure.StorageUsage;
 import io.epochsink.harness.reader.TableAccess;
 import io.epochsink.harness.scenario.Scenario;
 import io.epochsink.harness.util.Threads;
 import io.epochsink.harness.util.WallClock;
-import io.epochsink.tablesim.api.Latency;
 import io.epochsink.tablesim.api.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -106,6 +106,10 @@ public final class BenchRun {
                 "resource-sampler",
                 () -> ResourceSampler.measureUsage(
                         this::listProcesses, plan.getMeasureStartMicros(), plan.getLoadEndMicros()));
+        CompletableFuture<StorageUsage> storageUsage = Threads.startCall(
+                "storage-sampler",
+                () -> StorageUsage.measureUsage(
+                        bench.getSimulator(), plan.getMeasureStartMicros(), plan.getLoadEndMicros()));
         var progress = new JobProgress(bench.getAdmin(), access, plan.createJobLoads());
         progress.printUntilLoadEnd(plan, progressInterval);
         producers.join();
@@ -123,13 +127,14 @@ public final class BenchRun {
         cluster.killProcesses(Role.WRITER);
         cluster.killProcesses(Role.COORDINATOR);
         readTables(watchers);
-        return createRecording(watchers, injector.getInjectedFaults(), usage.join(), violations, endMicros);
+        return createRecording(
+                watchers, injector.getInjectedFaults(), usage.join(), storageUsage.join(), violations, endMicros);
     }
 
     /** Submits the jobs. The store is immediate meanwhile, so that they align before the load starts. */
     private void startJobs() {
         Settings settings = bench.getSimulator().getSettings();
-        bench.getSimulator().updateSettings(current -> current.withCommitLatency(Latency.NONE));
+        bench.getSimulator().updateSettings(current -> Settings.IMMEDIATE);
         bench.getStartup().submitJobs(jobFiles);
         bench.getSimulator().updateSettings(current -> settings);
         bench.getStartup().waitForAlignment();
@@ -153,7 +158,7 @@ public final class BenchRun {
 
     private void readTables(List<TableWatcher> watchers) {
         printEvent("reading every snapshot and every row");
-        bench.getSimulator().updateSettings(current -> current.withGetLatency(Latency.NONE));
+
         watchers.forEach(TableWatcher::requestStop);
         watchers.parallelStream().forEach(TableWatcher::finishReading);
         printEvent("checking the histories");
@@ -163,6 +168,7 @@ public final class BenchRun {
             List<TableWatcher> watchers,
             List<InjectedFault> faults,
             ResourceUsage usage,
+            StorageUsage storageUsage,
             List<Violation> violations,
             long endMicros) {
         return new Recording(
@@ -183,6 +189,7 @@ public final class BenchRun {
                         .toList(),
                 faults,
                 usage,
+                storageUsage,
                 cluster.getProcesses(Role.COORDINATOR).stream()
                         .map(ClusterProcess::getGcLogFile)
                         .filter(file -> file.toFile().exists())

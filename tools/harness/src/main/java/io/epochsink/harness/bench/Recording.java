@@ -5,6 +5,7 @@ import io.epochsink.harness.history.CommitCall;
 import io.epochsink.harness.history.InjectedFault;
 import io.epochsink.harness.history.Observation;
 import io.epochsink.harness.measure.ResourceUsage;
+import io.epochsink.harness.measure.StorageUsage;
 import io.epochsink.harness.reader.SnapshotRecorder.RecordedSnapshot;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,6 +23,7 @@ public record Recording(
         List<Observation> observations,
         List<InjectedFault> faults,
         ResourceUsage usage,
+        StorageUsage storageUsage,
         List<Path> coordinatorGcLogs,
         List<Violation> violations,
         long endMicros) {}

@@ -40,6 +40,11 @@ public record Report(
         long liveFileCount,
         long metadataBytes,
         long maxLogBytes,
+        double putRequestsPerSecond,
+        double getRequestsPerSecond,
+        double putBytesPerSecond,
+        double requestCostPerDay,
+        double totalCpuCores,
         Map<String, Double> cpuCores,
         Map<String, Long> rssBytes,
         Trend early,
@@ -81,13 +86,27 @@ public record Report(
                 "commits",
                 "%d epochs, %d requests, %d rounds, %d live files, %d metadata bytes"
                         .formatted(committedEpochs, commitRequests, rounds, liveFileCount, metadataBytes));
-        addLine(lines, "cpu cores", formatMap(cpuCores, "%.2f", 1));
+        addLine(
+                lines,
+                "storage",
+                String.format(
+                        Locale.ROOT,
+                        "%.1f PUT/s  %.1f GET/s  %.2f MB/s uploaded  $%.2f per day",
+                        putRequestsPerSecond,
+                        getRequestsPerSecond,
+                        putBytesPerSecond / 1e6,
+                        requestCostPerDay));
+        addLine(
+                lines,
+                "cpu cores",
+                String.format(Locale.ROOT, "%.2f of epochsink; %s", totalCpuCores, formatMap(cpuCores, "%.2f", 1)));
         addLine(lines, "peak rss MB", formatMap(rssBytes, "%.0f", 1e6));
         addLine(lines, "second tenth", formatTrend(early));
         addLine(lines, "last tenth", formatTrend(late));
         if (!faults.isEmpty()) {
             addLine(lines, "stall ms", formatStalls());
         }
+        addLine(lines, "before call ms", overheadBeforeCallMs.toString());
         addLine(lines, "overhead ms", overheadMs.toString());
         addLine(lines, "close to saved ms", closeToSavedMs.toString());
         addLine(

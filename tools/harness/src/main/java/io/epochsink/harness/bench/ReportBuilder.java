@@ -111,6 +111,13 @@ public final class ReportBuilder {
                         .mapToLong(WriterEvent.Report::logBytes)
                         .max()
                         .orElse(0),
+                recording.storageUsage().putRequestsPerSecond(),
+                recording.storageUsage().getRequestsPerSecond(),
+                recording.storageUsage().putBytesPerSecond(),
+                recording.storageUsage().computeCostPerDay(),
+                Stream.of("writer", "coordinator", "compactor")
+                        .mapToDouble(role -> recording.usage().cpuCores().getOrDefault(role, 0.0))
+                        .sum(),
                 recording.usage().cpuCores(),
                 recording.usage().rssBytes(),
                 computeTrend(0.1, 0.2, recording.usage().earlyRssBytes()),

@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -19,7 +20,7 @@ public final class ClusterProcess {
     private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
     private static final int LOG_TAIL_LINE_COUNT = 25;
 
-    private final ProcessEntry entry;
+    private volatile ProcessEntry entry;
     private volatile @Nullable ProcessHandle handle;
     private boolean expectedToRun;
     private boolean gcLogEnabled;
@@ -51,6 +52,14 @@ public final class ClusterProcess {
     /** Makes each later start of the JVM log its garbage collections to {@link #getGcLogFile}, replacing that file. */
     public synchronized void enableGcLog() {
         gcLogEnabled = true;
+    }
+
+    /** Makes each later start use another installation. */
+    public synchronized void setLauncher(String launcher) {
+        List<String> command = new ArrayList<>(entry.command());
+        command.set(0, launcher);
+        entry = new ProcessEntry(
+                entry.role(), entry.id(), entry.pid(), entry.dataDirectory(), entry.logFile(), command);
     }
 
     /** Returns the operating system's process, unless it has exited. */

@@ -120,6 +120,14 @@ public record RunPlan(Scenario scenario, long startUnixMs) {
                 .put("idle_slices", load.idleSlices())
                 .put("payload_bytes", load.payloadBytes())
                 .put("bad_record_fraction", load.badRecordFraction());
+        // Omitted at their defaults, because cluster.launcher may be a release that does not know these keys.
+        if (load.payloadBytesP99() > 0) {
+            source.put("payload_bytes_p99", load.payloadBytesP99());
+        }
+        if (load.lateEventFraction() > 0) {
+            source.put("late_event_fraction", load.lateEventFraction())
+                    .put("max_lateness", DurationFormat.formatDuration(load.maxLateness()));
+        }
         ArrayNode changes = source.putArray("rate_changes");
         for (Scenario.RateChange change : load.rateChanges()) {
             changes.addObject()

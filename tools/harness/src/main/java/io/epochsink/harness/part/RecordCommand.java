@@ -5,6 +5,7 @@ import io.epochsink.harness.bench.JobProgress;
 import io.epochsink.harness.check.Violation;
 import io.epochsink.harness.history.CommitCall;
 import io.epochsink.harness.load.RunPlan;
+import io.epochsink.harness.measure.StorageUsage;
 import io.epochsink.harness.reader.SnapshotRecorder;
 import io.epochsink.harness.reader.SnapshotRecorder.RecordedSnapshot;
 import io.epochsink.harness.reader.TableAccess;
@@ -59,6 +60,7 @@ public final class RecordCommand implements Callable<Integer> {
             Map<String, RecordedSnapshot> deadLetterSnapshots,
             List<CommitCall> calls,
             List<Violation> stuckJobs,
+            StorageUsage storageUsage,
             long endMicros) {}
 
     @Override
@@ -74,6 +76,9 @@ public final class RecordCommand implements Callable<Integer> {
                 progress.printUntilLoadEnd(plan, Duration.ofSeconds(10));
                 return progress.waitUntilDrained(plan.scenario().drainTimeout());
             });
+            CompletableFuture<StorageUsage> storageUsage = Threads.startCall(
+                    "storage-sampler",
+                    () -> StorageUsage.measureUsage(simulator, plan.getMeasureStartMicros(), plan.getLoadEndMicros()));
             List<SnapshotRecorder> recorders = plan.getTables().stream()
                     .map(table -> new SnapshotRecorder(access, table))
                     .toList();
@@ -101,7 +106,9 @@ public final class RecordCommand implements Callable<Integer> {
                             .collect(Collectors.toSet()),
                     endMicros);
             Json.writeFile(
-                    outputFile, new CatalogRecord(snapshots, deadLetterSnapshots, calls, stuckJobs.join(), endMicros));
+                    outputFile,
+                    new CatalogRecord(
+                            snapshots, deadLetterSnapshots, calls, stuckJobs.join(), storageUsage.join(), endMicros));
             System.out.printf(
                     "%d snapshots, %d stuck jobs%n",
                     snapshots.size(), stuckJobs.join().size());

@@ -92,6 +92,7 @@ public final class ReportCommand implements Callable<Integer> {
                 sampleFiles.stream()
                         .map(file -> Json.readFile(file, ResourceUsage.class))
                         .reduce(ResourceUsage.NONE, ResourceUsage::addMachine),
+                record.storageUsage(),
                 /* coordinatorGcLogs= */ List.of(),
                 record.stuckJobs(),
                 record.endMicros());

@@ -4,12 +4,14 @@ import io.epochsink.harness.util.WallClock;
 import io.epochsink.runtime.DaemonThreads;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
+import io.epochsink.tablesim.api.TableSimClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -40,10 +42,19 @@ public final class TableAccess implements AutoCloseable {
         properties.put("io-impl", ObjectStorageFileIO.class.getName());
         properties.put("rest.client.socket-timeout-ms", "30000");
         properties.put("rest-metrics-reporting-enabled", "false");
+        if (isSimulatedStorage(properties)) {
+            properties.put("s3.access-key-id", TableSimClient.CHECKER_ACCESS_KEY);
+        }
         catalog.initialize("harness", properties);
         storage = ObjectStorage.create(properties);
         fileIo = new ObjectStorageFileIO(storage);
         readers = Executors.newFixedThreadPool(threadCount, DaemonThreads.createFactory("table-reader"));
+    }
+
+    /** Only the simulator serves the catalog and the storage at one address, or has shards. */
+    private static boolean isSimulatedStorage(Map<String, String> properties) {
+        return Objects.equals(properties.get("uri"), properties.get("s3.endpoint"))
+                || properties.containsKey("s3.endpoints");
     }
 
     public Optional<Table> findTable(String name) {

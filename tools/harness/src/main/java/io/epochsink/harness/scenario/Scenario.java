@@ -33,7 +33,9 @@ public record Scenario(
         warmup = warmup.compareTo(maxWarmup) > 0 ? maxWarmup : warmup;
     }
 
+    /** {@code launcher} starts the writers and coordinators; empty for that of this installation. */
     public record Cluster(
+            String launcher,
             int coordinators,
             int writerProcesses,
             Placement placement,
@@ -67,6 +69,9 @@ public record Scenario(
             double hotKeyFraction,
             int idleSlices,
             int payloadBytes,
+            int payloadBytesP99,
+            double lateEventFraction,
+            Duration maxLateness,
             double badRecordFraction) {}
 
     public enum Source {
@@ -81,8 +86,12 @@ public record Scenario(
             StoreMode mode,
             Storage storage,
             LatencySpec commitLatency,
+            LatencySpec loadLatency,
             LatencySpec putLatency,
-            LatencySpec getLatency) {}
+            LatencySpec getLatency,
+            double transferMsPerMb,
+            double commitMsPerMb,
+            double msPerKey) {}
 
     public enum Storage {
         SIMULATOR,
@@ -122,6 +131,10 @@ public record Scenario(
                 "--mode=" + store.mode(),
                 "--commit-latency=" + store.commitLatency().formatArgument(),
                 "--put-latency=" + store.putLatency().formatArgument(),
-                "--get-latency=" + store.getLatency().formatArgument());
+                "--get-latency=" + store.getLatency().formatArgument(),
+                "--load-latency=" + store.loadLatency().formatArgument(),
+                "--transfer-ms-per-mb=" + store.transferMsPerMb(),
+                "--commit-ms-per-mb=" + store.commitMsPerMb(),
+                "--ms-per-key=" + store.msPerKey());
     }
 }

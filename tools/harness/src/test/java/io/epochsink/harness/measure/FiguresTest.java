@@ -70,6 +70,29 @@ class FiguresTest {
         assertThat(figures.catchUpMs()).isEqualTo(4_000 - 2_500);
     }
 
+    @Test
+    void doesNotCountAnAlignmentAsProgress() {
+        run.events.removeIf(event -> event instanceof Saved saved && saved.epoch() == 2);
+        for (int slice = 0; slice < 2; slice++) {
+            run.addAdmission(HistoryFixture.WRITERS.get(slice), slice, HistoryFixture.ROUND, 3, 2_400);
+        }
+
+        assertThat(computeFigures().getMaxStallMillis()).isEqualTo(3_320 - 1_320);
+    }
+
+    @Test
+    void pricesRequestsAcrossARestartOfTheSimulator() {
+        StorageUsage usage = StorageUsage.fromSamples(
+                List.of(
+                        Map.of("put_requests", 500L, "get_requests", 100L),
+                        Map.of("put_requests", 1_700L, "get_requests", 3_100L, "list_requests", 200L),
+                        Map.of("put_requests", 600L, "get_requests", 1_000L, "head_requests", 1_000L)),
+                2);
+
+        assertThat(usage.putRequestsPerSecond()).isEqualTo(900);
+        assertThat(usage.computeCostPerDay()).isCloseTo(432 + 86.4, within(1e-6));
+    }
+
     /** The expected values come from a separate implementation of the model, with its own random numbers. */
     @ParameterizedTest
     @CsvSource({"PLAIN, 1, false, 3120", "HEDGED, 1, false, 1580", "CHAINED, 1, true, 2940", "HEDGED, 60, false, 1790"})

@@ -28,7 +28,11 @@ public record Fault(
         /** Responds with an error status. */
         ERROR,
         /** Responds 200 to a commit, with the metadata that it would have produced, and changes nothing. */
-        SKIP_APPLY
+        SKIP_APPLY,
+        /** Serves a table load from a replica that is 2 s behind. */
+        STALE_LOAD,
+        /** Serves a GET as if the object lacked its last byte. */
+        TRUNCATE
     }
 
     /**
@@ -66,10 +70,15 @@ public record Fault(
         if (action == Action.ERROR && (status < 400 || status > 599)) {
             throw new IllegalArgumentException("Cannot inject status " + status + ": expected 400 to 599");
         }
-        if (action == Action.SKIP_APPLY && (target != Target.COMMIT || afterApply)) {
-            throw new IllegalArgumentException(
-                    "Cannot use SKIP_APPLY with target %s and afterApply %s: expected COMMIT and false"
-                            .formatted(target, afterApply));
+        Target requiredTarget = switch (action) {
+            case SKIP_APPLY -> Target.COMMIT;
+            case STALE_LOAD -> Target.TABLE_LOAD;
+            case TRUNCATE -> Target.GET;
+            case HOLD, RESET, ERROR -> null;
+        };
+        if (requiredTarget != null && (target != requiredTarget || afterApply)) {
+            throw new IllegalArgumentException("Cannot use %s with target %s and afterApply %s: expected %s and false"
+                    .formatted(action, target, afterApply, requiredTarget));
         }
     }
 
@@ -88,6 +97,14 @@ public record Fault(
 
     public static Fault skipApply() {
         return create(Target.COMMIT, Action.SKIP_APPLY, 0);
+    }
+
+    public static Fault staleLoad() {
+        return create(Target.TABLE_LOAD, Action.STALE_LOAD, 0);
+    }
+
+    public static Fault truncate() {
+        return create(Target.GET, Action.TRUNCATE, 0);
     }
 
     /** Rejects requests above the rate, with 429 for a catalog target and 503 otherwise. */

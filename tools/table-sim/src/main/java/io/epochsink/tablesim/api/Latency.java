@@ -40,5 +40,10 @@ public record Latency(double medianMillis, double p99Millis) {
     }
 
     /** The duration of one call, and the uniformly distributed offset within it at which the call takes effect. */
-    public record Draw(long latencyMicros, long applyOffsetMicros) {}
+    public record Draw(long latencyMicros, long applyOffsetMicros) {
+        /** Returns this draw with {@code delayMicros} more before the call takes effect. */
+        public Draw addDelay(long delayMicros) {
+            return new Draw(latencyMicros + delayMicros, applyOffsetMicros + delayMicros);
+        }
+    }
 }

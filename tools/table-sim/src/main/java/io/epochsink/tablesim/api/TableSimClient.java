@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A thread-safe client of the control API. Its methods throw {@link UncheckedIOException} if a request fails. */
 public final class TableSimClient {
+    /** Storage requests with this access key id have no latency and no faults, and are not counted as requests. */
+    public static final String CHECKER_ACCESS_KEY = "checker";
+
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 

@@ -109,16 +109,17 @@ public final class CatalogHandler implements Handler {
         }
         return simulation.serveRequest(
                 subject,
+                request.getBody().length,
                 RestJson::createInjectedError,
-                () -> CompletableFuture.supplyAsync(() -> executeRequest(route, request), workers)
+                isStale -> CompletableFuture.supplyAsync(() -> executeRequest(route, request, isStale), workers)
                         .exceptionally(RestJson::describeFailure));
     }
 
-    private Response executeRequest(Route route, Request request) {
+    private Response executeRequest(Route route, Request request, boolean isStale) {
         BackingCatalog catalog = new BackingCatalog(state, BackingCatalog.NO_CALL_ID, false);
         Namespace namespace = route.namespace();
         return switch (route.pattern()) {
-            case "GET v1/namespaces/*/tables/*" -> loadTable(catalog, route.getTable(), request);
+            case "GET v1/namespaces/*/tables/*" -> loadTable(catalog, route.getTable(), request, isStale);
             case "GET v1/config" ->
                 respondWith(ConfigResponse.builder().withEndpoints(ENDPOINTS).build());
             case "GET v1/namespaces" ->
@@ -148,8 +149,8 @@ public final class CatalogHandler implements Handler {
         };
     }
 
-    private Response loadTable(BackingCatalog catalog, TableIdentifier table, Request request) {
-        TableVersion version = state.getTable(table);
+    private Response loadTable(BackingCatalog catalog, TableIdentifier table, Request request, boolean isStale) {
+        TableVersion version = isStale ? state.getStaleTable(table) : state.getTable(table);
         boolean refsOnly = request.getParameter("snapshots").orElse("all").equalsIgnoreCase("refs");
         String entityTag = getEntityTag(version.pointer().metadataLocation(), refsOnly);
         if (entityTag.equals(request.getHeader("if-none-match"))) {

@@ -34,6 +34,7 @@ final class CatalogState {
 
     private final ObjectStore store;
     private final StoreFileIo fileIo;
+    private final LaggingReplica replica = new LaggingReplica();
     private final Map<Namespace, Map<String, String>> namespaces = new ConcurrentHashMap<>();
     private final Map<TableIdentifier, TableEntry> tables = new ConcurrentHashMap<>();
 
@@ -118,6 +119,10 @@ final class CatalogState {
         return getEntry(table).version();
     }
 
+    TableVersion getStaleTable(TableIdentifier table) {
+        return replica.findVersion(table).orElseGet(() -> getTable(table));
+    }
+
     Optional<TableVersion.Pointer> findPointerOfCall(long callId) {
         return tables.values().stream()
                 .map(entry -> entry.version().pointer())
@@ -199,6 +204,7 @@ final class CatalogState {
                 createPointer(table, pointer.metadataLocation(), pointer.version(), pointer.callId(), appliedAtMicros));
         store.putObject(storeKey, Json.serialize(stored.pointer()));
         tables.put(table, new TableEntry(storeKey, stored));
+        replica.addVersion(table, stored);
         return stored;
     }
 

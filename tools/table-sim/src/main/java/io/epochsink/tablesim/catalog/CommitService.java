@@ -116,7 +116,11 @@ final class CommitService {
         /** A hold after the swap delays the reply only; the table is free at {@code end}. */
         private CompletableFuture<Response> startCall(boolean skipApply, CompletableFuture<Boolean> end) {
             Settings settings = simulation.getSettings();
-            Latency.Draw draw = settings.commitLatency().getDraw(settings.seed(), call.table(), call.callIndex());
+            TableVersion base = state.findTable(table);
+            int metadataBytes = base == null ? 0 : base.loadResponse().body().remaining();
+            Latency.Draw draw = settings.commitLatency()
+                    .getDraw(settings.seed(), call.table(), call.callIndex())
+                    .addDelay(settings.sizeLatency().getCommitMicros(metadataBytes));
             call = call.withStart(Simulation.getTimeMicros(), draw.latencyMicros());
             CompletableFuture<Boolean> latencyTimer = threads.startTimer(draw.latencyMicros());
             CompletableFuture<Boolean> applyTimer = threads.startTimer(draw.applyOffsetMicros());

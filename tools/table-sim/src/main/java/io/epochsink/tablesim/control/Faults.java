@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -45,13 +46,20 @@ public final class Faults {
         return rules.isEmpty() ? NO_FAULT : applyRules(rules.iterator(), subject, afterApply);
     }
 
-    /** Runs {@code operation} between the rules that act on arrival and those that act after success. */
+    /**
+     * Runs {@code operation} between the rules that act on arrival and those that act after success. Its argument says
+     * whether a rule asks for a stale or truncated result.
+     */
     public CompletableFuture<Response> runWithFaults(
-            Subject subject, IntFunction<Response> errorFactory, Supplier<CompletableFuture<Response>> operation) {
+            Subject subject,
+            IntFunction<Response> errorFactory,
+            Function<Boolean, CompletableFuture<Response>> operation) {
         return interceptRequest(subject, false)
-                .thenCompose(fault -> fault.isPresent()
+                .thenCompose(fault -> fault.filter(Faults::replacesOperation).isPresent()
                         ? completedFuture(createResponse(fault.get(), errorFactory))
-                        : operation.get().thenCompose(response -> interceptResponse(subject, response, errorFactory)));
+                        : operation
+                                .apply(fault.isPresent())
+                                .thenCompose(response -> interceptResponse(subject, response, errorFactory)));
     }
 
     /** Applies the rules that act after success to {@code response}. */
@@ -83,6 +91,10 @@ public final class Faults {
 
     long getTriggerCount(String id) {
         return getRule(id).getTriggerCount();
+    }
+
+    private static boolean replacesOperation(Fault fault) {
+        return fault.action() == Fault.Action.ERROR || fault.action() == Fault.Action.RESET;
     }
 
     private Rule getRule(String id) {

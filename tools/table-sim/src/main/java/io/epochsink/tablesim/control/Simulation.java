@@ -2,6 +2,7 @@ package io.epochsink.tablesim.control;
 
 import io.epochsink.tablesim.api.Latency;
 import io.epochsink.tablesim.api.Settings;
+import io.epochsink.tablesim.api.SizeLatency;
 import io.epochsink.tablesim.api.Target;
 import io.epochsink.tablesim.http.Response;
 import io.epochsink.tablesim.http.Threads;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
@@ -50,32 +52,42 @@ public final class Simulation {
     /** Counts a request other than a commit, and runs {@code operation} with its faults and its latency. */
     public CompletableFuture<Response> serveRequest(
             Faults.Subject subject,
+            int requestBytes,
             IntFunction<Response> errorFactory,
-            Supplier<CompletableFuture<Response>> operation) {
+            Function<Boolean, CompletableFuture<Response>> operation) {
         counters.countRequest(subject.operation());
-        return faults.runWithFaults(subject, errorFactory, () -> runWithLatency(subject.operation(), operation));
+        return faults.runWithFaults(
+                subject,
+                errorFactory,
+                isFaulty -> runWithLatency(subject.operation(), requestBytes, () -> operation.apply(isFaulty)));
     }
 
     void setSettings(Settings value) {
         settings = value;
     }
 
-    private CompletableFuture<Response> runWithLatency(Target target, Supplier<CompletableFuture<Response>> operation) {
+    private CompletableFuture<Response> runWithLatency(
+            Target target, int requestBytes, Supplier<CompletableFuture<Response>> operation) {
         Settings current = settings;
         Latency latency = switch (target) {
             case TABLE_LOAD -> current.loadLatency();
-            case GET, HEAD, LIST -> current.getLatency();
-            case PUT, DELETE -> current.putLatency();
+            case GET, HEAD -> current.getLatency();
+            case PUT, DELETE, LIST -> current.putLatency();
             default -> Latency.NONE;
         };
-        if (latency.medianMillis() == 0) {
+        SizeLatency sizeLatency = current.sizeLatency();
+        if (latency.medianMillis() == 0 && sizeLatency.equals(SizeLatency.NONE)) {
             return operation.get();
         }
         long drawIndex =
                 drawCounts.computeIfAbsent(target, ignored -> new AtomicLong()).getAndIncrement();
-        Latency.Draw draw = latency.getDraw(current.seed(), target.name(), drawIndex);
+        Latency.Draw draw = latency.getDraw(current.seed(), target.name(), drawIndex)
+                .addDelay(sizeLatency.getTransferMicros(requestBytes, 0));
         return threads.startTimer(draw.applyOffsetMicros())
                 .thenCompose(ignored -> operation.get())
-                .thenCombine(threads.startTimer(draw.latencyMicros()), (response, ignored) -> response);
+                .thenCombine(threads.startTimer(draw.latencyMicros()), (response, ignored) -> response)
+                .thenCompose(response -> threads.startTimer(
+                                sizeLatency.getTransferMicros(response.body().remaining(), response.keyCount()))
+                        .thenApply(ignored -> response));
     }
 }

@@ -6,12 +6,20 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 
-/** An HTTP response. Its body is never consumed, so one instance can be sent many times. */
-public record Response(int status, Map<String, String> headers, ByteBuffer body) {
+/**
+ * An HTTP response. Its body is never consumed, so one instance can be sent many times.
+ *
+ * @param keyCount the keys that the request listed or deleted, which add to its latency
+ */
+public record Response(int status, Map<String, String> headers, ByteBuffer body, int keyCount) {
     private static final ByteBuffer EMPTY_BODY = ByteBuffer.allocate(0);
 
     /** Makes the server reset the connection instead of responding. */
     public static final Response RESET = ofStatus(0);
+
+    public Response(int status, Map<String, String> headers, ByteBuffer body) {
+        this(status, headers, body, 0);
+    }
 
     public static Response ofStatus(int status) {
         return new Response(status, Map.of(), EMPTY_BODY);
@@ -32,7 +40,11 @@ public record Response(int status, Map<String, String> headers, ByteBuffer body)
     public Response withHeader(String name, String value) {
         Map<String, String> extended = new HashMap<>(headers);
         extended.put(name, value);
-        return new Response(status, extended, body);
+        return new Response(status, extended, body, keyCount);
+    }
+
+    public Response withKeyCount(int value) {
+        return new Response(status, headers, body, value);
     }
 
     public boolean isSuccess() {

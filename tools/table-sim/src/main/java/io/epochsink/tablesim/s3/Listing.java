@@ -117,7 +117,7 @@ final class Listing {
                         .endElement();
             }
         }
-        return xml.toResponse(200);
+        return xml.toResponse(200).withKeyCount(page.size());
     }
 
     private static String getCursorAfter(Item item) {

@@ -23,6 +23,7 @@ final class ObjectOperations {
     private static final String UPLOAD_PREFIX = "_uploads/";
     private static final int MAX_PART_NUMBER = 10_000;
     private static final Pattern BYTE_RANGE = Pattern.compile("bytes=(?:(\\d{1,18})-(\\d{1,18})?|-(\\d{1,18}))");
+    private static final Pattern CONTENT_RANGE = Pattern.compile("bytes (\\d+)-\\d+/(\\d+)");
     private static final DateTimeFormatter HTTP_DATE = DateTimeFormatter.ofPattern(
                     "EEE, dd MMM yyyy HH:mm:ss 'GMT'", Locale.US)
             .withZone(ZoneOffset.UTC);
@@ -57,10 +58,38 @@ final class ObjectOperations {
             case "GET", "HEAD" -> getObject(request);
             case "DELETE" -> {
                 store.deleteObjects(List.of(request.getStoreKey()));
-                yield Response.ofStatus(204);
+                yield Response.ofStatus(204).withKeyCount(1);
             }
             default -> createUpload(request);
         };
+    }
+
+    /** Returns the response to the same GET if the object had lacked its last byte. */
+    static Response truncateObject(Response response) {
+        int length = response.body().remaining();
+        Matcher range = CONTENT_RANGE.matcher(response.headers().getOrDefault("content-range", ""));
+        if (!response.isSuccess() || length == 0) {
+            return response;
+        }
+        if (!range.matches()) {
+            return limitBody(response, length - 1);
+        }
+        int start = Integer.parseInt(range.group(1));
+        int size = Integer.parseInt(range.group(2)) - 1;
+        int end = Math.min(size, start + length);
+        return limitBody(response, end - start).withHeader("content-range", formatContentRange(start, end, size));
+    }
+
+    private static Response limitBody(Response response, int length) {
+        return new Response(
+                        response.status(),
+                        response.headers(),
+                        response.body().slice().limit(length))
+                .withHeader("content-length", Integer.toString(length));
+    }
+
+    private static String formatContentRange(int start, int end, int objectSize) {
+        return "bytes " + start + "-" + (end - 1) + "/" + objectSize;
     }
 
     private Response putObject(S3Request request, String storeKey) {
@@ -103,8 +132,7 @@ final class ObjectOperations {
                         : new Response(206, headers, body)
                                 .withHeader(
                                         "content-range",
-                                        "bytes " + range.start() + "-" + (range.start() + length - 1) + "/"
-                                                + object.getSize());
+                                        formatContentRange(range.start(), range.start() + length, object.getSize()));
             }
         }
     }

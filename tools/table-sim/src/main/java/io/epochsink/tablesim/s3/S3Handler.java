@@ -2,6 +2,7 @@ package io.epochsink.tablesim.s3;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.epochsink.tablesim.api.TableSimClient;
 import io.epochsink.tablesim.control.Faults;
 import io.epochsink.tablesim.control.Simulation;
 import io.epochsink.tablesim.http.Handler;
@@ -52,15 +53,17 @@ public final class S3Handler implements Handler {
     }
 
     private CompletableFuture<Response> serveRequest(S3Request request) {
-        if (request.http().isForwarded()) {
+        if (request.http().isForwarded() || request.getAccessKey().equals(TableSimClient.CHECKER_ACCESS_KEY)) {
             return routeRequest(request);
         }
         Faults.Subject subject = new Faults.Subject(request.getOperation(), null, request::getAccessKey, request::key);
         return simulation.serveRequest(
                 subject,
+                request.http().getBody().length,
                 S3Error::createInjectedResponse,
-                () -> completedFuture(request)
+                isTruncated -> completedFuture(request)
                         .thenCompose(this::routeRequest)
+                        .thenApply(response -> isTruncated ? ObjectOperations.truncateObject(response) : response)
                         .exceptionally(S3Handler::describeFailure));
     }
 
@@ -132,7 +135,8 @@ public final class S3Handler implements Handler {
                                             .endElement());
                                 }
                             }
-                            return findFailure(responses).orElseGet(() -> result.toResponse(200));
+                            return findFailure(responses)
+                                    .orElseGet(() -> result.toResponse(200).withKeyCount(keys.size()));
                         },
                         workers);
     }

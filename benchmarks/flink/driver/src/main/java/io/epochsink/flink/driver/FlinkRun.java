@@ -20,7 +20,6 @@ import io.epochsink.ports.PortAllocator;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.sources.events.EventModel;
 import io.epochsink.tablesim.api.CommitCall;
-import io.epochsink.tablesim.api.Latency;
 import io.epochsink.tablesim.api.TableSimClient;
 import java.io.IOException;
 import java.io.Reader;
@@ -120,7 +119,7 @@ final class FlinkRun {
                 WallClock.getMicros());
 
         System.out.println("Reading every snapshot and every row");
-        simulator.updateSettings(settings -> settings.withGetLatency(Latency.NONE));
+
         List<CommitCall> history = simulator.getHistory(0);
         TableCheck check = new TableCheck(loads);
         plan.getTables().forEach(table -> check.checkTable(access, table, history));

@@ -1,6 +1,7 @@
 package io.epochsink.coordinator.raft;
 
 import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.coordinator.state.FormatVersions;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.NodeState;
 import java.time.Duration;
@@ -24,7 +25,7 @@ final class AppliedState {
     private final NodeState node;
     private final Consumer<ClusterState> listener;
     private final List<Waiter> waiters = new ArrayList<>();
-    private volatile ClusterState state = ClusterTransitions.INITIAL_STATE;
+    private volatile ClusterState state = FormatVersions.EMPTY_LOG_STATE;
     private volatile boolean caughtUp;
     private long index = -1;
 

@@ -2,6 +2,7 @@ package io.epochsink.coordinator.raft;
 
 import com.google.common.io.MoreFiles;
 import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.coordinator.state.FormatVersions;
 import io.epochsink.coordinator.state.Transition;
 import io.epochsink.protocol.v1.ApplyResult;
 import io.epochsink.protocol.v1.ClusterState;
@@ -44,7 +45,7 @@ final class ClusterStateMachine extends BaseStateMachine {
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
     private final AppliedState appliedState;
     private final Consumer<IOException> onUnreadableData;
-    private ClusterState state = ClusterTransitions.INITIAL_STATE;
+    private ClusterState state = FormatVersions.EMPTY_LOG_STATE;
 
     ClusterStateMachine(AppliedState appliedState, Consumer<IOException> onUnreadableData) {
         this.appliedState = appliedState;

@@ -150,6 +150,13 @@ final class FailureDetector {
                 .orElse(0);
     }
 
+    /** Returns whether every member, running or not, supported {@code version} when it last answered a probe. */
+    boolean isSupportedByAllMembers(int version) {
+        return local.getMembership().getAddressesMap().keySet().stream()
+                .map(id -> id.equals(local.getId()) ? local : getPeer(id).status)
+                .allMatch(status -> status.getMaxFormatVersion() >= version);
+    }
+
     boolean isReachable(String nodeId) {
         return !hasElapsed(getHeardNanos(nodeId), timeouts.nodeTimeout());
     }

@@ -1,6 +1,7 @@
 package io.epochsink.coordinator.raft;
 
 import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.coordinator.state.FormatVersions;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.ExpireNode;
 import io.epochsink.protocol.v1.LogRecord;
@@ -47,6 +48,16 @@ final class LivenessPolicy {
         return Optional.of(ClusterTransitions.newRecord()
                 .setRegisterNode(RegisterNode.newBuilder().setNode(node).setProposedClusterUuid(proposedClusterUuid))
                 .build());
+    }
+
+    /** Returns the record that raises the format version of {@code state}, once no member would stop at it. */
+    Optional<LogRecord> decideFormatUpgrade(ClusterState state) {
+        return !FormatVersions.isLatest(state)
+                        && detector.isInContact()
+                        && detector.isSupportedByAllMembers(FormatVersions.LATEST)
+                        && FormatVersions.listOutdatedNodes(state).isEmpty()
+                ? Optional.of(FormatVersions.createRaiseRecord())
+                : Optional.empty();
     }
 
     /** Ratis closes a candidate that is not a voter, and would elect one that peers cannot connect to. */

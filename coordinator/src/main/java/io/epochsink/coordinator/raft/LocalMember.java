@@ -1,5 +1,6 @@
 package io.epochsink.coordinator.raft;
 
+import io.epochsink.coordinator.state.FormatVersions;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.NodeState;
 import io.epochsink.protocol.v1.cluster.PeerStatus;
@@ -42,6 +43,7 @@ final class LocalMember implements AutoCloseable {
                 .setId(config.nodeId())
                 .setIncarnation(UUID.randomUUID().toString())
                 .setAddress(config.serviceAddress())
+                .setMaxFormatVersion(FormatVersions.LATEST)
                 .build();
         appliedState = new AppliedState(node, listener);
         properties = RatisSettings.createProperties(config, snapshotInterval);
@@ -86,6 +88,7 @@ final class LocalMember implements AutoCloseable {
                 .setIncarnation(node.getIncarnation())
                 .setClusterUuid(appliedState.getState().getClusterUuid())
                 .setGateOpen(gateOpen)
+                .setMaxFormatVersion(node.getMaxFormatVersion())
                 .build();
         lastStatus = status;
         return status;

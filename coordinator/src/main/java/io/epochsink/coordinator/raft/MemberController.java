@@ -155,20 +155,23 @@ final class MemberController {
         }
     }
 
+    /** The format upgrade comes first, so that a new cluster has the latest format before any node is ready. */
     private void appendRegistration(ClusterState state) {
         if (registering) {
             return;
         }
         NodeState node = local.getNode().toBuilder().setDraining(draining).build();
-        policy.decideRegistration(node, state, node.getIncarnation()).ifPresent(record -> {
-            registering = true;
-            loop.whenComplete(
-                    appender.append(record)
-                            .thenCompose(appended -> local.getAppliedState()
-                                    .waitForIndex(appended.logIndex(), timeouts.getAppendTimeout())),
-                    applied -> registering = false,
-                    error -> registering = false);
-        });
+        policy.decideFormatUpgrade(state)
+                .or(() -> policy.decideRegistration(node, state, node.getIncarnation()))
+                .ifPresent(record -> {
+                    registering = true;
+                    loop.whenComplete(
+                            appender.append(record)
+                                    .thenCompose(appended -> local.getAppliedState()
+                                            .waitForIndex(appended.logIndex(), timeouts.getAppendTimeout())),
+                            applied -> registering = false,
+                            error -> registering = false);
+                });
     }
 
     /** These records are never forwarded or retried: once this node is not the leader, its judgement does not count. */

@@ -1,6 +1,6 @@
 package io.epochsink.coordinator.raft;
 
-import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.coordinator.state.FormatVersions;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.LogRecord;
 import io.epochsink.protocol.v1.cluster.LogBatch;
@@ -32,7 +32,7 @@ final class StoredFormats {
     }
 
     static void checkRecord(LogRecord record) throws IOException {
-        checkVersion("log record", record.getFormatVersion(), ClusterTransitions.FORMAT_VERSION);
+        checkVersion("log record", record.getFormatVersion(), FormatVersions.LATEST);
     }
 
     static byte[] encodeSnapshot(ClusterState state) {
@@ -50,7 +50,7 @@ final class StoredFormats {
             throw new IOException("the snapshot does not match its checksum");
         }
         ClusterState state = ClusterState.parseFrom(snapshot.getState());
-        checkVersion("cluster state", state.getFormatVersion(), ClusterTransitions.FORMAT_VERSION);
+        checkVersion("cluster state", state.getFormatVersion(), FormatVersions.LATEST);
         return state;
     }
 

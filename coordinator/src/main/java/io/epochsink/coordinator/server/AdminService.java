@@ -7,6 +7,7 @@ import io.epochsink.coordinator.raft.ClusterMember;
 import io.epochsink.coordinator.raft.MemberRole;
 import io.epochsink.coordinator.raft.RequestRefusedException;
 import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.coordinator.state.FormatVersions;
 import io.epochsink.monitoring.ErrorMessages;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.security.TransportSecurity;
@@ -125,7 +126,8 @@ final class AdminService extends AdminGrpc.AdminImplBase {
         return member.append(record).thenCompose(result -> {
             if (!result.getRejection().isEmpty()) {
                 throw Status.FAILED_PRECONDITION
-                        .withDescription(result.getRejection())
+                        .withDescription(FormatVersions.findValidationError(member.getState(), record)
+                                .orElse(result.getRejection()))
                         .asRuntimeException();
             }
             return member.readState();

@@ -3,6 +3,7 @@ package io.epochsink.coordinator.server;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.coordinator.state.FormatVersions;
 import io.epochsink.monitoring.ErrorMessages;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobSpec;
@@ -53,7 +54,9 @@ final class JobSubmitter {
                         .setSpec(spec)
                         .setProposedUuid(UUID.randomUUID().toString()))
                 .build();
-        String rejection = ClusterTransitions.apply(state, record).result().getRejection();
+        String rejection = FormatVersions.findValidationError(state, record)
+                .orElseGet(
+                        () -> ClusterTransitions.apply(state, record).result().getRejection());
         checkArgument(rejection.isEmpty(), "%s", rejection);
         if (state.containsJobs(spec.getName())) {
             // If the table of an existing job was dropped, the job must stop, and not get a new table.

@@ -21,17 +21,15 @@ import io.epochsink.protocol.v1.SubmitJob;
 
 /** Applies log records to the cluster state. Terms are compared here, once, before a record reaches its job. */
 public final class ClusterTransitions {
-    /** The version of {@link LogRecord} and {@link ClusterState}. It changes with the effect of any record. */
-    public static final int FORMAT_VERSION = 1;
-
+    /** An empty state of the latest format. */
     public static final ClusterState INITIAL_STATE =
-            ClusterState.newBuilder().setFormatVersion(FORMAT_VERSION).build();
+            ClusterState.newBuilder().setFormatVersion(FormatVersions.LATEST).build();
 
     private ClusterTransitions() {}
 
-    /** Returns a builder for a record of the current format. */
+    /** Returns a builder for a record. The version of the state, not of the record, determines its effect. */
     public static LogRecord.Builder newRecord() {
-        return LogRecord.newBuilder().setFormatVersion(FORMAT_VERSION);
+        return LogRecord.newBuilder().setFormatVersion(1);
     }
 
     /**
@@ -41,13 +39,15 @@ public final class ClusterTransitions {
      *     state differ from that of the nodes that understand it
      */
     public static Transition apply(ClusterState state, LogRecord record) {
-        if (Integer.compareUnsigned(record.getFormatVersion(), FORMAT_VERSION) > 0) {
+        if (Integer.compareUnsigned(record.getFormatVersion(), FormatVersions.LATEST) > 0) {
             throw new IllegalArgumentException(
                     "Cannot apply a log record with format_version %s: the highest known is %d"
-                            .formatted(Integer.toUnsignedString(record.getFormatVersion()), FORMAT_VERSION));
+                            .formatted(Integer.toUnsignedString(record.getFormatVersion()), FormatVersions.LATEST));
         }
+        boolean isVersion1 = state.getFormatVersion() <= 1 && record.getFormatVersion() <= 1;
+        LogRecord interpreted = isVersion1 ? Version1Records.removeLaterFields(record) : record;
         try {
-            return new Transition(applyBody(state, record), ApplyResult.getDefaultInstance());
+            return new Transition(applyBody(state, interpreted), ApplyResult.getDefaultInstance());
         } catch (RejectedRecordException rejection) {
             return new Transition(
                     state,
@@ -63,6 +63,7 @@ public final class ClusterTransitions {
     private static ClusterState applyBody(ClusterState state, LogRecord record) throws RejectedRecordException {
         return switch (record.getBodyCase()) {
             case NO_OPERATION -> state;
+            case RAISE_FORMAT_VERSION -> FormatVersions.raiseVersion(state, record.getFormatVersion());
             case REGISTER_NODE -> Placement.assignOwners(registerNode(state, record.getRegisterNode()));
             case EXPIRE_NODE -> Placement.assignOwners(expireNode(state, record.getExpireNode()));
             case DRAIN_NODE -> Placement.assignOwners(drainNode(state, record.getDrainNode()));

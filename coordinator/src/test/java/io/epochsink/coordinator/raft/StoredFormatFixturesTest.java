@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.Resources;
 import com.google.protobuf.TextFormat;
 import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.coordinator.state.FormatVersions;
 import io.epochsink.coordinator.state.Transition;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.LogRecord;
@@ -32,7 +33,7 @@ class StoredFormatFixturesTest {
     /** Nodes of different releases would diverge if the effect of a record changed within its version. */
     @Test
     void version1RecordsKeepTheirEffect() throws IOException {
-        ClusterState state = ClusterTransitions.INITIAL_STATE;
+        ClusterState state = FormatVersions.EMPTY_LOG_STATE;
         for (LogRecord record :
                 LogBatch.parseFrom(readFixture("log-entry-v1.bin")).getRecordsList()) {
             Transition transition = ClusterTransitions.apply(state, record);

@@ -115,8 +115,8 @@ class ClusterTransitionsTest {
     @Test
     void recordOfALaterFormatIsNotSkipped() {
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> applyRecord(newRecord().setFormatVersion(2)))
-                .withMessageContaining("format_version 2");
+                .isThrownBy(() -> applyRecord(newRecord().setFormatVersion(99)))
+                .withMessageContaining("format_version 99");
     }
 
     private String applyRecord(LogRecord.Builder record) {

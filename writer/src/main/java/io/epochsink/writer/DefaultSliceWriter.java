@@ -37,6 +37,11 @@ final class DefaultSliceWriter implements SliceWriter {
     }
 
     @Override
+    public long getFingerprint() {
+        return appender.getFingerprint();
+    }
+
+    @Override
     public long getSavedOffset() {
         return appender.getSavedOffset();
     }
@@ -47,9 +52,9 @@ final class DefaultSliceWriter implements SliceWriter {
     }
 
     @Override
-    public AppendResult tryAppend(long offset, long nextOffset, Payload payload) {
-        return toResult(
-                appender.tryAppend(offset, nextOffset, payload.encoding, payload.bytes, payload.start, payload.length));
+    public AppendResult tryAppend(long offset, long nextOffset, long fingerprint, Payload payload) {
+        return toResult(appender.tryAppend(
+                offset, nextOffset, fingerprint, payload.encoding, payload.bytes, payload.start, payload.length));
     }
 
     @Override
@@ -59,8 +64,8 @@ final class DefaultSliceWriter implements SliceWriter {
     }
 
     @Override
-    public AppendResult tryAdvance(long nextOffset) {
-        return toResult(appender.tryAdvance(nextOffset));
+    public AppendResult tryAdvance(long nextOffset, long fingerprint) {
+        return toResult(appender.tryAdvance(nextOffset, fingerprint));
     }
 
     @Override

@@ -27,6 +27,12 @@ public interface SliceWriter {
      */
     long getNextOffset();
 
+    /**
+     * Returns the fingerprint with which the slice reached {@link #getNextOffset}, in this process or in any earlier
+     * owner; 0 if none was given. A reader compares it with its source before it continues.
+     */
+    long getFingerprint();
+
     /** Returns the offset before which every record is known to be saved. */
     long getSavedOffset();
 
@@ -39,7 +45,17 @@ public interface SliceWriter {
      * @param nextOffset the offset at which reading continues after this record, such as the end of a line
      * @throws IllegalArgumentException unless {@code getNextOffset() <= offset < nextOffset}
      */
-    AppendResult tryAppend(long offset, long nextOffset, Payload payload);
+    default AppendResult tryAppend(long offset, long nextOffset, Payload payload) {
+        return tryAppend(offset, nextOffset, 0, payload);
+    }
+
+    /**
+     * Like {@link #tryAppend(long, long, Payload)}, and saves {@code fingerprint} with {@code nextOffset}.
+     *
+     * @param fingerprint a positive value that identifies the source's content before {@code nextOffset}, such as a
+     *     checksum or a leader epoch; 0 if there is none
+     */
+    AppendResult tryAppend(long offset, long nextOffset, long fingerprint, Payload payload);
 
     /** Like {@link #tryAppend(long, long, Payload)}, with {@code offset + 1} as the next offset. */
     default AppendResult tryAppend(long offset, Payload payload) {
@@ -62,7 +78,12 @@ public interface SliceWriter {
      * States that the source has no record from {@link #getNextOffset} to {@code nextOffset}, so that the saved offset
      * passes a trailing hole. It does not wait for log space, and has no effect if {@code nextOffset} is not higher.
      */
-    AppendResult tryAdvance(long nextOffset);
+    default AppendResult tryAdvance(long nextOffset) {
+        return tryAdvance(nextOffset, 0);
+    }
+
+    /** Like {@link #tryAdvance(long)}, and saves {@code fingerprint} with {@code nextOffset}. */
+    AppendResult tryAdvance(long nextOffset, long fingerprint);
 
     /**
      * Like {@link #tryAdvance}, but blocks while the log is full. It must not be called from a listener.

@@ -26,6 +26,7 @@ final class Member {
     final int index;
     private final int[] slices;
     private final long[] nextOffsets;
+    private final List<Long> resumeFingerprints;
     private final boolean hasDeadLetterTable;
     private long reportedEpoch;
     private long logBytes;
@@ -40,6 +41,11 @@ final class Member {
         nextOffsets = slices.stream()
                 .mapToLong(slice -> Jobs.getResumeOffset(job, slice))
                 .toArray();
+        resumeFingerprints = job.getCommitted().getEndFingerprintsCount() == 0
+                ? List.of()
+                : slices.stream()
+                        .map(slice -> Jobs.getFingerprint(job.getCommitted(), slice))
+                        .toList();
         reportedEpoch = job.getCommitted().getEpoch();
     }
 
@@ -51,7 +57,8 @@ final class Member {
         WriterAssignment.Builder assignment = WriterAssignment.newBuilder()
                 .setWriterId(session.writerId)
                 .setJoinSequence(session.joinSequence)
-                .setMemberIndex(index);
+                .setMemberIndex(index)
+                .addAllResumeFingerprints(resumeFingerprints);
         for (int position = 0; position < slices.length; position++) {
             assignment.addSlices(slices[position]).addResumeOffsets(nextOffsets[position]);
         }

@@ -11,6 +11,7 @@ import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.runtime.EventLoop;
 import io.epochsink.table.api.CompletedEpoch;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -82,10 +83,14 @@ final class PendingEpoch {
     /** Sums up the reports of a complete epoch. */
     CompletedEpoch createCompletedEpoch(JobState job, Checkpoint previous) {
         long[] endOffsets = new long[Jobs.getSliceCount(job)];
+        long[] endFingerprints = new long[endOffsets.length];
         long deadLetterCount = 0;
         for (Report report : reportsByMember.values()) {
             for (SliceRange range : report.getRangesList()) {
                 endOffsets[range.getSlice()] = range.getEndOffset();
+                endFingerprints[range.getSlice()] = range.getEndOffset() == range.getStartOffset()
+                        ? Jobs.getFingerprint(previous, range.getSlice())
+                        : range.getEndFingerprint();
             }
             deadLetterCount += sumRows(report.getDeadLetterFilesList());
         }
@@ -95,6 +100,9 @@ final class PendingEpoch {
                 .setTotalDeadLetterCount(previous.getTotalDeadLetterCount() + deadLetterCount);
         for (long endOffset : endOffsets) {
             checkpoint.addEndOffsets(endOffset);
+        }
+        if (Arrays.stream(endFingerprints).anyMatch(fingerprint -> fingerprint != 0)) {
+            Arrays.stream(endFingerprints).forEach(checkpoint::addEndFingerprints);
         }
         // The watermark never moves back, and it stays where it is while every slice is idle.
         long sourceTimeMicros = Math.max(

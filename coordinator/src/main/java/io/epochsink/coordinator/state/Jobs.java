@@ -27,6 +27,11 @@ public final class Jobs {
         return slice < job.getSlicesCount() ? job.getSlices(slice).getStartOffset() : 0;
     }
 
+    /** Returns the source's fingerprint at the end offset of {@code slice}; 0 if it is unknown. */
+    public static long getFingerprint(Checkpoint checkpoint, int slice) {
+        return slice < checkpoint.getEndFingerprintsCount() ? checkpoint.getEndFingerprints(slice) : 0;
+    }
+
     /** Returns the checkpoint of the last prepared epoch, or the committed one if none is prepared. */
     public static Checkpoint getLastPrepared(JobState job) {
         return job.getPreparedCount() == 0

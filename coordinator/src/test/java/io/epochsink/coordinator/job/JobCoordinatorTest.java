@@ -11,6 +11,7 @@ import io.epochsink.protocol.v1.Refusal;
 import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.Slice;
+import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.protocol.v1.WriterMessage;
 import java.time.Duration;
 import java.util.Random;
@@ -35,6 +36,27 @@ class JobCoordinatorTest {
         assertThat(checkpoint.getEndOffsetsList()).containsExactly(15L, 15L, 15L, 15L);
         assertThat(checkpoint.getTotalRowCount()).isEqualTo(40);
         assertThat(checkpoint.getSourceTimeMicros()).isEqualTo(300);
+    }
+
+    @Test
+    void fingerprintsAreSavedWithTheirOffsetsAndGivenToTheNextOwner() {
+        Report.Builder report = job.first.createReport();
+        int slice = report.getRangesBuilder(1).setEndFingerprint(77).getSlice();
+        job.first.sendReport(report);
+        job.second.sendReport(job.second.createReport());
+
+        job.commitEpochAndEndRound();
+        job.first.sendJoin(2);
+        job.second.sendJoin(2);
+
+        WriterAssignment assignment = job.first.received.stream()
+                .filter(CoordinatorMessage::hasAlign)
+                .toList()
+                .get(1)
+                .getAlign()
+                .getAssignments(0);
+        assertThat(assignment.getSlices(1)).isEqualTo(slice);
+        assertThat(assignment.getResumeFingerprintsList()).containsExactly(0L, 77L);
     }
 
     @Test

@@ -171,6 +171,15 @@ final class TestJob implements Warehouse {
         loop.runDueTasks();
     }
 
+    /** Commits the first prepared epoch, and makes the coordinator open a new round. */
+    void commitEpochAndEndRound() {
+        JobState.Builder job = getJob().toBuilder().setRoundStatus(RoundStatus.ROUND_STATUS_ENDED);
+        job.setCommitted(job.getPrepared(0).getCheckpoint()).clearPrepared();
+        state = state.toBuilder().putJobs("job", job.build()).build();
+        coordinator.onJobState(getJob(), false);
+        loop.runDueTasks();
+    }
+
     /** Makes the job one that discovers its slices. */
     void clearFixedSliceCount() {
         JobState.Builder job = getJob().toBuilder();

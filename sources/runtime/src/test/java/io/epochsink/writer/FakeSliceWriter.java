@@ -16,6 +16,7 @@ public final class FakeSliceWriter implements SliceWriter {
     private final Slice slice;
     private final List<Appended> records = new ArrayList<>();
     private long nextOffset;
+    private long fingerprint;
     private int capacity = Integer.MAX_VALUE;
     private CompletableFuture<Void> writable = new CompletableFuture<>();
     private int refusalCount;
@@ -26,6 +27,14 @@ public final class FakeSliceWriter implements SliceWriter {
         this.index = index;
         this.slice = slice;
         this.nextOffset = nextOffset;
+    }
+
+    /** Revokes this slice writer, and returns that of the next owner, which continues at its offset and fingerprint. */
+    public synchronized FakeSliceWriter createSuccessor() {
+        revoke();
+        FakeSliceWriter successor = new FakeSliceWriter(index, slice, nextOffset);
+        successor.fingerprint = fingerprint;
+        return successor;
     }
 
     /** Refuses appends while {@code recordCount} records are held. */
@@ -76,12 +85,17 @@ public final class FakeSliceWriter implements SliceWriter {
     }
 
     @Override
+    public synchronized long getFingerprint() {
+        return fingerprint;
+    }
+
+    @Override
     public synchronized boolean isRevoked() {
         return isRevoked;
     }
 
     @Override
-    public synchronized AppendResult tryAppend(long offset, long next, Payload payload) {
+    public synchronized AppendResult tryAppend(long offset, long next, long nextFingerprint, Payload payload) {
         if (offset < nextOffset || next <= offset) {
             throw new IllegalArgumentException("Cannot append [" + offset + ", " + next + ") at " + nextOffset);
         }
@@ -94,15 +108,18 @@ public final class FakeSliceWriter implements SliceWriter {
         }
         String text = new String(payload.bytes, payload.start, payload.length, UTF_8);
         records.add(new Appended(offset, next, payload.encoding, text));
-        return tryAdvance(next);
+        return tryAdvance(next, nextFingerprint);
     }
 
     @Override
-    public synchronized AppendResult tryAdvance(long next) {
+    public synchronized AppendResult tryAdvance(long next, long nextFingerprint) {
         if (isRevoked) {
             return AppendResult.REVOKED;
         }
-        nextOffset = Math.max(nextOffset, next);
+        if (next > nextOffset) {
+            nextOffset = next;
+            fingerprint = nextFingerprint;
+        }
         return AppendResult.APPENDED;
     }
 

@@ -116,7 +116,7 @@ public final class EpochWriter {
         if (checkpoint.hasSourceTimeMicros()) {
             entry.setSourceTimeMicros(checkpoint.getSourceTimeMicros());
         }
-        epoch.reports().forEach(report -> entry.addOwners(toOwner(report)));
+        epoch.reports().forEach(report -> entry.addOwners(toOwner(report, checkpoint)));
         for (Slice slice : job.getSlicesList()) {
             entry.addSlices(LedgerSlice.newBuilder()
                     .setName(slice.getName())
@@ -126,13 +126,16 @@ public final class EpochWriter {
         return entry;
     }
 
-    private static LedgerOwner toOwner(Report report) {
+    private static LedgerOwner toOwner(Report report, Checkpoint checkpoint) {
         LedgerOwner.Builder owner = LedgerOwner.newBuilder().setWriterId(report.getWriterId());
         for (SliceRange range : report.getRangesList()) {
             owner.addSlices(range.getSlice())
                     .addStartOffsets(range.getStartOffset())
                     .addRangeLengths(range.getEndOffset() - range.getStartOffset())
                     .addRecordCounts(range.getRecordCount());
+            if (checkpoint.getEndFingerprintsCount() > 0) {
+                owner.addEndFingerprints(checkpoint.getEndFingerprints(range.getSlice()));
+            }
         }
         return owner.build();
     }

@@ -50,15 +50,20 @@ public final class PositionReader {
 
     private static Checkpoint toCheckpoint(LedgerEntry entry, ByteString digest) {
         Map<Integer, Long> endOffsets = new TreeMap<>();
+        Map<Integer, Long> endFingerprints = new TreeMap<>();
         for (LedgerOwner owner : entry.getOwnersList()) {
             for (int index = 0; index < owner.getSlicesCount(); index++) {
                 endOffsets.put(owner.getSlices(index), owner.getStartOffsets(index) + owner.getRangeLengths(index));
+                if (index < owner.getEndFingerprintsCount()) {
+                    endFingerprints.put(owner.getSlices(index), owner.getEndFingerprints(index));
+                }
             }
         }
         Checkpoint.Builder checkpoint = Checkpoint.newBuilder()
                 .setEpoch(entry.getEpoch())
                 .setDigest(digest)
                 .addAllEndOffsets(endOffsets.values())
+                .addAllEndFingerprints(endFingerprints.values())
                 .setTotalRowCount(entry.getTotalRowCount())
                 .setTotalDeadLetterCount(entry.getTotalDeadLetterCount())
                 .setStoreState(Ledger.computeState(entry, digest).toByteString());

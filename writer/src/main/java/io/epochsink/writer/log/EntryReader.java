@@ -16,6 +16,7 @@ final class EntryReader implements Closeable {
     long startOffset;
     long offset;
     long endOffset;
+    long fingerprint;
     private int kind;
     private int payloadStart;
 
@@ -81,12 +82,14 @@ final class EntryReader implements Closeable {
 
     private void parseEntry() throws IOException {
         slice = (int) readVarint(Integer.MAX_VALUE);
-        kind = (int) readVarint(ENCODINGS.length);
+        int flaggedKind = (int) readVarint(Byte.MAX_VALUE);
+        kind = flaggedKind & ~FrameBuilder.FINGERPRINT_FLAG;
+        fingerprint = kind == flaggedKind ? 0 : readVarint(Long.MAX_VALUE);
         startOffset = readVarint(Long.MAX_VALUE);
         offset = startOffset + readVarint(Long.MAX_VALUE - startOffset);
         endOffset = offset + readVarint(Long.MAX_VALUE - offset);
         int payloadLength = (int) readVarint(Integer.MAX_VALUE);
-        if (endOffset == offset || payloadLength > bodyLength - bodyIndex) {
+        if (kind > ENCODINGS.length || endOffset == offset || payloadLength > bodyLength - bodyIndex) {
             throw createError("an invalid entry");
         }
         payloadStart = bodyIndex;

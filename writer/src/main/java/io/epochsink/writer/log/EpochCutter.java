@@ -149,6 +149,7 @@ public final class EpochCutter {
                     .setSlice(slice)
                     .setStartOffset(start.getOffset(index))
                     .setEndOffset(end.getOffset(index))
+                    .setEndFingerprint(end.getFingerprint(index))
                     .setRecordCount(recordCounts[index])
                     .build());
             recordCount += recordCounts[index];

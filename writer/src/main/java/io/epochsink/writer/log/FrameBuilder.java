@@ -13,14 +13,16 @@ import org.jspecify.annotations.Nullable;
  * <p>A frame is the length of its body (4 bytes, big-endian), the body's CRC-32C XOR the segment header's checksum (4),
  * and the body. The body is a sequence of entries, each made of six unsigned varints and a payload: the slice, the kind
  * (0 for a hole, otherwise the encoding's ordinal plus 1), the start offset of the entry's range, the distance from there
- * to the record's offset, the distance from there to the range's end, and the payload's length.
+ * to the record's offset, the distance from there to the range's end, and the payload's length. If the kind has {@link #FINGERPRINT_FLAG}, which
+ * version 1 lacks, a varint with the fingerprint of the range's end follows the kind.
  */
 final class FrameBuilder {
     static final int HEADER_BYTES = 8;
-    static final int MAX_ENTRY_HEADER_BYTES = 5 + 1 + 9 + 9 + 9 + 5;
+    static final int MAX_ENTRY_HEADER_BYTES = 5 + 1 + 9 + 9 + 9 + 9 + 5;
     static final int TARGET_BYTES = 64 << 10;
     static final int MAX_BODY_BYTES = TARGET_BYTES + MAX_ENTRY_HEADER_BYTES + RecordLimits.MAX_RECORD_BYTES;
     static final int HOLE_KIND = 0;
+    static final int FINGERPRINT_FLAG = 0x40;
 
     private static final int INITIAL_CAPACITY = 1 << 10;
     private static final int MAX_RETAINED_CAPACITY = 2 * TARGET_BYTES;
@@ -45,6 +47,7 @@ final class FrameBuilder {
             long startOffset,
             long offset,
             long endOffset,
+            long fingerprint,
             @Nullable RecordEncoding encoding,
             byte[] payload,
             int start,
@@ -55,7 +58,12 @@ final class FrameBuilder {
             bytes = Arrays.copyOf(bytes, Math.max(capacity, Math.min(2 * bytes.length, MAX_RETAINED_CAPACITY)));
         }
         putVarint(slice);
-        putVarint(getKind(encoding));
+        if (fingerprint == 0) {
+            putVarint(getKind(encoding));
+        } else {
+            putVarint(getKind(encoding) | FINGERPRINT_FLAG);
+            putVarint(fingerprint);
+        }
         putVarint(startOffset);
         putVarint(offset - startOffset);
         putVarint(endOffset - offset);

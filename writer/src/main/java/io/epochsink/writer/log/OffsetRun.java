@@ -6,6 +6,7 @@ final class OffsetRun {
     final int slice;
     final long startOffset;
     long endOffset;
+    long endFingerprint;
     long byteCount;
 
     OffsetRun(long segmentId, int slice, long startOffset) {

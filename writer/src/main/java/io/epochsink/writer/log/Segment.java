@@ -73,6 +73,7 @@ final class Segment {
                 lastRuns.put(reader.slice, run);
             }
             run.endOffset = reader.endOffset;
+            run.endFingerprint = reader.fingerprint;
             run.byteCount += reader.getPayloadLength();
         }
     }

@@ -16,7 +16,7 @@ record SegmentHeader(LogIdentity identity, int checksum) {
     static final int BYTES = 88;
 
     private static final int MAGIC = 0x4553574C;
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     private static final int CHECKSUM_INDEX = BYTES - Integer.BYTES;
 
     static SegmentHeader of(LogIdentity identity) {
@@ -32,8 +32,8 @@ record SegmentHeader(LogIdentity identity, int checksum) {
             throw new IOException("The file is not a log segment");
         }
         int version = buffer.getInt();
-        if (version != VERSION) {
-            throw new IOException("The segment has version " + version + "; expected " + VERSION);
+        if (version < 1 || version > VERSION) {
+            throw new IOException("The segment has version " + version + "; expected 1 to " + VERSION);
         }
         int checksum = buffer.getInt(CHECKSUM_INDEX);
         if (checksum != computeChecksum(bytes)) {

@@ -81,6 +81,7 @@ final class SegmentStore {
             SliceAppender appender,
             long offset,
             long endOffset,
+            long fingerprint,
             @Nullable RecordEncoding encoding,
             byte[] payload,
             int start,
@@ -91,10 +92,13 @@ final class SegmentStore {
             run = segment.startRun(appender.getSlice(), appender.nextOffset);
             appender.run = run;
         }
-        int size = frame.addEntry(run.slice, run.endOffset, offset, endOffset, encoding, payload, start, length);
+        int size = frame.addEntry(
+                run.slice, run.endOffset, offset, endOffset, fingerprint, encoding, payload, start, length);
         run.endOffset = endOffset;
         run.byteCount += size;
+        run.endFingerprint = fingerprint;
         appender.nextOffset = endOffset;
+        appender.fingerprint = fingerprint;
         appender.logBytes += size;
         totalBytes += size;
         if (frame.isFull()) {

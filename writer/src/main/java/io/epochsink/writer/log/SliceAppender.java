@@ -17,6 +17,9 @@ public final class SliceAppender {
     private static final Duration CAUGHT_UP_VALIDITY = Duration.ofSeconds(10);
 
     long nextOffset;
+    /** The source's fingerprint at {@link #nextOffset}. */
+    long fingerprint;
+
     long logBytes;
 
     @Nullable
@@ -51,6 +54,12 @@ public final class SliceAppender {
         }
     }
 
+    public long getFingerprint() {
+        synchronized (log) {
+            return fingerprint;
+        }
+    }
+
     public long getSavedOffset() {
         synchronized (log) {
             return savedOffset;
@@ -66,6 +75,17 @@ public final class SliceAppender {
 
     public AppendStatus tryAppend(
             long offset, long endOffset, RecordEncoding encoding, byte[] payload, int start, int length) {
+        return tryAppend(offset, endOffset, 0, encoding, payload, start, length);
+    }
+
+    public AppendStatus tryAppend(
+            long offset,
+            long endOffset,
+            long endFingerprint,
+            RecordEncoding encoding,
+            byte[] payload,
+            int start,
+            int length) {
         synchronized (log) {
             if (isClosed()) {
                 return AppendStatus.REVOKED;
@@ -76,7 +96,7 @@ public final class SliceAppender {
                         + nextOffset);
             }
             isCaughtUp = false;
-            return log.tryAddEntry(this, offset, endOffset, encoding, payload, start, length)
+            return log.tryAddEntry(this, offset, endOffset, endFingerprint, encoding, payload, start, length)
                     ? AppendStatus.APPENDED
                     : refuseAppend();
         }
@@ -97,11 +117,16 @@ public final class SliceAppender {
 
     /** Records that the slice has no record before {@code endOffset} that was not appended. */
     public AppendStatus tryAdvance(long endOffset) {
+        return tryAdvance(endOffset, 0);
+    }
+
+    public AppendStatus tryAdvance(long endOffset, long endFingerprint) {
         synchronized (log) {
             if (isClosed()) {
                 return AppendStatus.REVOKED;
             }
-            return endOffset <= nextOffset || log.tryAddEntry(this, nextOffset, endOffset, null, NO_BYTES, 0, 0)
+            return endOffset <= nextOffset
+                            || log.tryAddEntry(this, nextOffset, endOffset, endFingerprint, null, NO_BYTES, 0, 0)
                     ? AppendStatus.APPENDED
                     : refuseAppend();
         }

@@ -6,30 +6,37 @@ import java.util.Arrays;
 final class SliceOffsets {
     private final int[] slices;
     private final long[] offsets;
+    private final long[] fingerprints;
     private long offsetBeforeLastMove;
+    private long fingerprintBeforeLastMove;
 
     /** Creates offsets for {@code slices}, which are in increasing order. */
-    SliceOffsets(int[] slices, long[] offsets) {
+    SliceOffsets(int[] slices, long[] offsets, long[] fingerprints) {
         this.slices = slices;
         this.offsets = offsets;
+        this.fingerprints = fingerprints;
     }
 
     SliceOffsets copy() {
-        return new SliceOffsets(slices, offsets.clone());
+        return new SliceOffsets(slices, offsets.clone(), fingerprints.clone());
     }
 
     long getOffset(int index) {
         return offsets[index];
     }
 
+    long getFingerprint(int index) {
+        return fingerprints[index];
+    }
+
     void setOffset(int index, long offset) {
         offsets[index] = offset;
     }
 
-    /** Moves {@code slice} to the end of a half-open range that contains its offset, and returns whether it moved. */
-    boolean followRange(int slice, long startOffset, long endOffset) {
-        int index = Arrays.binarySearch(slices, slice);
-        return index >= 0 && followRangeAt(index, startOffset, endOffset);
+    /** Moves the run's slice to the run's end if the run contains its offset, and returns whether it moved. */
+    boolean followRun(OffsetRun run) {
+        int index = Arrays.binarySearch(slices, run.slice);
+        return index >= 0 && followRangeAt(index, run.startOffset, run.endOffset, run.endFingerprint);
     }
 
     /**
@@ -42,20 +49,25 @@ final class SliceOffsets {
             return -1;
         }
         boolean hasUnreadRecord = !entry.isHole() && entry.offset >= offsets[index];
-        return followRangeAt(index, entry.startOffset, entry.endOffset) && hasUnreadRecord ? index : -1;
+        return followRangeAt(index, entry.startOffset, entry.endOffset, entry.fingerprint) && hasUnreadRecord
+                ? index
+                : -1;
     }
 
     /** Reverts the latest move of any offset, which must be that of {@code index}. */
     void undoLastMove(int index) {
         offsets[index] = offsetBeforeLastMove;
+        fingerprints[index] = fingerprintBeforeLastMove;
     }
 
-    private boolean followRangeAt(int index, long startOffset, long endOffset) {
+    private boolean followRangeAt(int index, long startOffset, long endOffset, long endFingerprint) {
         if (startOffset > offsets[index] || endOffset <= offsets[index]) {
             return false;
         }
         offsetBeforeLastMove = offsets[index];
+        fingerprintBeforeLastMove = fingerprints[index];
         offsets[index] = endOffset;
+        fingerprints[index] = endFingerprint;
         return true;
     }
 }

@@ -1,10 +1,14 @@
 package io.epochsink.writer.log;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.primitives.Longs;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.writer.staging.RecordEncoding;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +70,8 @@ public final class WriterLog {
                 slices,
                 assignment.getResumeOffsetsList().stream()
                         .mapToLong(Long::longValue)
-                        .toArray());
+                        .toArray(),
+                getResumeFingerprints(assignment));
         LogIdentity identity = LogIdentity.of(align);
         store.switchIdentity(identity);
 
@@ -90,6 +95,7 @@ public final class WriterLog {
                 previous.remove(slices[index]);
             } else {
                 appender = new SliceAppender(this, identity, slices[index], endOffsets.getOffset(index));
+                appender.fingerprint = endOffsets.getFingerprint(index);
                 appender.markSaved(resumeOffsets.getOffset(index));
                 created.add(appender);
             }
@@ -177,15 +183,17 @@ public final class WriterLog {
             SliceAppender appender,
             long offset,
             long endOffset,
+            long fingerprint,
             @Nullable RecordEncoding encoding,
             byte[] payload,
             int start,
             int length) {
+        checkArgument(fingerprint >= 0, "Cannot append the negative fingerprint %s", fingerprint);
         if (!capacity.hasSpace(store, appender.logBytes, appenders.size(), length)) {
             fullCount++;
             return false;
         }
-        store.addEntry(appender, offset, endOffset, encoding, payload, start, length);
+        store.addEntry(appender, offset, endOffset, fingerprint, encoding, payload, start, length);
         appendedRecordCount += encoding == null ? 0 : 1;
         appendedBytes += length;
         return true;
@@ -203,6 +211,10 @@ public final class WriterLog {
         callbackExecutor.execute(callback);
     }
 
+    private static long[] getResumeFingerprints(WriterAssignment assignment) {
+        return Arrays.copyOf(Longs.toArray(assignment.getResumeFingerprintsList()), assignment.getSlicesCount());
+    }
+
     private static boolean isCompatible(LogIdentity identity, Align align, Map<LogIdentity, Boolean> cache) {
         return cache.computeIfAbsent(identity, key -> key.isPrefixOf(align));
     }
@@ -210,7 +222,7 @@ public final class WriterLog {
     private static boolean followRuns(Segment segment, SliceOffsets offsets) {
         boolean hasMoved = false;
         for (OffsetRun run : segment.runs) {
-            hasMoved |= offsets.followRange(run.slice, run.startOffset, run.endOffset);
+            hasMoved |= offsets.followRun(run);
         }
         return hasMoved;
     }

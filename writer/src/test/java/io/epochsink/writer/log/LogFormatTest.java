@@ -3,6 +3,8 @@ package io.epochsink.writer.log;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsink.protocol.v1.SliceRange;
+import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.writer.staging.RecordCursor;
 import io.epochsink.writer.staging.RecordEncoding;
 import java.io.IOException;
@@ -14,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Later releases must read the checked-in segment of each format version. */
 class LogFormatTest {
@@ -22,13 +26,15 @@ class LogFormatTest {
     @TempDir
     Path directory;
 
-    @Test
-    void version1SegmentIsReplayed() throws IOException {
-        Files.write(getSegmentPath(), readFixture());
+    @ParameterizedTest
+    @CsvSource({"1, 0", "2, 9223372036854775807"})
+    void storedSegmentIsReplayed(int version, long fingerprint) throws IOException {
+        Files.write(getSegmentPath(), readFixture(version));
 
         Rewind rewind = new LogFixture(new FileLogDisk(directory), 1 << 20).rewind(RESUME_OFFSETS);
 
         assertThat(rewind.appenders()).extracting(SliceAppender::getNextOffset).containsExactly(300L, (1L << 40) + 3);
+        assertThat(rewind.appenders()).extracting(SliceAppender::getFingerprint).containsExactly(fingerprint, 0L);
         List<String> records = new ArrayList<>();
         try (RecordCursor cursor =
                 LogFixture.cutAll(rewind).getInput().cursors().get()) {
@@ -42,23 +48,23 @@ class LogFormatTest {
     }
 
     @Test
-    void currentWriterProducesTheVersion1Segment() throws IOException {
+    void currentWriterProducesTheVersion2Segment() throws IOException {
         LogFixture fixture = new LogFixture(new FileLogDisk(directory), 1 << 20);
         List<SliceAppender> appenders = fixture.rewind(RESUME_OFFSETS).appenders();
         appendText(appenders.get(0), 0, 8, RecordEncoding.JSON, "{\"a\":1}");
         appendText(appenders.get(1), (1L << 40) + 2, (1L << 40) + 3, RecordEncoding.ROW, "row");
         fixture.log.sync();
         appendText(appenders.get(0), 200, 201, RecordEncoding.REJECTED, "too large\0prefix");
-        appenders.get(0).tryAdvance(300);
+        appenders.get(0).tryAdvance(300, Long.MAX_VALUE);
         fixture.log.close();
 
-        assertThat(getSegmentPath()).hasBinaryContent(readFixture());
+        assertThat(getSegmentPath()).hasBinaryContent(readFixture(2));
     }
 
     @Test
     void segmentOfAnUnknownVersionIsDeletedAndOtherFilesAreKept() throws IOException {
-        byte[] segment = readFixture();
-        segment[7] = 2;
+        byte[] segment = readFixture(2);
+        segment[7] = 3;
         Files.write(getSegmentPath(), segment);
         Path other = Files.writeString(directory.resolve("notes.log"), "text");
 
@@ -67,6 +73,34 @@ class LogFormatTest {
         assertThat(rewind.appenders().get(0).getNextOffset()).isZero();
         assertThat(getSegmentPath()).doesNotExist();
         assertThat(other).exists();
+    }
+
+    @Test
+    void everyCutAndRestartHasTheFingerprintOfItsOffset() throws IOException {
+        WriterAssignment assignment = WriterAssignment.newBuilder()
+                .addAllSlices(List.of(1, 5))
+                .addAllResumeOffsets(List.of(10L, 20L))
+                .addAllResumeFingerprints(List.of(110L, 120L))
+                .build();
+        LogFixture fixture = new LogFixture(new FileLogDisk(directory), 1 << 20);
+        SliceAppender appender =
+                fixture.log.rewind(LogFixture.JOB, assignment).appenders().get(0);
+        assertThat(appender.getFingerprint()).isEqualTo(110);
+        for (long offset = 10; offset < 13; offset++) {
+            appender.tryAppend(offset, offset + 1, offset + 101, RecordEncoding.JSON, new byte[1], 0, 1);
+        }
+        fixture.log.close();
+
+        Rewind rewind = new LogFixture(new FileLogDisk(directory), 1 << 20).log.rewind(LogFixture.JOB, assignment);
+
+        assertThat(rewind.appenders()).extracting(SliceAppender::getFingerprint).containsExactly(113L, 120L);
+        LogEpoch shortened = rewind.cutter().shortenEpoch(LogFixture.cutAll(rewind), Map.of(1, 2L));
+        assertThat(shortened.getSummary().ranges())
+                .extracting(SliceRange::getEndFingerprint)
+                .containsExactly(112L, 120L);
+        assertThat(LogFixture.cutAll(rewind).getSummary().ranges())
+                .extracting(SliceRange::getEndFingerprint)
+                .containsExactly(113L, 120L);
     }
 
     private Path getSegmentPath() {
@@ -79,8 +113,8 @@ class LogFormatTest {
         appender.tryAppend(offset, endOffset, encoding, bytes, 0, bytes.length);
     }
 
-    private static byte[] readFixture() throws IOException {
-        try (InputStream input = LogFormatTest.class.getResourceAsStream("segment-v1.bin")) {
+    private static byte[] readFixture(int version) throws IOException {
+        try (InputStream input = LogFormatTest.class.getResourceAsStream("segment-v" + version + ".bin")) {
             return input.readAllBytes();
         }
     }

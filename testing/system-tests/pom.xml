@@ -51,6 +51,7 @@
           <forkCount>0.25C</forkCount>
           <systemPropertyVariables>
             <epochsink.launcher>${project.basedir}/../../dist/target/epochsink/bin/epochsink</epochsink.launcher>
+            <epochsink.previousLauncher>${project.basedir}/../../.tools/previous-release/bin/epochsink</epochsink.previousLauncher>
           </systemPropertyVariables>
         </configuration>
       </plugin>

@@ -1,6 +1,7 @@
 package io.epochsink.harness.bench;
 
 import io.epochsink.admin.JobFile;
+import io.epochsink.harness.check.ReadingCheck.HealthyStatus;
 import io.epochsink.harness.check.Violation;
 import io.epochsink.harness.cluster.ClusterPlanner;
 import io.epochsink.harness.cluster.ClusterProcess;
@@ -11,6 +12,7 @@ import io.epochsink.harness.fault.FaultContext;
 import io.epochsink.harness.fault.FaultInjector;
 import io.epochsink.harness.history.CommitCall;
 import io.epochsink.harness.history.InjectedFault;
+import io.epochsink.harness.load.JsonlFiles;
 import io.epochsink.harness.load.RunPlan;
 import io.epochsink.harness.measure.ResourceSampler;
 import io.epochsink.harness.measure.ResourceUsage;
@@ -29,8 +31,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a scenario on a local cluster: start, load with faults, drain, and check. */
 public final class BenchRun {
@@ -43,6 +47,7 @@ public final class BenchRun {
     private final LocalCluster cluster;
     private final RunPlan plan;
     private final TableAccess access;
+    private final @Nullable JsonlFiles jsonlFiles;
     private final List<JobFile> jobFiles;
 
     private BenchRun(BenchCluster bench, RunPlan plan, TableAccess access) {
@@ -50,10 +55,14 @@ public final class BenchRun {
         this.cluster = bench.getCluster();
         this.plan = plan;
         this.access = access;
+        this.jsonlFiles = plan.scenario().load().source() == Scenario.Source.JSONL
+                ? new JsonlFiles(cluster.getDirectory().resolve("events"))
+                : null;
         this.jobFiles = plan.createJobDefinitions().stream()
                 .map(job -> bench.findKafka()
                         .map(kafka -> kafka.getTopics().replaceSource(job))
                         .orElse(job))
+                .map(job -> jsonlFiles == null ? job : jsonlFiles.replaceSource(job))
                 .map(RunPlan::parseJobDefinition)
                 .toList();
     }
@@ -84,7 +93,9 @@ public final class BenchRun {
                         .startProducers(
                                 plan.createJobLoads(),
                                 ClusterPlanner.getHistoryFile(cluster.getDirectory(), GROUP_HISTORY_ID)))
-                .orElse(CompletableFuture.completedFuture(null));
+                .orElseGet(() -> jsonlFiles == null
+                        ? CompletableFuture.completedFuture(null)
+                        : jsonlFiles.startProducers(plan.createJobLoads()));
         startJobs();
         List<TableWatcher> watchers = plan.getTables().stream()
                 .map(table -> new TableWatcher(access, plan, table))
@@ -121,14 +132,20 @@ public final class BenchRun {
         long endMicros = WallClock.getMicros();
         violations.addAll(injector.findCrashes());
         printEvent(progress.formatProgress());
-        if (!plan.scenario().randomFaults().meanInterval().isZero()) {
+        if (!injector.getInjectedFaults().isEmpty()) {
             plan.getTables().forEach(table -> auditTable(table).ifPresent(violations::add));
         }
         cluster.killProcesses(Role.WRITER);
         cluster.killProcesses(Role.COORDINATOR);
         readTables(watchers);
         return createRecording(
-                watchers, injector.getInjectedFaults(), usage.join(), storageUsage.join(), violations, endMicros);
+                watchers,
+                injector.getInjectedFaults(),
+                usage.join(),
+                storageUsage.join(),
+                progress.getHealthyStatuses(),
+                violations,
+                endMicros);
     }
 
     /** Submits the jobs. The store is immediate meanwhile, so that they align before the load starts. */
@@ -169,6 +186,7 @@ public final class BenchRun {
             List<InjectedFault> faults,
             ResourceUsage usage,
             StorageUsage storageUsage,
+            Set<HealthyStatus> healthyStatuses,
             List<Violation> violations,
             long endMicros) {
         return new Recording(
@@ -194,6 +212,7 @@ public final class BenchRun {
                         .map(ClusterProcess::getGcLogFile)
                         .filter(file -> file.toFile().exists())
                         .toList(),
+                healthyStatuses,
                 violations,
                 endMicros);
     }

@@ -2,6 +2,7 @@ package io.epochsink.harness.bench;
 
 import io.epochsink.admin.AdminClient;
 import io.epochsink.admin.AdminException;
+import io.epochsink.harness.check.ReadingCheck.HealthyStatus;
 import io.epochsink.harness.check.Violation;
 import io.epochsink.harness.check.Violation.Promise;
 import io.epochsink.harness.load.JobLoad;
@@ -17,7 +18,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.apache.iceberg.Table;
 
@@ -29,6 +32,8 @@ public final class JobProgress {
     private final TableAccess access;
     private final Map<String, Long> eventCountsByJob = new TreeMap<>();
     private final Map<String, Long> badRecordCountsByTable = new TreeMap<>();
+
+    private final Set<HealthyStatus> healthyStatuses = ConcurrentHashMap.newKeySet();
 
     public JobProgress(AdminClient admin, TableAccess access, List<JobLoad> loads) {
         this.admin = admin;
@@ -63,7 +68,7 @@ public final class JobProgress {
     String formatProgress() {
         try {
             List<JobStatus> jobs =
-                    admin.listJobs().stream().map(JobDetails::getStatus).toList();
+                    readJobs().stream().map(JobDetails::getStatus).toList();
             return "%s, %d writers, epoch %d saved, %,d rows%s"
                     .formatted(
                             jobs.stream()
@@ -95,10 +100,26 @@ public final class JobProgress {
         return drained ? List.of() : findUnfinishedJobs();
     }
 
+    /** Returns the healthy statuses among all that this object has read. */
+    public Set<HealthyStatus> getHealthyStatuses() {
+        return Set.copyOf(healthyStatuses);
+    }
+
+    private List<JobDetails> readJobs() {
+        List<JobDetails> jobs = admin.listJobs();
+        for (JobDetails job : jobs) {
+            JobStatus status = job.getStatus();
+            if (status.getPhase().equals("running") && status.getBlockedBy().isEmpty()) {
+                healthyStatuses.add(new HealthyStatus(job.getSpec().getName(), status.getSavedEpoch()));
+            }
+        }
+        return jobs;
+    }
+
     private List<Violation> findUnfinishedJobs() {
         List<Violation> unfinished = new ArrayList<>();
         try {
-            Map<String, JobDetails> jobs = admin.listJobs().stream()
+            Map<String, JobDetails> jobs = readJobs().stream()
                     .collect(Collectors.toMap(job -> job.getSpec().getName(), job -> job));
             eventCountsByJob.forEach((name, eventCount) -> {
                 JobDetails job = jobs.getOrDefault(name, JobDetails.getDefaultInstance());

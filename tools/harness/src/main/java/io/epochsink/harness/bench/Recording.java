@@ -1,5 +1,6 @@
 package io.epochsink.harness.bench;
 
+import io.epochsink.harness.check.ReadingCheck.HealthyStatus;
 import io.epochsink.harness.check.Violation;
 import io.epochsink.harness.history.CommitCall;
 import io.epochsink.harness.history.InjectedFault;
@@ -9,6 +10,7 @@ import io.epochsink.harness.measure.StorageUsage;
 import io.epochsink.harness.reader.SnapshotRecorder.RecordedSnapshot;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The evidence from which a run is judged.
@@ -25,5 +27,6 @@ public record Recording(
         ResourceUsage usage,
         StorageUsage storageUsage,
         List<Path> coordinatorGcLogs,
+        Set<HealthyStatus> healthyStatuses,
         List<Violation> violations,
         long endMicros) {}

@@ -1,6 +1,7 @@
 package io.epochsink.harness.bench;
 
 import io.epochsink.harness.check.Checker;
+import io.epochsink.harness.check.ReadingCheck;
 import io.epochsink.harness.check.Violation;
 import io.epochsink.harness.history.CommitCall;
 import io.epochsink.harness.history.JobHistory;
@@ -52,7 +53,10 @@ public final class ReportBuilder {
         this.recording = recording;
         this.history = RunHistory.joinHistories(
                 plan.createJobLoads(),
-                WriterHistoryFiles.readEvents(recording.writerHistoryFiles(), getClockOffsetMicros),
+                WriterHistoryFiles.readEvents(
+                        recording.writerHistoryFiles(),
+                        getClockOffsetMicros,
+                        offset -> JobLoad.toEventOffset(scenario.load().source(), offset)),
                 recording.calls(),
                 recording.observations());
         this.figures = new Figures(
@@ -68,6 +72,7 @@ public final class ReportBuilder {
     public Report buildReport(Duration maxClockSkew) {
         List<Violation> violations = new ArrayList<>(Checker.checkHistory(
                 history, new Checker.Limits(maxClockSkew, scenario.cluster().maxLogBytes(), recording.endMicros())));
+        violations.addAll(ReadingCheck.checkStatuses(history, recording.healthyStatuses()));
         violations.addAll(recording.violations());
         Map<String, RecordedSnapshot> lastSnapshots = new TreeMap<>();
         recording.snapshots().forEach(snapshot -> lastSnapshots.put(snapshot.table(), snapshot));

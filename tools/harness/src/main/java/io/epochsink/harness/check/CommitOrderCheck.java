@@ -51,7 +51,8 @@ final class CommitOrderCheck {
         Set<Long> outsideSnapshotIds = new HashSet<>();
         for (CommitCall call : appliedCalls) {
             call.snapshots().stream()
-                    .filter(snapshot -> snapshot.summary().containsKey(CommitCall.OUTSIDE_OFFSET_KEY))
+                    .filter(snapshot -> snapshot.summary().containsKey(CommitCall.OUTSIDE_OFFSET_KEY)
+                            || snapshot.summary().containsKey(CommitCall.OUTSIDE_CLIENT_KEY))
                     .forEach(snapshot -> outsideSnapshotIds.add(snapshot.id()));
             call.removedSnapshotIds().stream()
                     .filter(outsideSnapshotIds::contains)

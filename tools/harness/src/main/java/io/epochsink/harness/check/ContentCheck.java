@@ -6,6 +6,7 @@ import io.epochsink.harness.history.JobHistory;
 import io.epochsink.harness.history.Observation;
 import io.epochsink.harness.history.Observation.Kind;
 import io.epochsink.harness.history.OffsetCounts;
+import io.epochsink.harness.history.RowId;
 import io.epochsink.harness.history.RunHistory;
 import io.epochsink.harness.load.JobLoad;
 import java.util.ArrayList;
@@ -14,11 +15,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
  * P2 and P3: each snapshot that a reader saw holds exactly the records of the epochs committed up to it, and the rows
- * of outside clients. A fence or a compaction adds no epoch, so it must leave the rows unchanged.
+ * of outside clients, less the rows that those deleted. A fence or a compaction must leave the rows unchanged.
  */
 final class ContentCheck {
     private final RunHistory history;
@@ -30,10 +32,11 @@ final class ContentCheck {
     private final Map<Long, Position> positions = new HashMap<>();
 
     private final List<Long> outsideOffsets = new ArrayList<>();
+    private final List<RowId> deletedRows = new ArrayList<>();
     private long lastSnapshotId = CommitCall.NO_SNAPSHOT;
 
-    /** The last epoch of each of {@link #jobs}, and the number of {@link #outsideOffsets}, up to a snapshot. */
-    private record Position(List<Long> epochs, int outsideRowCount) {}
+    /** The last epoch of each of {@link #jobs}, and the counts of outside and of deleted rows, up to a snapshot. */
+    private record Position(List<Long> epochs, int outsideRowCount, int deletedRowCount) {}
 
     private record Scan(Kind kind, long snapshotId, long baseSnapshotId) {}
 
@@ -42,7 +45,7 @@ final class ContentCheck {
         this.table = table;
         this.violations = violations;
         this.jobs = history.getJobsOfTable(table);
-        positions.put(lastSnapshotId, new Position(jobs.stream().map(job -> 0L).toList(), 0));
+        positions.put(lastSnapshotId, new Position(jobs.stream().map(job -> 0L).toList(), 0, 0));
         JobHistory.selectAppliedCalls(history.callsByTable().getOrDefault(table, List.of()))
                 .forEach(call -> call.snapshots().forEach(this::addSnapshot));
     }
@@ -70,8 +73,11 @@ final class ContentCheck {
                     index, snapshot.findEpoch(jobs.get(index).getLoad().name()).orElse(epochs.get(index)));
         }
         snapshot.findNumber(CommitCall.OUTSIDE_OFFSET_KEY).ifPresent(outsideOffsets::add);
+        Optional.ofNullable(snapshot.summary().get(CommitCall.DELETED_EVENT_KEY))
+                .map(RowId::parseEventId)
+                .ifPresent(deletedRows::add);
         lastSnapshotId = snapshot.id();
-        positions.put(lastSnapshotId, new Position(epochs, outsideOffsets.size()));
+        positions.put(lastSnapshotId, new Position(epochs, outsideOffsets.size(), deletedRows.size()));
     }
 
     private Position getPosition(long snapshotId) {
@@ -121,6 +127,9 @@ final class ContentCheck {
         }
         for (long offset : outsideOffsets.subList(start.outsideRowCount(), end.outsideRowCount())) {
             getCounts(difference, JobLoad.OUTSIDE_JOB).addRange(0, offset, offset + 1, -1);
+        }
+        for (RowId row : deletedRows.subList(start.deletedRowCount(), end.deletedRowCount())) {
+            getCounts(difference, row.job()).addRange(row.slice(), row.offset(), row.offset() + 1, 1);
         }
         reportDifference(
                 difference,

@@ -54,6 +54,10 @@ public final class ClusterProcess {
         gcLogEnabled = true;
     }
 
+    public String getLauncher() {
+        return entry.command().get(0);
+    }
+
     /** Makes each later start use another installation. */
     public synchronized void setLauncher(String launcher) {
         List<String> command = new ArrayList<>(entry.command());
@@ -127,6 +131,11 @@ public final class ClusterProcess {
 
     public void resumeProcess() {
         findHandle().ifPresent(process -> Processes.sendSignal(process, "CONT"));
+    }
+
+    /** While {@code failing}, every write of the process to a file fails, as on a full disk. */
+    public void setWritesFailing(boolean failing) {
+        findHandle().ifPresent(process -> Processes.setFileSizeLimit(process, failing ? "0" : "unlimited"));
     }
 
     /** Returns the log's path and its last lines, for an error message. */

@@ -18,14 +18,19 @@ public final class Processes {
 
     private Processes() {}
 
-    /** Returns the command that runs the launcher of this installation with {@code arguments}. */
-    public static List<String> createLauncherCommand(String... arguments) {
+    /** Returns the launcher of this installation. */
+    public static String getLauncher() {
         String launcher = System.getProperty("epochsink.launcher");
         if (launcher == null) {
             throw new IllegalStateException(
                     "The system property epochsink.launcher is not set; run this command through bin/epochsink");
         }
-        List<String> command = new ArrayList<>(List.of(launcher));
+        return launcher;
+    }
+
+    /** Returns the command that runs the launcher with {@code arguments}. */
+    public static List<String> createLauncherCommand(String... arguments) {
+        List<String> command = new ArrayList<>(List.of(getLauncher()));
         command.addAll(List.of(arguments));
         return command;
     }
@@ -33,12 +38,15 @@ public final class Processes {
     /** Runs the launcher and returns its output, or throws {@link IOException} with that output if it fails. */
     @CanIgnoreReturnValue
     public static String runLauncher(String... arguments) throws IOException {
-        Process process = new ProcessBuilder(createLauncherCommand(arguments))
-                .redirectErrorStream(true)
-                .start();
+        return runCommand(createLauncherCommand(arguments));
+    }
+
+    @CanIgnoreReturnValue
+    private static String runCommand(List<String> command) throws IOException {
+        Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         if (process.onExit().join().exitValue() != 0) {
-            throw new IOException(List.of(arguments) + " failed: " + output);
+            throw new IOException(command + " failed: " + output);
         }
         return output;
     }
@@ -94,6 +102,17 @@ public final class Processes {
             return !(status.contains("State:\tZ (zombie)") && status.contains("Threads:\t1"));
         } catch (IOException e) {
             return false;
+        }
+    }
+
+    /** Sets the soft RLIMIT_FSIZE. The JVM ignores SIGXFSZ, so a write beyond the limit throws an exception. */
+    static void setFileSizeLimit(ProcessHandle process, String limit) {
+        try {
+            runCommand(List.of("prlimit", "--pid=" + process.pid(), "--fsize=" + limit + ":"));
+        } catch (IOException e) {
+            if (isRunning(process)) {
+                throw new UncheckedIOException("Cannot limit the file size of process " + process.pid(), e);
+            }
         }
     }
 

@@ -37,6 +37,9 @@ final class ClientFaults {
             case PAUSE_JOB -> pauseJob(job);
             case UNSOLICITED_WRITER -> startUnsolicitedWriters(job);
             case OUTSIDE_COMMIT -> ActiveFault.createInstant(outsideCommitter.appendRow());
+            case OUTSIDE_DELETE -> ActiveFault.createInstant(outsideCommitter.deleteRow(random));
+            case OUTSIDE_REWRITE -> ActiveFault.createInstant(outsideCommitter.rewriteFile(random));
+            case SCHEMA_CHANGE -> ActiveFault.createInstant(outsideCommitter.changeSchema(random));
             default -> throw new IllegalArgumentException(fault.type() + " is not a client fault");
         };
     }

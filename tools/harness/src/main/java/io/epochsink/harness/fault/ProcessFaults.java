@@ -5,6 +5,7 @@ import io.epochsink.admin.AdminException;
 import io.epochsink.admin.JobFile;
 import io.epochsink.harness.cluster.ClusterProcess;
 import io.epochsink.harness.cluster.LocalCluster;
+import io.epochsink.harness.cluster.Processes;
 import io.epochsink.harness.cluster.Role;
 import io.epochsink.harness.scenario.FaultSpec;
 import io.epochsink.harness.scenario.FaultType;
@@ -29,6 +30,15 @@ final class ProcessFaults {
     ActiveFault startFault(FaultType type, List<ClusterProcess> targets, SplittableRandom random) {
         switch (type) {
             case KILL, DISK_LOSS, TORN_LOG -> applyToAll(targets, ClusterProcess::killProcess);
+            case UPGRADE ->
+                applyToAll(targets, process -> {
+                    process.killProcess();
+                    process.setLauncher(Processes.getLauncher());
+                });
+            case FULL_DISK -> {
+                applyToAll(targets, process -> process.setWritesFailing(true));
+                return new ActiveFault("", () -> applyToAll(targets, process -> process.setWritesFailing(false)));
+            }
             case TERMINATE -> LocalCluster.stopProcesses(targets);
             // A paused process resets no connection, as a lost machine does not.
             case PAUSE, MACHINE_LOSS -> applyToAll(targets, ClusterProcess::pauseProcess);

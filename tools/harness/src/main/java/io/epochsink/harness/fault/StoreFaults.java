@@ -28,6 +28,7 @@ final class StoreFaults {
                     case STORAGE_OUTAGE -> drawOutage(Target.STORAGE, random);
                     case STORE_OUTAGE -> drawOutage(Target.ALL, random);
                     case HELD_COMMIT -> Fault.hold(Target.COMMIT).withMaxCount(1);
+                    case HELD_COMMITS -> Fault.hold(Target.COMMIT);
                     case HELD_REPLY -> Fault.hold(Target.COMMIT).afterApplying().withMaxCount(1);
                     case ERROR_AFTER_APPLY ->
                         drawError(Target.COMMIT, CATALOG_STATUSES, random).afterApplying();
@@ -40,6 +41,8 @@ final class StoreFaults {
                                 .withProbability(0.3);
                         yield random.nextBoolean() ? rule.afterApplying() : rule;
                     }
+                    case STALE_LOADS -> Fault.staleLoad().withProbability(0.5);
+                    case TRUNCATED_READS -> Fault.truncate().withProbability(0.5);
                     case THROTTLE ->
                         random.nextBoolean() ? Fault.throttle(Target.COMMIT, 0.5) : Fault.throttle(Target.PUT, 20);
                     default -> throw new IllegalArgumentException(type + " is not a store fault");

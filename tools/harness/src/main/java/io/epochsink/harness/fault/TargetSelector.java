@@ -2,13 +2,16 @@ package io.epochsink.harness.fault;
 
 import io.epochsink.admin.AdminException;
 import io.epochsink.harness.cluster.ClusterProcess;
+import io.epochsink.harness.cluster.Processes;
 import io.epochsink.harness.cluster.Role;
 import io.epochsink.harness.scenario.FaultSpec;
 import io.epochsink.harness.scenario.FaultSpec.Target;
+import io.epochsink.harness.scenario.FaultType;
 import io.epochsink.harness.scenario.FaultType.Category;
 import io.epochsink.protocol.v1.NodeStatus;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -65,6 +68,10 @@ final class TargetSelector {
         }
         List<ClusterProcess> candidates = new ArrayList<>(findCandidates(target));
         Collections.shuffle(candidates, new Random(random.nextLong()));
+        if (fault.type() == FaultType.UPGRADE) {
+            candidates.sort(
+                    Comparator.comparing(process -> process.getLauncher().equals(Processes.getLauncher())));
+        }
         int count = target == Target.ALL_WRITERS || target == Target.ALL_COORDINATORS
                 ? candidates.size()
                 : Math.min(candidates.size(), Objects.requireNonNullElse(fault.processes(), 1));

@@ -30,6 +30,12 @@ public record CommitCall(
     /** The summary of an outside client's snapshot has the offset of its one row under this key. */
     public static final String OUTSIDE_OFFSET_KEY = "harness.outside-offset";
 
+    /** Every snapshot of the outside client has this summary key. */
+    public static final String OUTSIDE_CLIENT_KEY = "harness.outside-client";
+
+    /** The summary key of the event id of the one row that an outside client's snapshot deletes. */
+    public static final String DELETED_EVENT_KEY = "harness.deleted-event";
+
     public record Snapshot(long id, long parentId, String operation, Map<String, String> summary) {
         /** Returns the epoch of {@code job} that this snapshot adds. */
         public OptionalLong findEpoch(String job) {

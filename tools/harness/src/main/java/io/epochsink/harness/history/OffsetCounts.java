@@ -80,6 +80,15 @@ public final class OffsetCounts {
         return rowCount;
     }
 
+    public static boolean containsOffset(long[] runs, int slice, long offset) {
+        for (int index = 0; index < runs.length; index += FIELDS_PER_RUN) {
+            if (runs[index] == slice && offset >= runs[index + 1] && offset < runs[index + 1] + runs[index + 2]) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private void addStep(long position, int change) {
         if (steps.merge(position, change, Integer::sum) == 0) {
             steps.remove(position);

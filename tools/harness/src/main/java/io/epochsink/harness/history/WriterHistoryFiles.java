@@ -6,11 +6,15 @@ import io.epochsink.harness.history.WriterEvent.Writer;
 import io.epochsink.harness.util.Json;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** Reads the files that writer processes write with --history-file. */
 public final class WriterHistoryFiles {
@@ -48,15 +52,18 @@ public final class WriterHistoryFiles {
 
     /** Returns the events of each job, in order of time. */
     public static Map<String, List<WriterEvent>> readEvents(List<Path> files) {
-        return readEvents(files, file -> 0);
+        return readEvents(files, file -> 0, offset -> offset);
     }
 
-    /** {@code getClockOffsetMicros} says how far the clock that wrote a file was ahead of the catalog's. */
+    /**
+     * {@code getClockOffsetMicros} says how far the clock that wrote a file was ahead of the catalog's, and {@code
+     * convertOffset} maps an offset of the source to that of the event model.
+     */
     public static Map<String, List<WriterEvent>> readEvents(
-            List<Path> files, ToLongFunction<Path> getClockOffsetMicros) {
+            List<Path> files, ToLongFunction<Path> getClockOffsetMicros, LongUnaryOperator convertOffset) {
         Map<String, List<WriterEvent>> merged = new HashMap<>();
         for (var events : files.parallelStream()
-                .map(file -> readFile(file, getClockOffsetMicros.applyAsLong(file)))
+                .map(file -> readFile(file, getClockOffsetMicros.applyAsLong(file), convertOffset))
                 .toList()) {
             events.forEach((job, jobEvents) ->
                     merged.computeIfAbsent(job, unused -> new ArrayList<>()).addAll(jobEvents));
@@ -66,9 +73,15 @@ public final class WriterHistoryFiles {
         return merged;
     }
 
-    private static Map<String, List<WriterEvent>> readFile(Path file, long clockOffsetMicros) {
+    private static Map<String, List<WriterEvent>> readFile(
+            Path file, long clockOffsetMicros, LongUnaryOperator convertOffset) {
         var reader = new WriterHistoryFiles(file, clockOffsetMicros);
-        Json.readLines(file, Line.class, reader::addLine);
+        Json.readLines(file, Line.class, line -> {
+            Stream.of(line.offsets(), line.startOffsets(), line.endOffsets())
+                    .filter(Objects::nonNull)
+                    .forEach(offsets -> Arrays.setAll(offsets, index -> convertOffset.applyAsLong(offsets[index])));
+            reader.addLine(line);
+        });
         return reader.eventsByJob;
     }
 

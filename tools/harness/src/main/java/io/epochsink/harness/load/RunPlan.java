@@ -57,7 +57,7 @@ public record RunPlan(Scenario scenario, long startUnixMs) {
     }
 
     public List<JobLoad> createJobLoads() {
-        return createJobDefinitions().stream().map(RunPlan::createLoad).toList();
+        return createJobDefinitions().stream().map(this::createLoad).toList();
     }
 
     /** Returns the rows that an outside client may append to the first table: those of slice 0. */
@@ -81,12 +81,13 @@ public record RunPlan(Scenario scenario, long startUnixMs) {
         return loads;
     }
 
-    private static JobLoad createLoad(ObjectNode definition) {
+    private JobLoad createLoad(ObjectNode definition) {
         var spec = parseJobDefinition(definition).buildSpec(Instant.EPOCH);
         return new JobLoad(
                 spec.getName(),
                 spec.getTable(),
                 EventModel.fromSpec(spec),
+                scenario.load().source(),
                 definition.path("max_snapshots_per_request").asInt(1),
                 Json.MAPPER.convertValue(definition.path("idle_slice_timeout").asText("5m"), Duration.class));
     }

@@ -2,6 +2,7 @@ package io.epochsink.harness.part;
 
 import io.epochsink.admin.AdminClient;
 import io.epochsink.harness.bench.JobProgress;
+import io.epochsink.harness.check.ReadingCheck.HealthyStatus;
 import io.epochsink.harness.check.Violation;
 import io.epochsink.harness.history.CommitCall;
 import io.epochsink.harness.load.RunPlan;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -60,6 +62,7 @@ public final class RecordCommand implements Callable<Integer> {
             Map<String, RecordedSnapshot> deadLetterSnapshots,
             List<CommitCall> calls,
             List<Violation> stuckJobs,
+            Set<HealthyStatus> healthyStatuses,
             StorageUsage storageUsage,
             long endMicros) {}
 
@@ -108,7 +111,13 @@ public final class RecordCommand implements Callable<Integer> {
             Json.writeFile(
                     outputFile,
                     new CatalogRecord(
-                            snapshots, deadLetterSnapshots, calls, stuckJobs.join(), storageUsage.join(), endMicros));
+                            snapshots,
+                            deadLetterSnapshots,
+                            calls,
+                            stuckJobs.join(),
+                            progress.getHealthyStatuses(),
+                            storageUsage.join(),
+                            endMicros));
             System.out.printf(
                     "%d snapshots, %d stuck jobs%n",
                     snapshots.size(), stuckJobs.join().size());

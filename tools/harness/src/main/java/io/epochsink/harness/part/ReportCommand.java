@@ -94,6 +94,7 @@ public final class ReportCommand implements Callable<Integer> {
                         .reduce(ResourceUsage.NONE, ResourceUsage::addMachine),
                 record.storageUsage(),
                 /* coordinatorGcLogs= */ List.of(),
+                record.healthyStatuses(),
                 record.stuckJobs(),
                 record.endMicros());
         return new ReportBuilder(planOption.readPlan(), recording, readClockOffsets())

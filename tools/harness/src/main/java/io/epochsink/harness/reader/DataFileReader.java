@@ -1,7 +1,7 @@
 package io.epochsink.harness.reader;
 
 import io.epochsink.harness.history.OffsetCounts;
-import io.epochsink.harness.reader.RowVerifier.RowId;
+import io.epochsink.harness.history.RowId;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package io.epochsink.harness.reader;
 
+import com.google.common.collect.ImmutableList;
 import io.epochsink.sources.events.Event;
 import java.io.IOException;
 import java.util.List;
@@ -10,19 +11,34 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.data.InternalRecordWrapper;
 import org.apache.iceberg.data.Record;
+import org.apache.iceberg.data.parquet.GenericParquetReaders;
 import org.apache.iceberg.data.parquet.GenericParquetWriter;
+import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.DataWriter;
 import org.apache.iceberg.parquet.Parquet;
 import org.apache.iceberg.util.DateTimeUtil;
 
-/** Writes events with Iceberg's own Parquet writer, as another client of the table would. */
+/** Reads and writes events with Iceberg's own Parquet classes, as another client of the table would. */
 public final class EventFiles {
     private EventFiles() {}
 
     /** {@code events} must not be empty, and must belong to one partition. */
     public static DataFile writeFile(Table table, List<Event> events) throws IOException {
-        List<Record> rows =
-                events.stream().map(event -> createRow(table, event)).toList();
+        return writeRows(
+                table, events.stream().map(event -> createRow(table, event)).toList());
+    }
+
+    /** Returns every row of {@code file} in order, deleted ones too. */
+    public static List<Record> readRows(Table table, DataFile file) throws IOException {
+        try (CloseableIterable<Record> rows = Parquet.read(table.io().newInputFile(file))
+                .project(table.schema())
+                .createReaderFunc(fileSchema -> GenericParquetReaders.buildReader(table.schema(), fileSchema))
+                .build()) {
+            return ImmutableList.copyOf(rows);
+        }
+    }
+
+    public static DataFile writeRows(Table table, List<Record> rows) throws IOException {
         var partition = new PartitionKey(table.spec(), table.schema());
         partition.partition(new InternalRecordWrapper(table.schema().asStruct()).wrap(rows.get(0)));
         String location = table.locationProvider().newDataLocation(UUID.randomUUID() + ".parquet");

@@ -1,8 +1,8 @@
 package io.epochsink.harness.reader;
 
+import io.epochsink.harness.history.RowId;
 import io.epochsink.harness.load.JobLoad;
 import io.epochsink.sources.events.Event;
-import io.epochsink.sources.events.EventModel;
 import java.nio.ByteBuffer;
 import java.time.OffsetDateTime;
 import java.util.List;
@@ -16,9 +16,6 @@ import org.apache.iceberg.util.DateTimeUtil;
 final class RowVerifier {
     private final Map<String, JobLoad> loadsByJob;
 
-    /** The event that a row holds. */
-    record RowId(String job, int slice, long offset) {}
-
     RowVerifier(List<JobLoad> loads) {
         loadsByJob = loads.stream().collect(Collectors.toMap(JobLoad::name, Function.identity()));
     }
@@ -26,7 +23,7 @@ final class RowVerifier {
     /** Throws {@link IllegalArgumentException} unless {@code row} equals a generated event. */
     RowId verifyEvent(Record row) {
         var id = readId(row, "slice");
-        Event expected = getModel(id).createEvent(id.slice(), id.offset());
+        Event expected = getLoad(id).model().createEvent(id.slice(), id.offset());
         var actual = new Event(
                 readField(row, "event_id", String.class),
                 id.job(),
@@ -46,8 +43,12 @@ final class RowVerifier {
 
     /** Throws {@link IllegalArgumentException} unless {@code row} has the bytes of a generated event and a reason. */
     RowId verifyDeadLetter(Record row) {
-        var id = readId(row, "slice_index");
-        byte[] expected = getModel(id).encodeJson(id.slice(), id.offset());
+        RowId sourceId = readId(row, "slice_index");
+        var id = new RowId(
+                sourceId.job(),
+                sourceId.slice(),
+                JobLoad.toEventOffset(getLoad(sourceId).source(), sourceId.offset()));
+        byte[] expected = getLoad(id).encodeRecord(id.slice(), id.offset());
         if (!readField(row, "raw_bytes", ByteBuffer.class).equals(ByteBuffer.wrap(expected))
                 || readField(row, "reason", String.class).isEmpty()) {
             throw new IllegalArgumentException("the dead letter of " + id + " has wrong raw_bytes or no reason");
@@ -55,12 +56,12 @@ final class RowVerifier {
         return id;
     }
 
-    private EventModel getModel(RowId id) {
+    private JobLoad getLoad(RowId id) {
         JobLoad load = loadsByJob.get(id.job());
         if (load == null || id.slice() < 0 || id.slice() >= load.getSliceCount() || id.offset() < 0) {
             throw new IllegalArgumentException("no job of this table generates " + id);
         }
-        return load.model();
+        return load;
     }
 
     private static RowId readId(Record row, String sliceColumn) {

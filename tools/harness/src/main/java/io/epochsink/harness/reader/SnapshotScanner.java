@@ -2,12 +2,14 @@ package io.epochsink.harness.reader;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import io.epochsink.harness.history.CommitCall;
 import io.epochsink.harness.history.Observation;
 import io.epochsink.harness.history.Observation.Kind;
 import io.epochsink.harness.history.OffsetCounts;
+import io.epochsink.harness.history.RowId;
 import io.epochsink.harness.load.JobLoad;
 import io.epochsink.harness.reader.DataFileReader.Content;
 import java.io.IOException;
@@ -25,15 +27,18 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.exceptions.NotFoundException;
+import org.apache.iceberg.io.CloseableIterable;
 
 /**
  * Reads a series of snapshots of one table, each as its difference from the previous one. It goes by the live files of
@@ -54,6 +59,11 @@ public final class SnapshotScanner {
     private final Map<String, List<String>> filesByManifest = new HashMap<>();
 
     private final Map<String, LiveFile> liveFiles = new HashMap<>();
+    private final Map<String, List<DeleteFile>> deleteFilesByManifest = new HashMap<>();
+
+    /** The rows that the previous snapshot's delete files removed from its live files. */
+    private List<RowId> deletedRows = List.of();
+
     private long previousSnapshotId = CommitCall.NO_SNAPSHOT;
 
     /**
@@ -103,9 +113,11 @@ public final class SnapshotScanner {
     /** {@code referenceCount} exceeds 1 only if a file was committed twice. */
     private static final class LiveFile {
         final Content content;
+        final long dataSequenceNumber;
         int referenceCount;
 
-        LiveFile(Content content) {
+        LiveFile(Content content, long dataSequenceNumber) {
+            this.dataSequenceNumber = dataSequenceNumber;
             this.content = content;
         }
     }
@@ -141,7 +153,9 @@ public final class SnapshotScanner {
         for (List<DataFile> batch : Lists.partition(new ArrayList<>(newFiles.values()), FILES_PER_BATCH)) {
             List<Content> contents = access.mapInParallel(batch, this::readFile);
             for (int index = 0; index < batch.size(); index++) {
-                liveFiles.put(batch.get(index).location(), new LiveFile(contents.get(index)));
+                liveFiles.put(
+                        batch.get(index).location(),
+                        new LiveFile(contents.get(index), batch.get(index).dataSequenceNumber()));
                 errors.addAll(contents.get(index).errors());
             }
         }
@@ -163,7 +177,17 @@ public final class SnapshotScanner {
         if (paths.size() != manifests.size()) {
             throw new CompletionException(new IllegalStateException("the manifest list names a manifest twice"));
         }
+        deleteFilesByManifest.keySet().retainAll(paths);
+        for (ManifestFile manifest : manifests) {
+            if (manifest.content() == ManifestContent.DELETES) {
+                deleteFilesByManifest.computeIfAbsent(
+                        manifest.path(),
+                        path -> readEntries(
+                                () -> ManifestFiles.readDeleteManifest(manifest, access.getFileIo(), table.specs())));
+            }
+        }
         List<ManifestFile> added = manifests.stream()
+                .filter(manifest -> manifest.content() == ManifestContent.DATA)
                 .filter(manifest -> shard.needsManifest(manifest) && !filesByManifest.containsKey(manifest.path()))
                 .toList();
         Predicate<String> containsSpreadFile = selectSpreadFiles(added);
@@ -207,11 +231,12 @@ public final class SnapshotScanner {
     }
 
     private List<DataFile> readManifest(ManifestFile manifest) {
-        if (manifest.content() != ManifestContent.DATA) {
-            throw new IllegalStateException("no client of the run deletes rows, but found " + manifest.path());
-        }
+        return readEntries(() -> ManifestFiles.read(manifest, access.getFileIo(), table.specs()));
+    }
+
+    private static <T> List<T> readEntries(Supplier<CloseableIterable<T>> reader) {
         return TableAccess.callWithRetries(() -> {
-            try (var entries = ManifestFiles.read(manifest, access.getFileIo(), table.specs())) {
+            try (var entries = reader.get()) {
                 return ImmutableList.copyOf(entries);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
@@ -246,8 +271,33 @@ public final class SnapshotScanner {
                 liveFiles.remove(location);
             }
         });
+        addRows(counts, deletedRows, 1);
+        deletedRows = findDeletedRows();
+        addRows(counts, deletedRows, -1);
         Map<String, long[]> rows = new TreeMap<>();
         counts.forEach((job, jobCounts) -> rows.put(job, jobCounts.encodeRuns()));
         return rows;
+    }
+
+    private List<RowId> findDeletedRows() {
+        List<RowId> rows = new ArrayList<>();
+        for (DeleteFile deletes : Iterables.concat(deleteFilesByManifest.values())) {
+            RowId row = RowDeletes.getDeletedRow(deletes);
+            liveFiles.forEach((location, file) -> {
+                if (RowDeletes.appliesTo(deletes, location, file.dataSequenceNumber)
+                        && OffsetCounts.containsOffset(
+                                file.content.rows().getOrDefault(row.job(), new long[0]), row.slice(), row.offset())) {
+                    rows.add(row);
+                }
+            });
+        }
+        return rows;
+    }
+
+    private static void addRows(Map<String, OffsetCounts> counts, List<RowId> rows, int count) {
+        for (RowId row : rows) {
+            counts.computeIfAbsent(row.job(), unused -> new OffsetCounts())
+                    .addRange(row.slice(), row.offset(), row.offset() + 1, count);
+        }
     }
 }

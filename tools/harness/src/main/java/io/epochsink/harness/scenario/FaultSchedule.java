@@ -61,7 +61,8 @@ public final class FaultSchedule {
         return switch (type) {
             case KILL -> 6;
             case RESCALE -> 4;
-            case PAUSE, OUTSIDE_COMMIT -> 3;
+            case PAUSE, OUTSIDE_COMMIT, OUTSIDE_DELETE -> 3;
+            case OUTSIDE_REWRITE, SCHEMA_CHANGE, STALE_LOADS, TRUNCATED_READS -> 2;
             default -> type.hasTarget() ? 2 : 1;
         };
     }
@@ -90,6 +91,9 @@ public final class FaultSchedule {
         }
         if (type == FaultType.TORN_LOG) {
             return Target.WRITER;
+        }
+        if (type == FaultType.FULL_DISK) {
+            return drawElement(FaultSpec.COORDINATOR_TARGETS, random);
         }
         if (random.nextDouble() < WHOLE_ROLE_PROBABILITY) {
             return type.getCategory() == FaultType.Category.DISK

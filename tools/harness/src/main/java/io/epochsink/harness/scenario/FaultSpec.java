@@ -30,6 +30,9 @@ public record FaultSpec(
         @Nullable List<Integer> writers,
         @Nullable Duration delay) {
 
+    static final List<Target> COORDINATOR_TARGETS =
+            List.of(Target.COORDINATOR, Target.JOB_OWNER, Target.COMMITTER, Target.ALL_COORDINATORS);
+
     /** The processes on which a fault acts. */
     public enum Target {
         WRITER,
@@ -70,6 +73,9 @@ public record FaultSpec(
         checkArgument(
                 type != FaultType.TORN_LOG || target == Target.WRITER || target == Target.ALL_WRITERS,
                 "a torn_log fault must target writers");
+        checkArgument(
+                type != FaultType.FULL_DISK || COORDINATOR_TARGETS.contains(target),
+                "a full_disk fault must target coordinators, because a writer must be able to write its history file");
         checkArgument(
                 (type == FaultType.RESCALE) == (writers != null && !writers.isEmpty()),
                 "'writers' goes with a rescale fault, and only with it");

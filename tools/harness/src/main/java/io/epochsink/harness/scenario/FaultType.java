@@ -7,6 +7,8 @@ public enum FaultType {
     KILL(Category.PROCESS),
     TERMINATE(Category.PROCESS),
     PAUSE(Category.PROCESS),
+    UPGRADE(Category.PROCESS),
+    FULL_DISK(Category.PROCESS),
     MACHINE_LOSS(Category.DISK),
     DISK_LOSS(Category.DISK),
     DISK_ROLLBACK(Category.DISK),
@@ -20,17 +22,23 @@ public enum FaultType {
     PAUSE_JOB(Category.CLIENT),
     UNSOLICITED_WRITER(Category.CLIENT),
     OUTSIDE_COMMIT(Category.CLIENT),
+    OUTSIDE_DELETE(Category.CLIENT),
+    OUTSIDE_REWRITE(Category.CLIENT),
+    SCHEMA_CHANGE(Category.CLIENT),
     CATALOG_OUTAGE(Category.STORE),
     STORAGE_OUTAGE(Category.STORE),
     STORE_OUTAGE(Category.STORE),
     HELD_COMMIT(Category.STORE),
+    HELD_COMMITS(Category.STORE),
     HELD_REPLY(Category.STORE),
     ERROR_AFTER_APPLY(Category.STORE),
     RESET_AFTER_APPLY(Category.STORE),
     SUCCESS_WITHOUT_APPLY(Category.STORE),
     CATALOG_ERRORS(Category.STORE),
     STORAGE_ERRORS(Category.STORE),
-    THROTTLE(Category.STORE);
+    THROTTLE(Category.STORE),
+    STALE_LOADS(Category.STORE),
+    TRUNCATED_READS(Category.STORE);
 
     /** What a type acts on. */
     public enum Category {

@@ -76,7 +76,8 @@ public record Scenario(
 
     public enum Source {
         GENERATOR,
-        KAFKA
+        KAFKA,
+        JSONL
     }
 
     /** From {@code at} on, the rate is {@code factor} times the initial one. */

@@ -27,12 +27,15 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads tables that Iceberg's own writer made, with and without damage. */
 class TableReaderTest {
@@ -83,6 +86,35 @@ class TableReaderTest {
         DataFile file = appendFile(0, 5);
         table.newRewrite().deleteFile(file).addFile(writeFile(0, 3)).commit();
         assertThat(getRuns(scanNewSnapshots().get(1))).containsExactly(new Run(0, 3, 5, -1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void seesADeletedRowThatARewriteBringsBack(boolean byEquality) throws IOException {
+        DataFile file = appendFile(0, 5);
+        deleteThirdRow(file, byEquality);
+        table.newRewrite()
+                .validateFromSnapshot(table.currentSnapshot().snapshotId())
+                .deleteFile(file)
+                .addFile(writeFile(0, 5))
+                .commit();
+
+        assertThat(scanNewSnapshots())
+                .map(this::getRuns)
+                .containsExactly(
+                        List.of(new Run(0, 0, 5, 1)), List.of(new Run(0, 2, 3, -1)), List.of(new Run(0, 2, 3, 1)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void agreesWithIcebergOnTheRowThatADeleteFileRemoves(boolean byEquality) throws IOException {
+        deleteThirdRow(appendFile(0, 5), byEquality);
+
+        try (var rows = IcebergGenerics.read(table).build()) {
+            assertThat(rows).map(row -> row.getField("source_offset")).containsExactly(0L, 1L, 3L, 4L);
+        }
+        assertThat(getRuns(reader.scanOldSnapshot(recorder.pollSnapshots().get(1))))
+                .containsExactly(new Run(0, 0, 2, 1), new Run(0, 3, 5, 1));
     }
 
     @Test
@@ -194,6 +226,16 @@ class TableReaderTest {
         reader = new TableReader(access, load.table(), List.of(load), Shard.ALL);
         appendFile(0, 2);
         assertError("a row has the partition [1]");
+    }
+
+    private void deleteThirdRow(DataFile file, boolean byEquality) throws IOException {
+        String eventId = load.model().createEvent(0, 2).eventId();
+        table.newRowDelta()
+                .addDeletes(
+                        byEquality
+                                ? RowDeletes.writeEqualityDelete(table, file, eventId)
+                                : RowDeletes.writePositionDelete(table, file, 2, eventId))
+                .commit();
     }
 
     private DataFile appendFile(long startOffset, long endOffset) throws IOException {

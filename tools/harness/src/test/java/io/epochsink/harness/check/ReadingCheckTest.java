@@ -1,0 +1,46 @@
+package io.epochsink.harness.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.harness.HistoryFixture;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ReadingCheckTest {
+    private final HistoryFixture run = new HistoryFixture(Map.of("duration", "20s"));
+
+    @BeforeEach
+    void commitEpochsThatReadOnlyTheFirstSlice() {
+        for (int epoch = HistoryFixture.LAST_EPOCH + 1; epoch <= 15; epoch++) {
+            run.events.add(run.createReport(HistoryFixture.WRITERS.get(0), 0, epoch));
+            run.calls.add(run.createCall(
+                    epoch, epoch, Map.of("epochsink.epoch." + run.load.name(), Integer.toString(epoch))));
+        }
+    }
+
+    @Test
+    void findsAnUnreadSliceOfAHealthyJob() {
+        assertThat(checkHealthyStatus(run.load.name(), 13))
+                .map(Violation::message)
+                .singleElement()
+                .asString()
+                .contains("slice 1 has been waiting since epoch 3");
+    }
+
+    @Test
+    void acceptsAShortDelay() {
+        assertThat(checkHealthyStatus(run.load.name(), 12)).isEmpty();
+    }
+
+    @Test
+    void acceptsAJobThatDidNotReportHealthy() {
+        assertThat(checkHealthyStatus("other", 13)).isEmpty();
+    }
+
+    private List<Violation> checkHealthyStatus(String job, long epoch) {
+        return ReadingCheck.checkStatuses(run.buildHistory(), Set.of(new ReadingCheck.HealthyStatus(job, epoch)));
+    }
+}

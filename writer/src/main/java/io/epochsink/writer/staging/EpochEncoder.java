@@ -6,6 +6,7 @@ import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.StagedFile;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -27,7 +28,7 @@ final class EpochEncoder {
     private final StagingRequest request;
     private final Map<List<@Nullable Object>, ParquetFileWriter> openFiles = new LinkedHashMap<>();
     private final List<EncodedFile> files = new ArrayList<>();
-    private final Map<Integer, Long> maxEventTimeMicros = new HashMap<>();
+    private final EventTimeTracker eventTimes;
     private @Nullable DeadLetterWriter deadLetters;
     private final Map<Integer, Long> recordCounts = new HashMap<>();
     private final Map<Integer, Long> deadLetterCounts = new HashMap<>();
@@ -36,6 +37,7 @@ final class EpochEncoder {
 
     private EpochEncoder(StagingPlan plan, StagingRequest request) {
         this.plan = plan;
+        eventTimes = new EventTimeTracker(Instant.now(), plan.hasEventTimeZone());
         this.request = request;
     }
 
@@ -102,7 +104,7 @@ final class EpochEncoder {
         }
         FieldAccessor eventTime = plan.eventTime();
         if (eventTime != null && eventTime.getValue(row) instanceof Long micros) {
-            maxEventTimeMicros.merge(slice, micros, (left, right) -> left >= right ? left : right);
+            eventTimes.addEventTime(slice, micros);
         }
     }
 
@@ -141,7 +143,7 @@ final class EpochEncoder {
         return new EncodedEpoch(
                 files,
                 deadLetters == null ? List.of() : List.of(deadLetters.finishFile()),
-                maxEventTimeMicros,
+                eventTimes.getMaxEventTimes(),
                 recordCounts,
                 deadLetterCounts);
     }

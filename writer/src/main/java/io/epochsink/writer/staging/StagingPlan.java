@@ -10,6 +10,7 @@ import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.types.Types.TimestampType;
 import org.apache.iceberg.util.PropertyUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ record StagingPlan(
         RowDecoder rowDecoder,
         Partitioner partitioner,
         @Nullable FieldAccessor eventTime,
+        boolean hasEventTimeZone,
         ParquetLayout parquetLayout,
         long targetFileBytes) {
 
@@ -35,6 +37,8 @@ record StagingPlan(
                 new RowDecoder(root),
                 new Partitioner(root, PartitionSpecParser.fromJson(schema, layout.getPartitionSpecJson())),
                 findEventTime(schema, root, spec.getEventTimeColumn()),
+                spec.getEventTimeColumn().isEmpty()
+                        || TimestampType.withZone().equals(schema.findType(spec.getEventTimeColumn())),
                 new ParquetLayout(schema, properties),
                 PropertyUtil.propertyAsLong(
                         properties,

@@ -1,0 +1,32 @@
+package io.epochsink.writer.staging;
+
+/**
+ * Divides the heap of a writer process among everything that allocates by input. No share depends on the number of
+ * jobs, writers, partitions or columns. The shares are fixed, so a full one never blocks the stage that drains it.
+ */
+public record MemoryBudget(long heapBytes) {
+    /** The upper bound of an encoder thread's log frame, column batch and page buffers. */
+    private static final long ENCODER_THREAD_BYTES = 16 << 20;
+
+    private static final int MAX_ENCODER_THREAD_COUNT = 8;
+
+    /** Returns the budget for this JVM's maximum heap size. */
+    public static MemoryBudget ofProcess() {
+        return new MemoryBudget(Runtime.getRuntime().maxMemory());
+    }
+
+    /** Returns the limit for records that sources have fetched or decompressed, and not appended yet. */
+    public long getFetchBytes() {
+        return heapBytes / 8;
+    }
+
+    /** Returns the limit for decoded rows, and for encoded files until they are stored. */
+    long getStagingBytes() {
+        return heapBytes / 4;
+    }
+
+    int getEncoderThreadCount(int processorCount) {
+        long maxCountForHeap = Math.max(1, heapBytes / 8 / ENCODER_THREAD_BYTES);
+        return (int) Math.min(maxCountForHeap, Math.min(processorCount, MAX_ENCODER_THREAD_COUNT));
+    }
+}

@@ -25,6 +25,7 @@
         <configuration>
           <importPaths>
             <importPath>${project.basedir}/../table/src/main/proto</importPath>
+            <importPath>${project.basedir}/../protocol/src/main/proto</importPath>
           </importPaths>
         </configuration>
       </plugin>

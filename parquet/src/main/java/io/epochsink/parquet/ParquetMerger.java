@@ -30,7 +30,6 @@ public final class ParquetMerger implements AutoCloseable {
 
     private static final long MAX_PREFETCHED_BYTES = 16 << 20;
 
-    private final ObjectStorage storage;
     private final ExecutorService readThreads = ThreadPools.createElasticPool("merge-read", MAX_CONCURRENT_READS);
 
     /** The merge fails unless the file has this size and row count. */
@@ -38,11 +37,6 @@ public final class ParquetMerger implements AutoCloseable {
 
     /** {@code description} has no name and no partition. */
     public record MergedFile(String location, StagedFile description) {}
-
-    /** Closing the merger leaves {@code storage} open. */
-    public ParquetMerger(ObjectStorage storage) {
-        this.storage = storage;
-    }
 
     /**
      * Blocks until the outputs are stored. There is one output for each schema among the inputs, normally just one, so
@@ -55,12 +49,13 @@ public final class ParquetMerger implements AutoCloseable {
      * @throws CancellationException if the thread is interrupted
      */
     public List<MergedFile> mergeFiles(
+            ObjectStorage storage,
             List<Input> inputs,
             Schema currentSchema,
             Map<String, String> tableProperties,
             Supplier<String> outputLocations) {
         Map<String, MergeOutput> outputsBySchema = new LinkedHashMap<>();
-        Prefetcher prefetcher = new Prefetcher(inputs);
+        Prefetcher prefetcher = new Prefetcher(storage, inputs);
         try {
             for (Input input : inputs) {
                 ParquetInput file = prefetcher.takeNextFile(input);
@@ -98,12 +93,14 @@ public final class ParquetMerger implements AutoCloseable {
 
     /** Opens files ahead of the merge, within limits on their count and size. */
     private final class Prefetcher {
+        private final ObjectStorage storage;
         private final List<Input> inputs;
         private final Deque<CompletableFuture<ParquetInput>> reads = new ArrayDeque<>();
         private int nextIndex;
         private long prefetchedBytes;
 
-        Prefetcher(List<Input> inputs) {
+        Prefetcher(ObjectStorage storage, List<Input> inputs) {
+            this.storage = storage;
             this.inputs = inputs;
         }
 

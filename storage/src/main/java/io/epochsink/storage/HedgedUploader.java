@@ -27,7 +27,6 @@ public final class HedgedUploader implements AutoCloseable {
 
     private static final Duration WARNING_INTERVAL = Duration.ofSeconds(5);
 
-    private final ObjectStorage storage;
     private final HedgePolicy policy;
     private final ExecutorService blockingThreads = ThreadPools.createElasticPool("upload", MAX_CONCURRENT_REQUESTS);
     private final ScheduledThreadPoolExecutor timer = ThreadPools.createTimer("upload-timer");
@@ -35,17 +34,16 @@ public final class HedgedUploader implements AutoCloseable {
     private final Queue<Runnable> waitingRequests = new ArrayDeque<>();
     private int requestCount;
 
-    public HedgedUploader(ObjectStorage storage) {
-        this(storage, HedgePolicy.createDefault());
+    public HedgedUploader() {
+        this(HedgePolicy.createDefault());
     }
 
-    HedgedUploader(ObjectStorage storage, HedgePolicy policy) {
-        this.storage = storage;
+    HedgedUploader(HedgePolicy policy) {
         this.policy = policy;
     }
 
     /** Prepares in the background for uploads to locations like this one. */
-    public void warmUp(String location) {
+    public void warmUp(ObjectStorage storage, String location) {
         blockingThreads.execute(() -> {
             try {
                 storage.warmUp(location);
@@ -59,8 +57,8 @@ public final class HedgedUploader implements AutoCloseable {
      * Completes when the object is stored. It fails only on an error that is not I/O, such as an invalid location.
      * Dependent actions may run on an I/O thread, and must not block.
      */
-    public CompletableFuture<Void> uploadObject(String location, byte[] content) {
-        Upload upload = new Upload(location, content);
+    public CompletableFuture<Void> uploadObject(ObjectStorage storage, String location, byte[] content) {
+        Upload upload = new Upload(storage, location, content);
         upload.submitRequest(false);
         return upload.result;
     }
@@ -97,12 +95,14 @@ public final class HedgedUploader implements AutoCloseable {
     }
 
     private final class Upload {
+        private final ObjectStorage storage;
         private final String location;
         private final byte[] content;
         private final CompletableFuture<Void> result = new CompletableFuture<>();
         private final AtomicInteger failureCount = new AtomicInteger();
 
-        Upload(String location, byte[] content) {
+        Upload(ObjectStorage storage, String location, byte[] content) {
+            this.storage = storage;
             this.location = location;
             this.content = content;
         }

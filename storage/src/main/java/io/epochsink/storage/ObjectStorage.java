@@ -1,11 +1,14 @@
 package io.epochsink.storage;
 
+import io.epochsink.protocol.v1.StorageProperty;
 import java.util.Collection;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /**
  * Whole-object access to {@code s3://} and {@code file:} locations. Methods are thread-safe and block. They retry
@@ -18,7 +21,26 @@ public interface ObjectStorage extends AutoCloseable {
      * @throws IllegalArgumentException if a property is invalid or not supported
      */
     static ObjectStorage create(Map<String, String> properties) {
-        return new RoutingStorage(S3Settings.parseProperties(properties));
+        return new RoutingStorage(properties);
+    }
+
+    /**
+     * Returns a view that applies the settings that the catalog sent for a table. It performs no I/O, and needs no closing.
+     *
+     * @throws IllegalArgumentException if the settings are invalid in combination with this process's own
+     */
+    default ObjectStorage withProperties(List<StorageProperty> tableProperties) {
+        return this;
+    }
+
+    /** Like {@link #withProperties(List)}, but each request gets the current settings from {@code tableProperties}. */
+    default ObjectStorage withProperties(Supplier<List<StorageProperty>> tableProperties) {
+        return this;
+    }
+
+    /** Returns false if {@code s3.delete-enabled} is false, in which case {@link #deleteObjects} does nothing. */
+    default boolean allowsDeletion() {
+        return true;
     }
 
     /** Does the set-up that the first request for a location like this one would wait for. */

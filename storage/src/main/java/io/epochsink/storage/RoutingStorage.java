@@ -1,19 +1,52 @@
 package io.epochsink.storage;
 
+import io.epochsink.protocol.v1.StorageProperty;
 import java.util.Collection;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
-/** Selects the storage by a location's scheme. */
+/** Selects the storage by a location's scheme and a table's settings. */
 final class RoutingStorage implements ObjectStorage {
-    private final ObjectStorage localStorage = new LocalStorage();
-    private final ObjectStorage s3Storage;
+    private final ObjectStorage localStorage;
+    private final S3Clients clients;
+    private final Supplier<S3Settings> settings;
+    private final boolean ownsClients;
 
-    RoutingStorage(S3Settings settings) {
-        s3Storage = new S3Storage(settings);
+    RoutingStorage(Map<String, String> localProperties) {
+        localStorage = new LocalStorage();
+        clients = new S3Clients(localProperties);
+        S3Settings localSettings = clients.resolveSettings(List.of());
+        settings = () -> localSettings;
+        ownsClients = true;
+    }
+
+    private RoutingStorage(RoutingStorage owner, Supplier<S3Settings> settings) {
+        localStorage = owner.localStorage;
+        clients = owner.clients;
+        this.settings = settings;
+        ownsClients = false;
+    }
+
+    @Override
+    public ObjectStorage withProperties(List<StorageProperty> tableProperties) {
+        S3Settings tableSettings = clients.resolveSettings(tableProperties);
+        return new RoutingStorage(this, () -> tableSettings);
+    }
+
+    @Override
+    public ObjectStorage withProperties(Supplier<List<StorageProperty>> tableProperties) {
+        return new RoutingStorage(this, () -> clients.resolveSettings(tableProperties.get()));
+    }
+
+    @Override
+    public boolean allowsDeletion() {
+        return settings.get().allowsDeletion();
     }
 
     @Override
@@ -58,17 +91,23 @@ final class RoutingStorage implements ObjectStorage {
 
     @Override
     public void deleteObjects(Collection<String> locations) {
-        locations.stream().collect(Collectors.groupingBy(this::selectStorage)).forEach(ObjectStorage::deleteObjects);
+        if (allowsDeletion()) {
+            locations.stream()
+                    .collect(Collectors.groupingBy(this::selectStorage))
+                    .forEach(ObjectStorage::deleteObjects);
+        }
     }
 
     @Override
     public void close() {
-        s3Storage.close();
+        if (ownsClients) {
+            clients.close();
+        }
     }
 
     private ObjectStorage selectStorage(String location) {
         if (S3Location.hasS3Scheme(location)) {
-            return s3Storage;
+            return clients.getClient(settings.get());
         }
         if (LocalStorage.isLocal(location)) {
             return localStorage;

@@ -24,10 +24,13 @@ record S3Settings(
         @Nullable String region,
         boolean pathStyleAccess,
         boolean followsRegionRedirects,
+        boolean allowsDeletion,
         @Nullable AccessKeys staticKeys,
         Map<String, String> putHeaders) {
     /** False sends every request through the AWS SDK, at several times the CPU; see journal/s3-client.md. */
     static final String DIRECT_REQUESTS = "s3.direct-requests-enabled";
+
+    static final String DELETE_ENABLED = "s3.delete-enabled";
 
     private static final String ENCRYPTION_HEADER = "x-amz-server-side-encryption";
 
@@ -61,19 +64,17 @@ record S3Settings(
                 // As in PyIceberg, a custom endpoint is addressed by path unless the user says otherwise.
                 parseBoolean(properties, "s3.path-style-access", endpoint != null),
                 parseBoolean(properties, "s3.cross-region-access-enabled", false),
+                parseBoolean(properties, DELETE_ENABLED, true),
                 parseAccessKeys(properties),
                 createPutHeaders(properties));
     }
 
-    /** Only the SDK can use a proxy. These are the settings that it reads. */
+    /** Only the SDK can use a proxy. Without an endpoint, the host is known only for each request. */
     private static boolean isProxyConfigured(@Nullable URI endpoint) {
-        String host = endpoint == null ? "" : endpoint.getHost();
-        return !host.equals("localhost")
-                && !host.equals("127.0.0.1")
-                && Stream.of("http", "https")
-                        .anyMatch(scheme -> System.getProperty(scheme + ".proxyHost") != null
-                                || System.getenv(scheme + "_proxy") != null
-                                || System.getenv(scheme.toUpperCase(Locale.ROOT) + "_PROXY") != null);
+        HttpProxies proxies = HttpProxies.readEnvironment();
+        return endpoint == null
+                ? !proxies.listProxies().isEmpty()
+                : proxies.findProxy(endpoint).isPresent();
     }
 
     private static URI parseEndpoint(String name, String text) {

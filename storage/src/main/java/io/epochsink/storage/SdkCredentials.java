@@ -7,6 +7,7 @@ import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.core.exception.SdkClientException;
 
 /** The configured access keys, or else the AWS SDK's default credential chain, which caches and refreshes. */
 final class SdkCredentials implements AutoCloseable {
@@ -28,12 +29,20 @@ final class SdkCredentials implements AutoCloseable {
     }
 
     AwsCredentialsProvider getProvider() {
-        return provider;
+        return this::resolveCredentials;
+    }
+
+    /** Once a provider of the chain has succeeded, its later failures arrive unwrapped, and would not be retried. */
+    private AwsCredentials resolveCredentials() {
+        try {
+            return provider.resolveCredentials();
+        } catch (RuntimeException e) {
+            throw SdkClientException.create(e.getMessage(), e);
+        }
     }
 
     AccessKeys resolveKeys() {
-        AwsCredentials credentials =
-                SdkS3Storage.callService("get credentials for", "S3", provider::resolveCredentials);
+        AwsCredentials credentials = SdkS3Storage.callService("get credentials for", "S3", this::resolveCredentials);
         return new AccessKeys(
                 credentials.accessKeyId(),
                 credentials.secretAccessKey(),

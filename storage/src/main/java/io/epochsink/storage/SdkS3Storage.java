@@ -21,7 +21,6 @@ import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.HttpStatusCode;
-import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -51,7 +50,7 @@ final class SdkS3Storage implements ObjectStorage {
 
     private static S3Client createClient(S3Settings settings, SdkCredentials credentials) {
         S3ClientBuilder builder = S3Client.builder()
-                .httpClientBuilder(Apache5HttpClient.builder()
+                .httpClientBuilder(SdkHttpClients.createBuilder(HttpProxies.readEnvironment())
                         .maxConnections(MAX_CONNECTIONS)
                         .connectionTimeout(S3Timeouts.CONNECT_TIMEOUT)
                         .socketTimeout(S3Timeouts.READ_TIMEOUT)

@@ -6,18 +6,18 @@ import java.util.regex.Pattern;
 
 /** The S3 properties of Iceberg and PyIceberg that this package does not apply, and that it would be unsafe to ignore. */
 final class UnsupportedProperties {
-    private static final String USE_OWN_CREDENTIALS =
-            "use s3.access-key-id and s3.secret-access-key, or the AWS credential chain (a profile can assume a role)";
+    private static final Rule AUTHENTICATION_RULE = new Rule(
+            "client\\.(factory|credentials-provider|assume-role\\.arn|access-key-id)=.*"
+                    + "|s3\\.(client-factory-impl|signer\\.uri)=.*"
+                    + "|(s3|client)\\.(role-arn|profile-name)=.*"
+                    + "|s3\\.(remote-signing-enabled|access-grants\\.enabled|anonymous)=true",
+            "use s3.access-key-id and s3.secret-access-key, or the AWS credential chain (a profile can assume a role)");
 
-    private static final List<Rule> RULES = List.of(
+    private static final List<Rule> REQUEST_RULES = List.of(
+            new Rule("s3\\.sse\\.type=(?!(none|s3|kms|dsse-kms)$).*", "it must be none, s3, kms or dsse-kms"),
+            new Rule("s3\\.endpoint=.*[@?].*", "the URL must have no user information and no query"),
             new Rule(
-                    "client\\.(factory|credentials-provider|assume-role\\.arn|access-key-id)=.*"
-                            + "|s3\\.(client-factory-impl|signer\\.uri)=.*"
-                            + "|(s3|client)\\.(role-arn|profile-name)=.*"
-                            + "|s3\\.(remote-signing-enabled|access-grants\\.enabled|anonymous)=true",
-                    USE_OWN_CREDENTIALS),
-            new Rule(
-                    "s3\\.(delete-enabled=false|delete\\.tags\\..*)",
+                    "s3\\.delete\\.tags\\..*",
                     "maintenance deletes unreferenced files; enable versioning on the bucket to retain them"),
             new Rule("s3\\.write\\.(tags\\..*|(table|namespace)-tag-enabled=true)", "objects are written without tags"),
             new Rule("s3\\.access-points\\..*", "requests go to the bucket that a location names"),
@@ -32,10 +32,21 @@ final class UnsupportedProperties {
 
     private UnsupportedProperties() {}
 
-    /** The message omits the value, which may be a secret. */
+    /** Checks a process's own properties. */
     static void checkProperties(Map<String, String> properties) {
+        checkRules(List.of(AUTHENTICATION_RULE), properties);
+        checkRules(REQUEST_RULES, properties);
+    }
+
+    /** A way to authenticate that a catalog offers restricts nothing, so it may be ignored. */
+    static void checkCatalogProperties(Map<String, String> properties) {
+        checkRules(REQUEST_RULES, properties);
+    }
+
+    /** The message omits the value, which may be a secret. */
+    private static void checkRules(List<Rule> rules, Map<String, String> properties) {
         properties.forEach((name, value) -> {
-            for (Rule rule : RULES) {
+            for (Rule rule : rules) {
                 if (rule.setting().matcher(name + "=" + value.strip()).matches()) {
                     throw new IllegalArgumentException("The property " + name + " is not supported; " + rule.advice());
                 }

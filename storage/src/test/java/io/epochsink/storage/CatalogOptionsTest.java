@@ -46,7 +46,7 @@ class CatalogOptionsTest {
         "s3.profile-name, other",
         "s3.remote-signing-enabled, TRUE",
         "s3.sse.key, without-type",
-        "s3.delete-enabled, false",
+        "s3.delete-enabled, never",
         "s3.delete.tags.state, deleted",
         "s3.write.tags.team, parcels",
         "s3.access-points.bucket, alias",

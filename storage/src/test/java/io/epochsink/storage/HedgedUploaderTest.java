@@ -31,7 +31,7 @@ class HedgedUploaderTest {
     void startSimulator(@TempDir Path directory) throws IOException {
         simulator = TableSim.start(directory);
         storage = ObjectStorage.create(simulator.getCatalogProperties());
-        uploader = new HedgedUploader(storage, policy);
+        uploader = new HedgedUploader(policy);
     }
 
     @AfterEach
@@ -46,7 +46,7 @@ class HedgedUploaderTest {
         recordUploads(32, Duration.ofMillis(30));
         CompletableFuture<Void> upload;
         try (var hold = simulator.createClient().addFault(Fault.hold(Target.PUT))) {
-            upload = uploader.uploadObject(LOCATION, new byte[] {7});
+            upload = uploader.uploadObject(storage, LOCATION, new byte[] {7});
             // After the read timeout, a second request could be a retry.
             hold.waitUntilTriggered(2, S3Timeouts.READ_TIMEOUT.minusSeconds(1));
         }
@@ -58,7 +58,7 @@ class HedgedUploaderTest {
     void retriesBeyondTheAttemptsOfOneCall() throws Exception {
         storage.warmUp(LOCATION);
         simulator.createClient().addFault(Fault.error(Target.PUT, 503).withMaxCount(S3Timeouts.MAX_ATTEMPTS + 1));
-        uploader.uploadObject(LOCATION, new byte[] {7}).get();
+        uploader.uploadObject(storage, LOCATION, new byte[] {7}).get();
         assertThat(storage.getObject(LOCATION)).containsExactly(7);
     }
 
@@ -68,7 +68,7 @@ class HedgedUploaderTest {
         List<CompletableFuture<Void>> uploads;
         try (var hold = simulator.createClient().addFault(Fault.hold(Target.PUT))) {
             uploads = IntStream.range(0, 3 * limit)
-                    .mapToObj(index -> uploader.uploadObject(LOCATION + index, new byte[] {7}))
+                    .mapToObj(index -> uploader.uploadObject(storage, LOCATION + index, new byte[] {7}))
                     .toList();
             hold.waitUntilTriggered(limit, Duration.ofMinutes(1));
             uploads.subList(limit, 2 * limit).forEach(upload -> upload.cancel(false));
@@ -79,7 +79,7 @@ class HedgedUploaderTest {
 
     @Test
     void failsOnAnInvalidLocation() {
-        assertThatThrownBy(uploader.uploadObject("hdfs://warehouse/object", new byte[1])::get)
+        assertThatThrownBy(uploader.uploadObject(storage, "hdfs://warehouse/object", new byte[1])::get)
                 .hasCauseInstanceOf(IllegalArgumentException.class);
     }
 

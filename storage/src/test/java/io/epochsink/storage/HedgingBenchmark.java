@@ -29,12 +29,12 @@ public final class HedgingBenchmark {
                         .mapToDouble(Double::parseDouble)
                         .toArray();
                 List<HedgedUploader> processes = Stream.generate(
-                                () -> new HedgedUploader(storage, new HedgePolicy(parameters[0], parameters[1])))
+                                () -> new HedgedUploader(new HedgePolicy(parameters[0], parameters[1])))
                         .limit(Integer.parseInt(arguments[2]))
                         .toList();
-                runEpochs(processes, WARM_UP_EPOCHS);
+                runEpochs(storage, processes, WARM_UP_EPOCHS);
                 long previousCount = simulator.createClient().getCounters().get("put_requests");
-                long[] millis = runEpochs(processes, Integer.parseInt(arguments[1]));
+                long[] millis = runEpochs(storage, processes, Integer.parseInt(arguments[1]));
                 long requestCount = simulator.createClient().getCounters().get("put_requests") - previousCount;
                 System.out.printf(
                         "policy %s: p50 %d ms, p90 %d ms, max %d ms, %.3f requests per file%n",
@@ -49,13 +49,15 @@ public final class HedgingBenchmark {
     }
 
     /** Returns the sorted durations. */
-    private static long[] runEpochs(List<HedgedUploader> processes, int epochCount) {
+    private static long[] runEpochs(ObjectStorage storage, List<HedgedUploader> processes, int epochCount) {
         long[] millis = new long[epochCount];
         for (int epoch = 0; epoch < epochCount; epoch++) {
             long startNanos = System.nanoTime();
             List<CompletableFuture<Void>> uploads = new ArrayList<>();
             for (int index = 0; index < FILE_COUNT; index++) {
-                uploads.add(processes.get(index % processes.size()).uploadObject("s3://bench/" + index, new byte[100]));
+                uploads.add(processes
+                        .get(index % processes.size())
+                        .uploadObject(storage, "s3://bench/" + index, new byte[100]));
             }
             uploads.forEach(CompletableFuture::join);
             millis[epoch] = (System.nanoTime() - startNanos) / 1_000_000;

@@ -3,6 +3,7 @@ package io.epochsink.table;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.protocol.v1.StorageProperty;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.CompletedEpoch;
 import io.epochsink.table.api.TableStore;
@@ -16,10 +17,13 @@ import io.epochsink.table.maintenance.SharedResources;
 import io.epochsink.table.metadata.MetadataUploader;
 import io.epochsink.table.rewrite.LocalRewriteExecutor;
 import io.epochsink.table.rewrite.RewriteExecutor;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.catalog.TableIdentifier;
 
 /** An Iceberg catalog and its object storage. */
 public final class IcebergWarehouse implements Warehouse, AutoCloseable {
@@ -59,7 +63,8 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
     public CompletableFuture<Void> probeTable(String table) {
         return calls.submitCall(() -> {
             // A new client, because one that has cached the manifest list would not reach object storage.
-            TableClient client = new TableClient(catalog, storage, table);
+            TableClient client =
+                    new TableClient(catalog, getTableResources(table).storage(), table);
             if (client.loadTable() instanceof LoadedTable view) {
                 client.readManifests(view);
             }
@@ -70,7 +75,7 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
     @Override
     public CompletableFuture<Void> createOrValidateTable(JobSpec spec) {
         return calls.submitCall(() -> {
-            new TableCreator(catalog).createOrValidateTables(spec);
+            new TableCreator(catalog).createOrValidateTables(spec, storage);
             return null;
         });
     }
@@ -96,7 +101,7 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
 
     @Override
     public TableStore openTable(String table) {
-        return new IcebergTableStore(table, catalog, calls, resources);
+        return new IcebergTableStore(table, catalog, calls, getTableResources(table));
     }
 
     @Override
@@ -106,6 +111,16 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
         resources.uploader().close();
         catalog.close();
         storage.close();
+    }
+
+    private SharedResources getTableResources(String table) {
+        TableIdentifier identifier = TableDefinition.parseIdentifier(table);
+        Supplier<List<StorageProperty>> properties = () -> catalog.getStorageProperties(identifier);
+        return new SharedResources(
+                storage.withProperties(properties),
+                resources.uploader().withProperties(properties),
+                calls,
+                resources.rewriteExecutor());
     }
 
     private boolean isSchemaOutdated(JobState job) {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.Maps;
 import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.catalog.CatalogClient;
 import io.epochsink.table.catalog.CatalogException;
@@ -33,9 +34,12 @@ final class TableCreator {
         this.catalog = catalog;
     }
 
-    void createOrValidateTables(JobSpec job) {
+    void createOrValidateTables(JobSpec job, ObjectStorage storage) {
         TableDefinition definition = TableDefinition.parse(job);
-        TableMetadata table = loadOrCreateTable(definition);
+        CatalogTable loaded = loadOrCreateTable(definition);
+        loaded.storageConfig().checkApplicable(job.getTable(), storage);
+        TableMetadata table = loaded.metadata();
+        TableChecks.checkNewJob(job.getTable(), table.schema(), table.properties());
         TableChecks.checkWritable(job.getTable(), table);
         TableChecks.checkJobColumns(definition, table);
         TableChecks.checkEventTimeColumn(job, table.schema());
@@ -56,7 +60,15 @@ final class TableCreator {
     /** Records the dead-letter table's locations in the main table, so that one load yields a job's layout. */
     void linkDeadLetterTable(TableIdentifier identifier, TableMetadata table) {
         TableDefinition definition = TableDefinition.defineDeadLetterTable(identifier.toString());
-        TableMetadata deadLetters = loadOrCreateTable(definition);
+        CatalogTable loaded = loadOrCreateTable(definition);
+        if (!loaded.storageConfig()
+                .getValidProperties(definition.identifier().toString())
+                .isEmpty()) {
+            loadTable(identifier)
+                    .storageConfig()
+                    .checkIncludes(definition.identifier().toString(), loaded.storageConfig());
+        }
+        TableMetadata deadLetters = loaded.metadata();
         TableChecks.checkDeadLetterTable(definition.identifier().toString(), deadLetters);
         setProperties(
                 identifier,
@@ -76,17 +88,17 @@ final class TableCreator {
                         List.of(new UpdateRequirement.AssertTableUUID(table.uuid())),
                         List.of(new MetadataUpdate.SetProperties(properties))));
         checkState(
-                loadTable(identifier).properties().entrySet().containsAll(properties.entrySet()),
+                loadTable(identifier).metadata().properties().entrySet().containsAll(properties.entrySet()),
                 "The catalog acknowledged properties %s of table %s, but did not store them",
                 properties.keySet(),
                 identifier);
     }
 
-    private TableMetadata loadOrCreateTable(TableDefinition definition) {
+    private CatalogTable loadOrCreateTable(TableDefinition definition) {
         TableIdentifier identifier = definition.identifier();
         Optional<CatalogTable> existing = catalog.loadTable(identifier, null);
         if (existing.isPresent()) {
-            return existing.get().metadata();
+            return existing.get();
         }
         try {
             catalog.createTable(identifier.namespace(), definition.toCreateRequest());
@@ -98,10 +110,9 @@ final class TableCreator {
         return loadTable(identifier);
     }
 
-    private TableMetadata loadTable(TableIdentifier identifier) {
+    private CatalogTable loadTable(TableIdentifier identifier) {
         return catalog.loadTable(identifier, null)
                 .orElseThrow(
-                        () -> new IllegalStateException("Table " + identifier + " does not exist after its creation"))
-                .metadata();
+                        () -> new IllegalStateException("Table " + identifier + " does not exist after its creation"));
     }
 }

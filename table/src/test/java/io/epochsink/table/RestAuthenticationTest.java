@@ -77,7 +77,7 @@ class RestAuthenticationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {401, 419})
+    @ValueSource(ints = {401, 403, 419})
     void expiredTokenIsReplaced(int status) {
         refusalStatus = status;
         CatalogTable previous = client.loadTable(TABLE, null).orElseThrow();

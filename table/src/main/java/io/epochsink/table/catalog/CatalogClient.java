@@ -5,14 +5,18 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
+import io.epochsink.protocol.v1.StorageProperty;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
@@ -36,13 +40,22 @@ public final class CatalogClient implements AutoCloseable {
     private static final Duration CONNECT_LOCK_TIMEOUT = Duration.ofSeconds(15);
     private static final int MAX_CAUSE_LENGTH = 1_000;
 
-    private static final Set<Integer> EXPIRED_TOKEN_STATUSES = Set.of(401, 419);
+    private static final Set<Integer> EXPIRED_TOKEN_STATUSES = Set.of(401, 403, 419);
+    private static final int FORBIDDEN = 403;
     private static final Duration MIN_RECONNECT_INTERVAL = Duration.ofSeconds(2);
+
+    /** For status 403 to a call that never succeeded with the token, which more likely lacks a permission. */
+    private static final Duration FORBIDDEN_RECONNECT_INTERVAL = Duration.ofSeconds(10);
+
+    /** Longer than the timeout of any call that is in flight on a replaced connection. */
+    private static final Duration CLOSE_DELAY = Duration.ofSeconds(90);
 
     private final Map<String, String> properties;
     private final SecretRedactor redactor;
     private final ReentrantLock connectLock = new ReentrantLock();
     private final AtomicReference<@Nullable CatalogConnection> connection = new AtomicReference<>();
+    private final Set<String> authorizedActions = ConcurrentHashMap.newKeySet();
+    private final Map<TableIdentifier, StorageConfig> storageConfigs = new ConcurrentHashMap<>();
     private volatile long connectedNanos;
     private volatile boolean closed;
 
@@ -71,14 +84,30 @@ public final class CatalogClient implements AutoCloseable {
     /** Returns the table, which is {@code previous} if the catalog says that it has not changed. */
     public Optional<CatalogTable> loadTable(TableIdentifier table, @Nullable CatalogTable previous) {
         CatalogConnection catalog = getConnection();
+        String action = "load table " + table + " from";
         try {
-            return Optional.of(catalog.loadTable(table, previous));
+            CatalogTable loaded = catalog.loadTable(table, previous);
+            authorizedActions.add(action);
+            storageConfigs.put(table, loaded.storageConfig());
+            return Optional.of(loaded);
         } catch (RuntimeException e) {
             if (getHttpStatus(e) == CatalogConnection.NOT_FOUND) {
                 return Optional.empty();
             }
-            throw handleFailure(catalog, "load table " + table + " from", e);
+            throw handleFailure(catalog, action, e);
         }
+    }
+
+    /**
+     * Returns the storage settings of the table's latest load, and loads it if there was none.
+     *
+     * @throws io.epochsink.table.api.InvalidJobException if they cannot be obeyed
+     */
+    public List<StorageProperty> getStorageProperties(TableIdentifier table) {
+        if (!storageConfigs.containsKey(table)) {
+            loadTable(table, null);
+        }
+        return storageConfigs.getOrDefault(table, StorageConfig.EMPTY).getValidProperties(table.toString());
     }
 
     /** Creates a table and its namespace. It is not an error if either exists. */
@@ -105,10 +134,12 @@ public final class CatalogClient implements AutoCloseable {
     /** Neither a return nor an exception proves whether the request was applied. */
     public void updateTable(TableIdentifier table, UpdateTableRequest request) {
         CatalogConnection catalog = getConnection();
+        String action = "commit to table " + table + " in";
         try {
             catalog.updateTable(table, request);
+            authorizedActions.add(action);
         } catch (RuntimeException e) {
-            throw handleFailure(catalog, "commit to table " + table + " in", e);
+            throw handleFailure(catalog, action, e);
         }
     }
 
@@ -129,10 +160,17 @@ public final class CatalogClient implements AutoCloseable {
 
     /** Iceberg's client stops refreshing its token for good after one failed refresh, so only a new one recovers. */
     private CatalogException handleFailure(CatalogConnection catalog, String action, RuntimeException failure) {
-        if (EXPIRED_TOKEN_STATUSES.contains(getHttpStatus(failure))
-                && System.nanoTime() - connectedNanos >= MIN_RECONNECT_INTERVAL.toNanos()
+        int status = getHttpStatus(failure);
+        Duration minInterval = status == FORBIDDEN && !authorizedActions.contains(action)
+                ? FORBIDDEN_RECONNECT_INTERVAL
+                : MIN_RECONNECT_INTERVAL;
+        if (EXPIRED_TOKEN_STATUSES.contains(status)
+                && System.nanoTime() - connectedNanos >= minInterval.toNanos()
                 && connection.compareAndSet(catalog, null)) {
-            closeConnection(catalog);
+            authorizedActions.clear();
+            // Calls for other tables may be in flight, with a token that is valid for them.
+            CompletableFuture.delayedExecutor(CLOSE_DELAY.toMillis(), TimeUnit.MILLISECONDS)
+                    .execute(() -> closeConnection(catalog));
         }
         return describeFailure(action, failure);
     }

@@ -8,4 +8,4 @@ import org.jspecify.annotations.Nullable;
  *
  * @param entityTag the HTTP ETag of the response, if it had one
  */
-public record CatalogTable(TableMetadata metadata, @Nullable String entityTag) {}
+public record CatalogTable(TableMetadata metadata, @Nullable String entityTag, StorageConfig storageConfig) {}

@@ -42,7 +42,7 @@ final class EmbeddedConnection implements CatalogConnection {
     public CatalogTable loadTable(TableIdentifier table, @Nullable CatalogTable previous) {
         try {
             return new CatalogTable(
-                    ((HasTableOperations) catalog.loadTable(table)).operations().current(), null);
+                    ((HasTableOperations) catalog.loadTable(table)).operations().current(), null, StorageConfig.EMPTY);
         } catch (NoSuchTableException e) {
             throw new CatalogException(String.valueOf(e.getMessage()), NOT_FOUND);
         }

@@ -2,7 +2,10 @@ package io.epochsink.table.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Strings;
+import io.epochsink.storage.HttpProxies;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZonedDateTime;
@@ -42,6 +45,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RestConnection implements CatalogConnection {
     private static final String SOCKET_TIMEOUT = "rest.client.socket-timeout-ms";
+    private static final String PROXY_PREFIX = "rest.client.proxy.";
+    private static final int TOO_MANY_REQUESTS = 429;
+    private static final int UNAUTHORIZED = 401;
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(40);
     /** The Date header has a resolution of 1 s, and Iceberg tolerates a skew of 60 s. */
@@ -77,13 +83,12 @@ final class RestConnection implements CatalogConnection {
 
         @Override
         public void accept(ErrorResponse error) {
-            boolean isAmbiguous = error.code() == NOT_FOUND
-                    && (error.type() == null || AMBIGUOUS_NOT_FOUND_TYPES.contains(error.type()));
-            throw new CatalogException("HTTP " + error.code() + ": " + error.message(), isAmbiguous ? 0 : error.code());
+            throw new CatalogException("HTTP " + error.code() + ": " + error.message(), normalizeStatus(error));
         }
     };
 
     private final CloseableGroup resources;
+    private final ConfigResponse catalogConfig;
     private final RESTClient readClient;
     private final RESTClient writeClient;
     private final ResourcePaths paths;
@@ -98,8 +103,8 @@ final class RestConnection implements CatalogConnection {
         this.resources = resources;
         authManager = AuthManagers.loadAuthManager("epochsink", localProperties);
         resources.addCloseable(authManager);
-        Map<String, String> properties =
-                fetchConfig(authManager, localProperties).merge(localProperties);
+        catalogConfig = fetchConfig(authManager, localProperties);
+        Map<String, String> properties = catalogConfig.merge(localProperties);
         paths = ResourcePaths.forCatalogProperties(properties);
         RESTClient reads = createClient(properties, READ_TIMEOUT);
         resources.addCloseable(reads);
@@ -135,7 +140,10 @@ final class RestConnection implements CatalogConnection {
             return requireNonNull(previous, "The catalog returned no table metadata");
         }
         tableSessions.put(table, authManager.tableSession(table, response.config(), catalogSession));
-        return new CatalogTable(response.tableMetadata(), headers.get("ETag"));
+        return new CatalogTable(
+                response.tableMetadata(),
+                headers.get("ETag"),
+                StorageConfig.parseResponses(catalogConfig, response.config()));
     }
 
     @Override
@@ -180,6 +188,19 @@ final class RestConnection implements CatalogConnection {
         }
     }
 
+    /** AWS services report throttling and expired tokens with status 400, which otherwise means a permanent refusal. */
+    private static int normalizeStatus(ErrorResponse error) {
+        String type = Strings.nullToEmpty(error.type());
+        if (type.startsWith("Throttling")) {
+            return TOO_MANY_REQUESTS;
+        }
+        if (type.startsWith("ExpiredToken")) {
+            return UNAUTHORIZED;
+        }
+        boolean isAmbiguous = error.code() == NOT_FOUND && (type.isEmpty() || AMBIGUOUS_NOT_FOUND_TYPES.contains(type));
+        return isAmbiguous ? 0 : error.code();
+    }
+
     private static ConfigResponse fetchConfig(AuthManager authManager, Map<String, String> properties)
             throws IOException {
         String warehouse = properties.get(CatalogProperties.WAREHOUSE_LOCATION);
@@ -196,6 +217,16 @@ final class RestConnection implements CatalogConnection {
         Map<String, String> settings = new HashMap<>(DEFAULTS);
         settings.put(SOCKET_TIMEOUT, Long.toString(socketTimeout.toMillis()));
         settings.putAll(properties);
+        if (!settings.containsKey(PROXY_PREFIX + "hostname")) {
+            HttpProxies.readEnvironment()
+                    .findProxy(URI.create(settings.getOrDefault(CatalogProperties.URI, "")))
+                    .ifPresent(proxy -> {
+                        settings.put(PROXY_PREFIX + "hostname", proxy.host());
+                        settings.put(PROXY_PREFIX + "port", Integer.toString(proxy.port()));
+                        settings.put(PROXY_PREFIX + "username", proxy.username());
+                        settings.put(PROXY_PREFIX + "password", proxy.password());
+                    });
+        }
         return HTTPClient.builder(settings)
                 .uri(settings.get(CatalogProperties.URI))
                 .withHeaders(RESTUtil.configHeaders(settings))

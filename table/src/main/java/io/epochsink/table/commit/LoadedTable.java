@@ -8,6 +8,7 @@ import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
+import io.epochsink.table.catalog.StorageConfig;
 import io.epochsink.table.definition.TableChecks;
 import io.epochsink.table.metadata.JobWatermark;
 import io.epochsink.table.metadata.Lineage;
@@ -30,6 +31,7 @@ import org.apache.iceberg.util.PropertyUtil;
 public final class LoadedTable implements TableView {
     private final String name;
     private final TableMetadata metadata;
+    private final StorageConfig storageConfig;
     private final Lineage lineage;
     private final long mainSequenceNumber;
     private final Map<String, JobWatermark> watermarks = new TreeMap<>();
@@ -39,9 +41,15 @@ public final class LoadedTable implements TableView {
     private final Supplier<TableLayout> layoutWithDeadLetters =
             Suppliers.memoize(this::createLayoutWithDeadLetters)::get;
 
-    LoadedTable(String name, TableMetadata metadata, Lineage lineage, long mainSequenceNumber) {
+    LoadedTable(
+            String name,
+            TableMetadata metadata,
+            StorageConfig storageConfig,
+            Lineage lineage,
+            long mainSequenceNumber) {
         this.name = name;
         this.metadata = metadata;
+        this.storageConfig = storageConfig;
         this.lineage = lineage;
         this.mainSequenceNumber = mainSequenceNumber;
         locations = Suppliers.memoize(() -> TableLocations.readFrom(metadata))::get;
@@ -149,6 +157,7 @@ public final class LoadedTable implements TableView {
         TableChecks.checkWritable(name, metadata);
         TableLayout.Builder result = TableLayout.newBuilder()
                 .setTableUuid(metadata.uuid())
+                .addAllStorageProperties(storageConfig.getValidProperties(name))
                 .setFormatVersion(metadata.formatVersion())
                 .setSchemaJson(SchemaParser.toJson(metadata.schema()))
                 .setPartitionSpecJson(PartitionSpecParser.toJson(metadata.spec()))

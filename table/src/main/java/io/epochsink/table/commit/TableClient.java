@@ -8,6 +8,7 @@ import io.epochsink.table.api.TableView;
 import io.epochsink.table.catalog.CatalogClient;
 import io.epochsink.table.catalog.CatalogException;
 import io.epochsink.table.catalog.CatalogTable;
+import io.epochsink.table.catalog.StorageConfig;
 import io.epochsink.table.definition.TableChecks;
 import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.metadata.Lineage;
@@ -54,12 +55,15 @@ public final class TableClient {
             return new MissingTable(identifier.toString());
         }
         TableMetadata metadata = response.get().metadata();
-        if (previous != null && isSameVersion(previous.response().metadata(), metadata)) {
+        StorageConfig storageConfig = response.get().storageConfig();
+        if (previous != null
+                && isSameVersion(previous.response().metadata(), metadata)
+                && previous.response().storageConfig().equals(storageConfig)) {
             return previous.view();
         }
         Lineage lineage = Lineage.readFrom(metadata);
-        LoadedTable view =
-                new LoadedTable(identifier.toString(), metadata, lineage, mainLocator.locateMain(metadata, lineage));
+        LoadedTable view = new LoadedTable(
+                identifier.toString(), metadata, storageConfig, lineage, mainLocator.locateMain(metadata, lineage));
         lastLoad = new Load(response.get(), view);
         return view;
     }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -39,7 +40,35 @@ public final class TableChecks {
             TableProperties.PARQUET_ROW_GROUP_SIZE_BYTES,
             TableProperties.WRITE_TARGET_FILE_SIZE_BYTES);
 
+    /** Iceberg's own writers refuse these too, unless {@code write.data.path} takes precedence. */
+    private static final List<String> OBSOLETE_PATH_PROPERTIES =
+            List.of("write.folder-storage.path", "write.object-storage.path");
+
+    private static final List<String> ENCRYPTION_PROPERTIES = List.of(
+            TableProperties.ENCRYPTION_TABLE_KEY,
+            "parquet.crypto.factory.class",
+            "parquet.encryption.column.keys",
+            "parquet.encryption.footer.key",
+            "parquet.encryption.uniform.key");
+
     private TableChecks() {}
+
+    /** Checks what refuses a new job, but harms no row and so does not stop a running one. */
+    public static void checkNewJob(String table, Schema schema, Map<String, String> properties) {
+        String format = properties.getOrDefault(TableProperties.DEFAULT_FILE_FORMAT, "parquet");
+        if (!format.strip().equalsIgnoreCase("parquet")) {
+            throw refuseTable(
+                    table, TableProperties.DEFAULT_FILE_FORMAT + " is '" + format + "', and only parquet is supported");
+        }
+        for (Types.NestedField column : schema.columns()) {
+            if (MetadataColumns.isMetadataColumn(column.name().toLowerCase(Locale.ROOT))) {
+                throw refuseTable(
+                        table,
+                        "column '" + column.name()
+                                + "' has the name of an Iceberg metadata column, so engines cannot read it; rename it");
+            }
+        }
+    }
 
     /** Checks that snapshots can be added to the table. */
     public static void checkCommittable(String table, TableMetadata metadata) {
@@ -111,6 +140,14 @@ public final class TableChecks {
 
     static void checkProperties(String table, Map<String, String> properties) {
         checkEncryption(table, properties);
+        checkDataLocation(table, properties);
+        if (Boolean.parseBoolean(
+                properties.getOrDefault(TableProperties.UPSERT_ENABLED, "").strip())) {
+            throw refuseTable(
+                    table,
+                    TableProperties.UPSERT_ENABLED
+                            + " is true, but epochsink only appends, so keys would be duplicated");
+        }
         for (String key : INTEGER_PROPERTIES) {
             String value = properties.get(key);
             if (value != null && Longs.tryParse(value) == null) {
@@ -142,9 +179,24 @@ public final class TableChecks {
     }
 
     private static void checkEncryption(String table, Map<String, String> properties) {
-        if (properties.containsKey(TableProperties.ENCRYPTION_TABLE_KEY)) {
+        for (String key : ENCRYPTION_PROPERTIES) {
+            if (properties.containsKey(key)) {
+                throw refuseTable(table, "client-side encryption (" + key + ") is not supported; use s3.sse.type");
+            }
+        }
+    }
+
+    private static void checkDataLocation(String table, Map<String, String> properties) {
+        if (properties.containsKey(TableProperties.WRITE_LOCATION_PROVIDER_IMPL)) {
             throw refuseTable(
-                    table, "Iceberg table encryption (" + TableProperties.ENCRYPTION_TABLE_KEY + ") is not supported");
+                    table,
+                    TableProperties.WRITE_LOCATION_PROVIDER_IMPL + " is not supported; replace it with "
+                            + TableProperties.WRITE_DATA_LOCATION);
+        }
+        for (String key : OBSOLETE_PATH_PROPERTIES) {
+            if (properties.containsKey(key) && !properties.containsKey(TableProperties.WRITE_DATA_LOCATION)) {
+                throw refuseTable(table, key + " is obsolete; replace it with " + TableProperties.WRITE_DATA_LOCATION);
+            }
         }
     }
 

@@ -61,6 +61,7 @@ public record TableDefinition(
         }
         TableChecks.checkFormatVersion(job.getTable(), properties.getOrDefault(TableProperties.FORMAT_VERSION, ""));
         TableChecks.checkProperties(job.getTable(), properties);
+        TableChecks.checkNewJob(job.getTable(), schema, properties);
         MaintenanceSettings.parseProperties(properties);
         if (schema.columns().isEmpty()) {
             return new TableDefinition(identifier, schema, PartitionSpec.unpartitioned(), properties);

@@ -67,7 +67,8 @@ public final class EpochWriter {
                 .setStoreState(Ledger.computeState(completeEntry, digest).toByteString())
                 .build();
         uploads.put(Ledger.getEntryLocation(checkpoint), content);
-        uploader.storeObjects(uploads);
+        uploader.withProperties(epoch.job().getLayout()::getStoragePropertiesList)
+                .storeObjects(uploads);
         return PreparedEpoch.newBuilder()
                 .setCheckpoint(checkpoint)
                 .setPreviousDigest(epoch.previous().getDigest())

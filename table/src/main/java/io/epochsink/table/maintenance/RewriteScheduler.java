@@ -164,6 +164,7 @@ final class RewriteScheduler {
                         .map(PartitionSpecParser::toJson)
                         .toList())
                 .putAllWriteProperties(layout.getWritePropertiesMap())
+                .addAllStorageProperties(layout.getStoragePropertiesList())
                 .addAllInputs(batch.inputs())
                 .addAllDeleteManifests(manifests.stream()
                         .filter(ManifestInfo::getHoldsDeleteFiles)

@@ -2,14 +2,17 @@ package io.epochsink.table.metadata;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochsink.protocol.v1.StorageProperty;
 import io.epochsink.storage.HedgedUploader;
 import io.epochsink.storage.ObjectStorage;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Stores the objects that are on the commit path: in parallel, and with a second PUT beside one that is slow. */
 public final class MetadataUploader implements AutoCloseable {
@@ -19,8 +22,17 @@ public final class MetadataUploader implements AutoCloseable {
     private final HedgedUploader uploader;
 
     public MetadataUploader(ObjectStorage storage) {
+        this(storage, new HedgedUploader());
+    }
+
+    private MetadataUploader(ObjectStorage storage, HedgedUploader uploader) {
         this.storage = storage;
-        uploader = new HedgedUploader(storage);
+        this.uploader = uploader;
+    }
+
+    /** Returns a view that applies a table's storage settings. It shares this uploader's threads, so it must not be closed. */
+    public MetadataUploader withProperties(Supplier<List<StorageProperty>> tableProperties) {
+        return new MetadataUploader(storage.withProperties(tableProperties), uploader);
     }
 
     /** Blocks until every object is stored. The keys are locations. */
@@ -28,7 +40,8 @@ public final class MetadataUploader implements AutoCloseable {
         Map<String, CompletableFuture<Void>> uploads = new LinkedHashMap<>();
         objects.forEach((location, content) -> uploads.put(
                 location,
-                uploader.uploadObject(location, content).orTimeout(HEDGING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)));
+                uploader.uploadObject(storage, location, content)
+                        .orTimeout(HEDGING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)));
         uploads.forEach((location, upload) -> {
             try {
                 upload.join();

@@ -33,12 +33,12 @@ import org.apache.iceberg.io.FileIO;
 
 /** Executes rewrite tasks. It is thread-safe. */
 public final class ManifestRewriter implements AutoCloseable {
-    private final FileIO io;
+    private final ObjectStorage storage;
     private final ParquetMerger merger;
 
     public ManifestRewriter(ObjectStorage storage) {
-        io = new ObjectStorageFileIO(storage);
-        merger = new ParquetMerger(storage);
+        this.storage = storage;
+        merger = new ParquetMerger();
     }
 
     /** Blocks until every file of the result is stored. */
@@ -64,6 +64,8 @@ public final class ManifestRewriter implements AutoCloseable {
 
     private final class Execution {
         private final RewriteTask task;
+        private final ObjectStorage tableStorage;
+        private final FileIO io;
         private final TableLocations locations;
         private final Schema schema;
         private final Map<Integer, PartitionSpec> specs = new HashMap<>();
@@ -71,6 +73,8 @@ public final class ManifestRewriter implements AutoCloseable {
 
         Execution(RewriteTask task) {
             this.task = task;
+            tableStorage = storage.withProperties(task.getStoragePropertiesList());
+            io = new ObjectStorageFileIO(tableStorage);
             locations = TableLocations.parseJson(TableLocations.LAYOUT_KEY, task.getLocationsJson());
             schema = SchemaParser.fromJson(task.getSchemaJson());
             for (String json : task.getPartitionSpecsJsonList()) {
@@ -121,6 +125,7 @@ public final class ManifestRewriter implements AutoCloseable {
 
         private Stream<CompactedFile> compactFiles(List<DataFile> group) {
             List<ParquetMerger.MergedFile> outputs = merger.mergeFiles(
+                    tableStorage,
                     group.stream()
                             .map(file -> new ParquetMerger.Input(
                                     file.location(), file.fileSizeInBytes(), file.recordCount()))

@@ -43,7 +43,7 @@ public final class ParquetEpochStager implements EpochStager, AutoCloseable {
     private ParquetEpochStager(ObjectStorage storage, boolean ownsStorage) {
         this.storage = storage;
         this.ownsStorage = ownsStorage;
-        uploader = new HedgedUploader(storage);
+        uploader = new HedgedUploader();
     }
 
     /** Returns a stager for the storage that Iceberg's standard properties describe. It performs no I/O. */
@@ -77,7 +77,7 @@ public final class ParquetEpochStager implements EpochStager, AutoCloseable {
     public void warmUp(Align align) {
         executeTask(() -> {
             try {
-                uploader.warmUp(align.getLayout().getDataLocation() + "/");
+                uploader.warmUp(getTableStorage(align), align.getLayout().getDataLocation() + "/");
                 getPlan(align);
                 // Any file loads the encoder's classes and the native compression library.
                 DeadLetterWriter sample = new DeadLetterWriter(align, 0);
@@ -163,10 +163,14 @@ public final class ParquetEpochStager implements EpochStager, AutoCloseable {
             String name = new StagedFileNames(align.getRound(), request.epoch(), request.memberIndex())
                     .createName(random.nextLong());
             String directory = StagedFileNames.getStagingLocation(dataLocation, align.getJobUuid());
-            uploads.add(uploader.uploadObject(directory + name, file.content()));
+            uploads.add(uploader.uploadObject(getTableStorage(align), directory + name, file.content()));
             stagedFiles.add(file.description().toBuilder().setName(name).build());
         }
         return stagedFiles;
+    }
+
+    private ObjectStorage getTableStorage(Align align) {
+        return storage.withProperties(align.getLayout().getStoragePropertiesList());
     }
 
     /** Within a round the messages are the same instances, so the comparisons return at once. */

@@ -33,7 +33,7 @@ class MergeStagedFilesTest {
     private final StagingFixture fixture = new StagingFixture();
 
     @AutoClose
-    private final ParquetMerger merger = new ParquetMerger(fixture.storage);
+    private final ParquetMerger merger = new ParquetMerger();
 
     @Test
     void writesOneOutputPerSchema() {
@@ -91,6 +91,7 @@ class MergeStagedFilesTest {
 
     private List<MergedFile> mergeFiles(Input... inputs) {
         return merger.mergeFiles(
+                fixture.storage,
                 List.of(inputs),
                 SCHEMA,
                 Map.of("write.parquet.row-group-size-bytes", "6000000"),

@@ -112,8 +112,9 @@ class RoundTripTest {
             inputs.add(
                     new ParquetMerger.Input(StagingFixture.getLocation(file), file.getSizeBytes(), file.getRowCount()));
         }
-        try (ParquetMerger merger = new ParquetMerger(fixture.storage)) {
-            var merged = merger.mergeFiles(inputs, table.schema(), mergeProperties, () -> "s3://warehouse/merged");
+        try (ParquetMerger merger = new ParquetMerger()) {
+            var merged = merger.mergeFiles(
+                    fixture.storage, inputs, table.schema(), mergeProperties, () -> "s3://warehouse/merged");
             assertThat(merged).hasSize(1);
             checkFile(merged.get(0).location(), merged.get(0).description(), table, mergeProperties);
         }

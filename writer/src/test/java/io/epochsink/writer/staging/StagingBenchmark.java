@@ -71,7 +71,7 @@ public final class StagingBenchmark {
         try (ObjectStorage storage =
                         ObjectStorage.create(PropertiesFiles.readProperties("properties", propertiesFile));
                 ParquetEpochStager stager = ParquetEpochStager.create(storage);
-                ParquetMerger merger = new ParquetMerger(storage)) {
+                ParquetMerger merger = new ParquetMerger()) {
             List<ParquetMerger.Input> inputs = IntStream.range(0, fileCount)
                     .mapToObj(index -> stager.stageEpoch(createRequest(RecordEncoding.ROW, PACED_ROWS_PER_FILE, index))
                             .join()
@@ -83,7 +83,7 @@ public final class StagingBenchmark {
             for (int round = 0; round < 8; round++) {
                 long startCpuNanos = SYSTEM.getProcessCpuTime();
                 long startNanos = System.nanoTime();
-                var merged = merger.mergeFiles(inputs, SCHEMA, Map.of(), () -> "s3://warehouse/merged");
+                var merged = merger.mergeFiles(storage, inputs, SCHEMA, Map.of(), () -> "s3://warehouse/merged");
                 System.out.printf(
                         "round %d: %.3f ms CPU per file, %d ms, %d bytes%n",
                         round,

@@ -1,0 +1,44 @@
+package io.epochsink.storage;
+
+import io.epochsink.storage.HttpProxies.ProxyServer;
+import java.net.URI;
+import org.apache.hc.client5.http.impl.auth.CredentialsProviderBuilder;
+import org.apache.hc.client5.http.impl.routing.DefaultRoutePlanner;
+import org.apache.hc.core5.http.HttpHost;
+import org.apache.hc.core5.http.protocol.HttpContext;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
+
+/** Configures the AWS SDK's HTTP client, which by itself reads only {@code HTTP_PROXY}, whatever a request's scheme. */
+final class SdkHttpClients {
+    private SdkHttpClients() {}
+
+    static Apache5HttpClient.Builder createBuilder(HttpProxies proxies) {
+        CredentialsProviderBuilder credentials = CredentialsProviderBuilder.create();
+        for (ProxyServer proxy : proxies.listProxies()) {
+            if (!proxy.username().isEmpty()) {
+                credentials.add(
+                        toHost(proxy), proxy.username(), proxy.password().toCharArray());
+            }
+        }
+        return Apache5HttpClient.builder()
+                .proxyConfiguration(ProxyConfiguration.builder()
+                        .useEnvironmentVariableValues(false)
+                        .useSystemPropertyValues(false)
+                        .build())
+                .credentialsProvider(credentials.build())
+                .httpRoutePlanner(new DefaultRoutePlanner(null) {
+                    @Override
+                    protected @Nullable HttpHost determineProxy(HttpHost target, HttpContext context) {
+                        return proxies.findProxy(URI.create(target.toURI()))
+                                .map(SdkHttpClients::toHost)
+                                .orElse(null);
+                    }
+                });
+    }
+
+    private static HttpHost toHost(ProxyServer proxy) {
+        return new HttpHost(proxy.host(), proxy.port());
+    }
+}

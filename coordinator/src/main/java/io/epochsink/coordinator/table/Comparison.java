@@ -16,8 +16,16 @@ sealed interface Comparison {
     /** The job is new, or the table has epochs that the log does not know, so the log must adopt the watermark. */
     record TableAhead() implements Comparison {}
 
-    /** The table lacks a saved epoch, or the view is older than the state. */
-    record TableBehind(String reason) implements Comparison {}
+    /**
+     * The table lacks a saved epoch, or the view is older than the state.
+     *
+     * @param isEarlierVersion whether the view is one that an intact table had before the job's latest commits
+     */
+    record TableBehind(String reason, boolean isEarlierVersion) implements Comparison {
+        TableBehind(String reason) {
+            this(reason, false);
+        }
+    }
 
     static Comparison compare(JobState job, TableView view) {
         String table = job.getSpec().getTable();
@@ -51,11 +59,13 @@ sealed interface Comparison {
         }
         return watermark.epoch() > committed.getEpoch()
                 ? new TableAhead()
-                : new TableBehind("Table %s lacks saved epoch %d: the job's watermark is at %s %d"
-                        .formatted(
-                                table,
-                                committed.getEpoch(),
-                                watermark.epoch() == committed.getEpoch() ? "a different epoch" : "epoch",
-                                watermark.epoch()));
+                : new TableBehind(
+                        "Table %s lacks saved epoch %d: the job's watermark is at %s %d"
+                                .formatted(
+                                        table,
+                                        committed.getEpoch(),
+                                        watermark.epoch() == committed.getEpoch() ? "a different epoch" : "epoch",
+                                        watermark.epoch()),
+                        watermark.epoch() < committed.getEpoch());
     }
 }

@@ -11,7 +11,6 @@ import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.table.api.CommitBatch;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.TableView;
-import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,23 +19,11 @@ import org.slf4j.LoggerFactory;
 /** Derives, from one job's replicated state and a view of the table, what to record and what to commit next. */
 final class JobReconciler {
     private static final Logger LOG = LoggerFactory.getLogger(JobReconciler.class);
-    /** A catalog may answer from a cache for a moment, and stopping a job needs an operator to undo. */
-    private static final Duration CONFIRMATION_DELAY = Duration.ofSeconds(1);
-
-    /** A view that lacked a saved epoch. Only a load that started later can confirm that. */
-    private static final class Suspicion {
-        final long sinceNanos;
-        long confirmingLoadNumber;
-
-        Suspicion(long sinceNanos) {
-            this.sinceNanos = sinceNanos;
-        }
-    }
 
     private final CommitContext context;
     private JobState job;
     private @Nullable Adoption adoption;
-    private @Nullable Suspicion suspicion;
+    private @Nullable UnconfirmedRollback unconfirmedRollback;
     private @Nullable String failure;
     /** The job's latest unverified term, and the first load that started in it. */
     private long unverifiedTerm;
@@ -55,12 +42,12 @@ final class JobReconciler {
 
     void setJob(JobState next) {
         if (!next.getCommitted().equals(job.getCommitted())) {
-            suspicion = null;
+            unconfirmedRollback = null;
         }
         if (Jobs.isFailed(job) || Jobs.isFailed(next)) {
             // After a resume, everything is checked again.
             adoption = null;
-            suspicion = null;
+            unconfirmedRollback = null;
             failure = null;
         }
         job = next;
@@ -85,6 +72,9 @@ final class JobReconciler {
     }
 
     String describeDelay() {
+        if (unconfirmedRollback != null) {
+            return unconfirmedRollback.describeDelay();
+        }
         return adoption == null ? "" : adoption.getError();
     }
 
@@ -108,9 +98,9 @@ final class JobReconciler {
             return;
         }
         if (comparison instanceof Comparison.TableBehind behind) {
-            confirmLoss(behind.reason());
+            confirmRollback(behind);
         } else {
-            suspicion = null;
+            unconfirmedRollback = null;
             planProgress(view, comparison, plan);
         }
     }
@@ -123,18 +113,14 @@ final class JobReconciler {
         }
     }
 
-    private void confirmLoss(String reason) {
-        if (suspicion == null) {
-            suspicion = new Suspicion(context.loop.getNanoTime());
+    private void confirmRollback(Comparison.TableBehind behind) {
+        if (unconfirmedRollback == null) {
+            unconfirmedRollback = new UnconfirmedRollback(context);
             context.loader.requestLoad();
         }
-        if (!context.alarm.checkTimeout(suspicion.sinceNanos, CONFIRMATION_DELAY)) {
-            return;
-        }
-        if (suspicion.confirmingLoadNumber == 0) {
-            suspicion.confirmingLoadNumber = context.loader.requestLoad();
-        } else if (context.loader.hasLoaded(suspicion.confirmingLoadNumber)) {
-            failure = reason;
+        unconfirmedRollback.recordView(behind);
+        if (unconfirmedRollback.isConfirmed()) {
+            failure = behind.reason();
         }
     }
 

@@ -13,14 +13,18 @@ import org.slf4j.LoggerFactory;
  * Keeps the latest view of a table.
  *
  * <p>Loads are numbered in the order in which they start. A caller that needs to see everything that has happened so
- * far requests a load, and waits until the view has the number that it was given. The catalog may serve overlapping
- * loads in any order, so a view can be older than its predecessor.
+ * far requests a load, and waits until the view has the number that it was given. The catalog may serve loads in any
+ * order, or from a lagging replica. So a version that is older than the view is discarded, and the load is repeated.
+ * If only older versions arrive for {@link #STALE_LOAD_TIMEOUT}, as after a restore of the catalog, the view goes back.
  */
 final class TableLoader {
     private static final Logger LOG = LoggerFactory.getLogger(TableLoader.class);
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
     /** A load that hangs must not delay recovery until its own timeout. */
     private static final Duration OVERLAP_DELAY = Duration.ofSeconds(1);
+
+    private static final Duration STALE_LOAD_RETRY_DELAY = Duration.ofMillis(25);
+    private static final Duration STALE_LOAD_TIMEOUT = Duration.ofSeconds(5);
 
     private final String table;
     private final TableStore store;
@@ -34,6 +38,7 @@ final class TableLoader {
     private long nextStartNanos;
     private long waitingSinceNanos;
     private @Nullable String error;
+    private @Nullable Long staleSinceNanos;
 
     TableLoader(String table, TableStore store, EventLoop loop, Alarm alarm) {
         this.table = table;
@@ -85,6 +90,10 @@ final class TableLoader {
         loop.whenComplete(
                 store.loadTable(),
                 loaded -> {
+                    if (number > viewNumber && discardIfStale(loaded)) {
+                        finishLoad(number, STALE_LOAD_RETRY_DELAY);
+                        return;
+                    }
                     if (number > viewNumber) {
                         view = loaded;
                         viewNumber = number;
@@ -109,6 +118,19 @@ final class TableLoader {
         }
         return "The catalog has not returned table %s for %d ms%s"
                 .formatted(table, delay.toMillis(), error == null ? "" : ": " + error);
+    }
+
+    private boolean discardIfStale(TableView loaded) {
+        if (view != null && loaded.isOlderThan(view)) {
+            if (staleSinceNanos == null) {
+                staleSinceNanos = loop.getNanoTime();
+            }
+            if (loop.getElapsed(staleSinceNanos).compareTo(STALE_LOAD_TIMEOUT) < 0) {
+                return true;
+            }
+        }
+        staleSinceNanos = null;
+        return false;
     }
 
     private void finishLoad(long number, Duration delay) {

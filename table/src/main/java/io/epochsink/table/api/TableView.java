@@ -9,6 +9,11 @@ public interface TableView {
     /** Returns the id of the head of {@code main}, to which requests on this view are pinned; -1 if it has none. */
     long getHeadSnapshotId();
 
+    /** Returns whether this is known to be an earlier version of the same table than {@code other}. */
+    default boolean isOlderThan(TableView other) {
+        return false;
+    }
+
     /** Returns the job's watermark, or empty if the table does not exist or has none for this job name. */
     Optional<Watermark> findWatermark(String job);
 

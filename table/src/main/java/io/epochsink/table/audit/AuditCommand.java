@@ -6,6 +6,7 @@ import io.epochsink.table.catalog.CatalogClient;
 import java.io.PrintWriter;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -21,8 +22,8 @@ import picocli.CommandLine.Spec;
         name = "audit",
         description = {
             "Checks a table against its ledger, with no coordinator running.",
-            "Checks consecutive epochs, one owner per slice, contiguous offsets, row counts, and that every data file"
-                    + " exists. Exits with 1 and names the first discrepancy if there is one."
+            "Checks consecutive epochs, one owner per slice, contiguous offsets, row counts, source times, dead letters, and that every file"
+                    + " of every snapshot is intact. Exits with 1 and names the first discrepancy if there is one."
         })
 public final class AuditCommand implements Callable<Integer> {
     @Parameters(arity = "0..1", paramLabel = "TABLE", description = "The table, as NAMESPACE.NAME.")
@@ -30,6 +31,13 @@ public final class AuditCommand implements Callable<Integer> {
 
     @Option(names = "--table", paramLabel = "TABLE", description = "The same as the parameter TABLE.")
     private @Nullable String tableOption;
+
+    @Option(
+            names = "--deleted-rows",
+            paramLabel = "COUNT",
+            description =
+                    "How many saved rows were deleted on purpose by snapshots that have expired. More missing rows are a discrepancy.")
+    private @Nullable Long deletedRowCount;
 
     @Mixin
     private CatalogOptions catalogOptions = new CatalogOptions();
@@ -44,11 +52,19 @@ public final class AuditCommand implements Callable<Integer> {
         if (table == null || (tableParameter != null && tableOption != null)) {
             throw new ParameterException(spec.commandLine(), "Expected exactly one TABLE, as NAMESPACE.NAME");
         }
+        if (deletedRowCount != null && deletedRowCount < 0) {
+            throw new ParameterException(
+                    spec.commandLine(), "--deleted-rows is " + deletedRowCount + ", expected at least 0");
+        }
+        AuditOptions options = new AuditOptions(
+                deletedRowCount == null ? OptionalLong.empty() : OptionalLong.of(deletedRowCount),
+                AuditOptions.DEFAULTS.publicationTimeout());
         Map<String, String> properties = catalogOptions.loadProperties();
         PrintWriter output = spec.commandLine().getOut();
         try (CatalogClient catalog = new CatalogClient(properties);
                 ObjectStorage storage = ObjectStorage.create(properties)) {
-            Optional<String> discrepancy = new TableAuditor(catalog, storage, output::println).auditTable(table);
+            Optional<String> discrepancy =
+                    new TableAuditor(catalog, storage, output::println).auditTable(table, options);
             output.println(discrepancy
                     .map(text -> "DISCREPANCY: " + text)
                     .orElse("OK: table " + table + " agrees with its ledger"));

@@ -4,53 +4,103 @@ import com.google.common.collect.Lists;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.table.commit.LoadedTable;
+import io.epochsink.table.commit.TableClient;
 import io.epochsink.table.metadata.JobWatermark;
 import io.epochsink.table.metadata.Lineage;
+import io.epochsink.table.metadata.ManifestLists;
 import io.epochsink.table.metadata.Manifests;
+import io.epochsink.table.metadata.VerifiedManifest;
 import io.epochsink.table.v1.ManifestInfo;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.io.FileIO;
 
-/** Checks the data files of the head of {@code main}: each is listed once, exists, and the rows add up. */
+/** Checks the files of a table's snapshots: each exists with its size, and the head lists none twice and has the right row count. */
 final class LiveFileAuditor {
     private static final int FILES_PER_TASK = 64;
 
-    private LiveFileAuditor() {}
+    private final LoadedTable table;
+    private final ObjectStorage storage;
+    private final Executor executor;
+    /** The manifests and files that are known to be intact. Most are in many snapshots. */
+    private final Set<String> intactLocations = new HashSet<>();
 
     /** {@code externalRowCount} is the net number of rows that no job's watermark accounts for. */
     record Result(long fileCount, long rowCount, long externalRowCount) {}
 
-    static Result auditFiles(
-            LoadedTable table, List<ManifestInfo> manifests, ObjectStorage storage, Executor executor) {
-        Map<String, Long> sizes = new TreeMap<>();
-        AtomicLong rowCount = new AtomicLong();
-        for (ManifestInfo manifest : manifests) {
-            if (!manifest.getHoldsDeleteFiles()) {
-                Manifests.forEachDataFile(
-                        manifest,
-                        new ObjectStorageFileIO(storage),
-                        table.getMetadata().specsById(),
-                        file -> {
-                            if (sizes.put(file.location(), file.fileSizeInBytes()) != null) {
-                                throw new DiscrepancyException(
-                                        "data file " + file.location() + " is in the table twice");
-                            }
-                            rowCount.addAndGet(file.recordCount());
-                        });
+    LiveFileAuditor(LoadedTable table, ObjectStorage storage, Executor executor) {
+        this.table = table;
+        this.storage = storage;
+        this.executor = executor;
+    }
+
+    Result auditHead() {
+        List<ManifestInfo> manifests =
+                new ManifestLists(storage).readList(table.getMetadata().currentSnapshot());
+        checkFiles(manifests, location -> {
+            throw new DiscrepancyException("data file " + location + " is in the table twice");
+        });
+        long rowCount = Manifests.sumDataManifests(manifests, Manifests::countLiveRows);
+        return new Result(
+                Manifests.sumDataManifests(manifests, Manifests::countLiveFiles),
+                rowCount,
+                checkRowCount(table, rowCount));
+    }
+
+    /** A snapshot that expires during the audit may lose its files, so {@code client} loads the table again after a failure. */
+    void auditRetainedSnapshots(TableClient client) {
+        for (Snapshot snapshot : table.getMetadata().snapshots()) {
+            try {
+                checkFiles(ManifestLists.readList(storage, snapshot), location -> {});
+            } catch (RuntimeException e) {
+                if (client.loadTable() instanceof LoadedTable current
+                        && current.getMetadata().snapshot(snapshot.snapshotId()) != null) {
+                    throw new DiscrepancyException("retained snapshot %d: %s"
+                            .formatted(
+                                    snapshot.snapshotId(),
+                                    DiscrepancyException.findDiscrepancy(e).orElseThrow(() -> e)));
+                }
             }
         }
-        long externalRowCount = checkRowCount(table, rowCount.get());
+    }
+
+    private void checkFiles(List<ManifestInfo> manifests, Consumer<String> onDuplicate) {
+        Map<String, Long> sizes = new TreeMap<>();
+        FileIO io = new ObjectStorageFileIO(storage);
+        Map<Integer, PartitionSpec> specs = table.getMetadata().specsById();
+        for (ManifestInfo manifest : manifests) {
+            if (intactLocations.contains(manifest.getLocation())) {
+                continue;
+            }
+            if (manifest.getHoldsDeleteFiles()) {
+                VerifiedManifest.download(manifest, io)
+                        .readDeleteFiles(specs)
+                        .forEach(file -> sizes.put(file.location(), file.fileSizeInBytes()));
+            } else {
+                Manifests.forEachDataFile(manifest, io, specs, file -> {
+                    if (sizes.put(file.location(), file.fileSizeInBytes()) != null) {
+                        onDuplicate.accept(file.location());
+                    }
+                });
+            }
+        }
+        sizes.keySet().removeIf(intactLocations::contains);
         List<CompletableFuture<Void>> checks = Lists.partition(List.copyOf(sizes.entrySet()), FILES_PER_TASK).stream()
                 .map(files -> CompletableFuture.runAsync(
                         () -> files.forEach(file -> checkSize(storage, file.getKey(), file.getValue())), executor))
                 .toList();
         checks.forEach(CompletableFuture::join);
-        return new Result(sizes.size(), rowCount.get(), externalRowCount);
+        intactLocations.addAll(sizes.keySet());
+        manifests.forEach(manifest -> intactLocations.add(manifest.getLocation()));
     }
 
     /** Compaction mixes epochs, so only the total can be compared. Each commit records what other clients changed. */

@@ -91,7 +91,7 @@ final class SnapshotAuditor {
     private List<ManifestInfo> readAddedManifests(Snapshot snapshot) {
         return addedManifests.computeIfAbsent(
                 snapshot.snapshotId(),
-                id -> ManifestLists.readList(storage, snapshot.manifestListLocation()).stream()
+                id -> ManifestLists.readList(storage, snapshot).stream()
                         .filter(manifest -> manifest.getSnapshotId() == id)
                         .toList());
     }

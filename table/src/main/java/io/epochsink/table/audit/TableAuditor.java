@@ -3,28 +3,34 @@ package io.epochsink.table.audit;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import io.epochsink.runtime.Futures;
+import com.google.common.base.Throwables;
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ThreadPools;
-import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
 import io.epochsink.table.catalog.CatalogClient;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.TableClient;
 import io.epochsink.table.metadata.JobWatermark;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
 import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.exceptions.NotFoundException;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
+import org.jspecify.annotations.Nullable;
 
 /** Audits a table and its dead-letter table, and reports each part that agrees with the ledger as one line. */
 public final class TableAuditor {
     private static final int THREAD_COUNT = 32;
+    /** Exceeds every difference between time zones, and every plausible error of a clock. */
+    private static final Duration MAX_SOURCE_TIME_LEAD = Duration.ofDays(1);
 
     private final CatalogClient catalog;
     private final ObjectStorage storage;
@@ -41,7 +47,24 @@ public final class TableAuditor {
      *
      * @throws IllegalArgumentException if the table does not exist, or no job has written to it
      */
+    public Optional<String> auditTable(String name, AuditOptions options) {
+        ExecutorService executor = ThreadPools.createElasticPool("audit", THREAD_COUNT);
+        try {
+            auditBothTables(name, options, executor);
+            return Optional.empty();
+        } catch (RuntimeException e) {
+            return Optional.of(DiscrepancyException.findDiscrepancy(e).orElseThrow(() -> e));
+        } finally {
+            executor.shutdownNow();
+        }
+    }
+
+    /** Audits with {@link AuditOptions#DEFAULTS}. */
     public Optional<String> auditTable(String name) {
+        return auditTable(name, AuditOptions.DEFAULTS);
+    }
+
+    private void auditBothTables(String name, AuditOptions options, Executor executor) {
         TableClient deadLetterClient = new TableClient(catalog, storage, DeadLetterTable.getTableName(name));
         // First, because it follows the main table and so must not be the newer of the two.
         TableView deadLetters = deadLetterClient.loadTable();
@@ -50,27 +73,49 @@ public final class TableAuditor {
             throw new IllegalArgumentException("Cannot audit table " + name + ": it does not exist");
         }
         checkArgument(!table.getJobNames().isEmpty(), "Cannot audit table %s: it has no watermark of any job", name);
-        ExecutorService executor = ThreadPools.createElasticPool("audit", THREAD_COUNT);
+        auditMetadataFile(table);
+        if (table.getMetadata().propertyAsBoolean(TableProperties.UPSERT_ENABLED, false)) {
+            throw new DiscrepancyException(
+                    "table %s has %s=true, and its jobs only append, so it can hold a key several times"
+                            .formatted(name, TableProperties.UPSERT_ENABLED));
+        }
+        SnapshotAuditor snapshots = new SnapshotAuditor(table, storage);
+        table.getJobNames().forEach(job -> auditJob(table, job, snapshots, executor));
+        auditFiles(client, table, options, executor);
+        DeadLetterAuditor.auditDeadLetters(table, deadLetters, deadLetterClient, options.publicationTimeout());
+        if (deadLetterClient.loadTable() instanceof LoadedTable loaded
+                && !loaded.getWatermarks().isEmpty()) {
+            auditMetadataFile(loaded);
+            auditFiles(deadLetterClient, loaded, options, executor);
+        }
+    }
+
+    /** A catalog can serve a table from memory after its file is gone, until the catalog restarts. */
+    private void auditMetadataFile(LoadedTable table) {
+        String location = table.getMetadata().metadataFileLocation();
+        if (location == null
+                || !location.endsWith(".metadata.json")
+                || !location.startsWith(table.getLocations().metadata())) {
+            return;
+        }
+        if (storage.getObjectSize(location).isEmpty()) {
+            throw new DiscrepancyException("the current metadata file " + location + " is missing");
+        }
+        byte[] content = storage.getObject(location);
         try {
-            SnapshotAuditor snapshots = new SnapshotAuditor(table, storage);
-            table.getJobNames().forEach(job -> auditJob(table, job, snapshots, executor));
-            auditFiles(client, table, executor);
-            table.getWatermarks().forEach((job, watermark) -> auditDeadLetters(job, watermark, deadLetters));
-            if (deadLetters instanceof LoadedTable loaded
-                    && !loaded.getWatermarks().isEmpty()) {
-                auditFiles(deadLetterClient, loaded, executor);
-            }
-            return Optional.empty();
+            TableMetadataParser.read(new InMemoryInputFile(location, content));
         } catch (RuntimeException e) {
-            Throwable cause = Futures.unwrapError(e);
-            if (cause instanceof DiscrepancyException
-                    || cause instanceof InvalidJobException
-                    || cause instanceof NotFoundException) {
-                return Optional.of(String.valueOf(cause.getMessage()));
-            }
-            throw e;
-        } finally {
-            executor.shutdownNow();
+            throw new DiscrepancyException(
+                    "the current metadata file " + location + " is damaged: " + Throwables.getRootCause(e));
+        }
+    }
+
+    private static void auditSourceTime(LoadedTable table, String job, @Nullable String sourceTime) {
+        Instant updatedAt = Instant.ofEpochMilli(table.getMetadata().lastUpdatedMillis());
+        if (sourceTime != null && Instant.parse(sourceTime).isAfter(updatedAt.plus(MAX_SOURCE_TIME_LEAD))) {
+            throw new DiscrepancyException(
+                    "job %s: its source time %s is after the table's last commit at %s, so incomplete periods count as complete"
+                            .formatted(job, sourceTime, updatedAt));
         }
     }
 
@@ -85,6 +130,7 @@ public final class TableAuditor {
             output.accept("job " + job + ": no epoch");
             return;
         }
+        auditSourceTime(table, job, watermark.sourceTime());
         Map<Long, Snapshot> epochSnapshots = snapshots.findEpochSnapshots(job, watermark);
         LedgerAuditor.Result ledger =
                 new LedgerAuditor(storage, job, watermark, epochSnapshots.keySet()).auditLedger(executor);
@@ -100,32 +146,18 @@ public final class TableAuditor {
                                 watermark.deadLetterCount()));
     }
 
-    private void auditFiles(TableClient client, LoadedTable table, Executor executor) {
-        LiveFileAuditor.Result files =
-                LiveFileAuditor.auditFiles(table, client.readManifests(table), storage, executor);
+    private void auditFiles(TableClient client, LoadedTable table, AuditOptions options, Executor executor) {
+        LiveFileAuditor auditor = new LiveFileAuditor(table, storage, executor);
+        LiveFileAuditor.Result files = auditor.auditHead();
+        long unexplainedCount =
+                RemovedRowAuditor.auditRemovedRows(table, -files.externalRowCount(), options.deletedRowCount());
+        auditor.auditRetainedSnapshots(client);
         output.accept("table %s: %d rows in %d data files, which all exist; other clients account for %+d rows"
                 .formatted(table.getName(), files.rowCount(), files.fileCount(), files.externalRowCount()));
-    }
-
-    private void auditDeadLetters(String job, JobWatermark committed, TableView deadLetters) {
-        JobWatermark published =
-                deadLetters instanceof LoadedTable table ? table.getWatermarks().get(job) : null;
-        long coveredCount = 0;
-        if (published != null && published.jobUuid().equals(committed.jobUuid())) {
-            coveredCount = published.deadLetterCount();
-            if (published.rowCount() != coveredCount || coveredCount > committed.deadLetterCount()) {
-                throw new DiscrepancyException(
-                        "job %s: the dead-letter table received %d rows up to epoch %d, expected %d"
-                                .formatted(
-                                        job,
-                                        published.rowCount(),
-                                        published.epoch(),
-                                        Math.min(coveredCount, committed.deadLetterCount())));
-            }
-        }
-        if (coveredCount < committed.deadLetterCount()) {
-            output.accept("job %s: %d dead letters are committed and not yet in the dead-letter table"
-                    .formatted(job, committed.deadLetterCount() - coveredCount));
+        if (unexplainedCount > 0 && options.deletedRowCount().isEmpty()) {
+            output.accept(
+                    "table %s: NOT VERIFIED: %d saved rows were removed by snapshots that another client expired, or by an accepted rollback; pass --deleted-rows to check that number"
+                            .formatted(table.getName(), unexplainedCount));
         }
     }
 }

@@ -16,6 +16,7 @@ import io.epochsink.table.metadata.Summaries;
 import io.epochsink.table.metadata.TableLocations;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -125,10 +126,18 @@ public final class LoadedTable implements TableView {
         return new TreeSet<>(Sets.union(watermarks.keySet(), watermarkErrors.keySet()));
     }
 
-    /** Loads overlap, so an earlier state of a table can arrive after a later one. */
-    public boolean isOlderThan(LoadedTable other) {
-        return metadata.uuid().equals(other.metadata.uuid())
-                && metadata.lastSequenceNumber() < other.metadata.lastSequenceNumber();
+    @Override
+    public boolean isOlderThan(TableView view) {
+        if (!(view instanceof LoadedTable other) || !metadata.uuid().equals(other.metadata.uuid())) {
+            return false;
+        }
+        // Update times come from several clocks, so only the metadata log orders versions with the same snapshots.
+        String location = metadata.metadataFileLocation();
+        return metadata.lastSequenceNumber() == other.metadata.lastSequenceNumber()
+                ? !Objects.equals(location, other.metadata.metadataFileLocation())
+                        && other.metadata.previousFiles().stream()
+                                .anyMatch(entry -> entry.file().equals(location))
+                : metadata.lastSequenceNumber() < other.metadata.lastSequenceNumber();
     }
 
     /** Returns whether {@code main} descends from epochsink's snapshot with this sequence number. */

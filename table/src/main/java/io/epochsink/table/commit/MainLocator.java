@@ -24,7 +24,7 @@ final class MainLocator {
         this.manifestLists = manifestLists;
     }
 
-    /** Returns the snapshot's sequence number, or 0. Reads files only if another client has expired the ancestry. */
+    /** Returns the snapshot's sequence number, or 0. Reads files only if the metadata lacks a part of the ancestry. */
     long locateMain(TableMetadata metadata, Lineage lineage) {
         Snapshot snapshot = metadata.currentSnapshot();
         if (lineage.equals(Lineage.EMPTY)) {
@@ -39,20 +39,16 @@ final class MainLocator {
             if (restored.isPresent()) {
                 return restored.getAsLong();
             }
-            Long parentId = snapshot.parentId();
-            if (parentId == null) {
-                return 0;
-            }
+            // Nessie returns only the current snapshot, and omits its parent's id.
+            long parentId = snapshot.parentId() != null
+                    ? snapshot.parentId()
+                    : manifestLists.readParentId(snapshot).orElse(-1L);
             if (parentId == lineage.snapshotId()) {
                 return lineage.sequenceNumber();
             }
-            // A snapshot of a branch does not descend from the earlier snapshots of main, so its own number is only a
-            // limit.
             Snapshot parent = metadata.snapshot(parentId);
-            if (parent == null) {
-                return snapshot.sequenceNumber() < lineage.sequenceNumber()
-                        ? snapshot.sequenceNumber()
-                        : locateMainByFiles(metadata, lineage);
+            if (parent == null || parent.sequenceNumber() >= snapshot.sequenceNumber()) {
+                return locateByFiles(snapshot, metadata, lineage);
             }
             snapshot = parent;
         }
@@ -60,26 +56,33 @@ final class MainLocator {
     }
 
     /**
-     * Live files keep the data sequence number of the snapshot that added them. A compacted file has that of the
-     * snapshot which its compaction read, and so also proves that the snapshot is an ancestor.
+     * Locates {@code oldest}, the oldest known ancestor of {@code main}. Its own sequence number proves nothing, because
+     * it may have been committed to a branch. But live files keep the data sequence number of the snapshot that added
+     * them, and a compacted file has that of the snapshot which its compaction read.
      */
-    private long locateMainByFiles(TableMetadata metadata, Lineage lineage) {
+    private long locateByFiles(Snapshot oldest, TableMetadata metadata, Lineage lineage) {
         String ownDirectory = TableLocations.readFrom(metadata).getOwnDataDirectory();
-        List<ManifestInfo> manifests = manifestLists.readList(metadata.currentSnapshot()).stream()
+        List<ManifestInfo> manifests = manifestLists.readList(oldest).stream()
                 .filter(manifest -> !manifest.getHoldsDeleteFiles())
                 .sorted(Comparator.comparingLong(ManifestInfo::getSequenceNumber)
                         .reversed())
                 .toList();
+        boolean hasAllRows = Manifests.sumDataManifests(manifests, Manifests::countLiveRows) >= lineage.rowCount();
         AtomicLong highest = new AtomicLong();
         for (ManifestInfo manifest : manifests) {
             if (highest.get() >= Math.min(manifest.getSequenceNumber(), lineage.dataSequenceNumber())) {
                 break;
             }
             Manifests.forEachDataFile(manifest, io, metadata.specsById(), file -> {
-                boolean isCompacted =
-                        file.fileSequenceNumber() != null && file.fileSequenceNumber() > file.dataSequenceNumber();
-                if (isCompacted || file.location().startsWith(ownDirectory)) {
-                    highest.accumulateAndGet(file.dataSequenceNumber(), Math::max);
+                long number = file.dataSequenceNumber();
+                // With a higher number, another client has added the file again, as a cherry-pick does.
+                boolean isOwnFile = file.location().startsWith(ownDirectory)
+                        && number <= Math.min(lineage.sequenceNumber(), oldest.sequenceNumber() - 1);
+                boolean isCompacted = file.fileSequenceNumber() != null && file.fileSequenceNumber() > number;
+                // Any other snapshot that a compaction read may have been on a branch.
+                boolean isOwnNumber = number == lineage.sequenceNumber() || number == lineage.dataSequenceNumber();
+                if (isOwnFile || (isCompacted && (isOwnNumber || hasAllRows))) {
+                    highest.accumulateAndGet(number, Math::max);
                 }
             });
         }

@@ -8,6 +8,7 @@ import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.table.ledger.Ledger;
+import io.epochsink.table.metadata.DamagedFileException;
 import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.v1.LedgerEntry;
 import io.epochsink.table.v1.ManifestInfo;
@@ -73,7 +74,7 @@ public final class StagedFileVerifier {
         try {
             Manifests.forEachDataFile(
                     manifest, new ObjectStorageFileIO(storage), specs, file -> locations.add(file.location()));
-        } catch (NotFoundException e) {
+        } catch (NotFoundException | DamagedFileException e) {
             return Optional.of(manifest.getLocation());
         }
         List<CompletableFuture<Optional<String>>> checks =

@@ -138,12 +138,16 @@ public final class Ledger {
     public long readFloor() {
         String location = directory + FLOOR_NAME;
         try {
-            return StoredMessages.parseMessage(
+            long firstEpoch = StoredMessages.parseMessage(
                             location,
                             ByteString.copyFrom(storage.getObject(location)),
                             LedgerFloor.parser(),
                             LedgerFloor::getFormatVersion)
                     .getFirstEpoch();
+            if (firstEpoch == 0) {
+                throw new InvalidJobException("Cannot parse " + location + ": first_epoch is missing");
+            }
+            return firstEpoch;
         } catch (NotFoundException e) {
             return 1;
         }

@@ -2,11 +2,11 @@ package io.epochsink.table.maintenance;
 
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
-import com.google.protobuf.ByteString;
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.StoredObject;
 import io.epochsink.table.commit.LoadedTable;
+import io.epochsink.table.metadata.MarkerFiles;
 import io.epochsink.table.metadata.StoredMessages;
 import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.v1.CollectionMarker;
@@ -17,7 +17,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.TreeSet;
-import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -64,7 +63,7 @@ public final class OrphanRemover {
                         < 0)) {
             return;
         }
-        storage.putObject(markerDirectory + UUID.randomUUID(), createMarker().toByteArray());
+        MarkerFiles.writeMarker(storage, markerDirectory, createMarker());
         List<StoredObject> markers = listMarkers();
         Instant now = markers.get(markers.size() - 1).modifiedAt();
         List<StoredObject> mature = markers.stream()
@@ -101,11 +100,7 @@ public final class OrphanRemover {
 
     private void sweepByMarker(StoredObject storedMarker) {
         String markerLocation = storedMarker.location();
-        CollectionMarker marker = StoredMessages.parseMessage(
-                markerLocation,
-                ByteString.copyFrom(storage.getObject(markerLocation)),
-                CollectionMarker.parser(),
-                CollectionMarker::getFormatVersion);
+        CollectionMarker marker = MarkerFiles.readMarker(storage, markerLocation);
         // A deposed committer's view can be older than the marker, which then covers all that the view lacks.
         ReferencedFiles referenced = ReferencedFiles.readSnapshots(
                 storage, table.getMetadata(), marker.getManifestListsList(), checkCancellation);

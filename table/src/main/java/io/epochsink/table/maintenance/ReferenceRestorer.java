@@ -179,7 +179,7 @@ final class ReferenceRestorer {
                                 name,
                                 target.reference(),
                                 snapshot,
-                                ManifestLists.readList(storage, snapshot.manifestListLocation()),
+                                ManifestLists.readList(storage, snapshot),
                                 current.updatedMillis()));
                 LOG.info(
                         "Table {}: {} was created while its snapshot {} was being expired, and is restored",

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.FileIO;
@@ -49,16 +50,16 @@ final class ReferencedFiles {
         Set<String> currentLists = new HashSet<>(getManifestLists(current));
         Set<String> allLists = Sets.union(currentLists, new HashSet<>(formerManifestLists));
         Map<String, ManifestInfo> manifests = new HashMap<>();
-        Set<String> currentManifests = new HashSet<>();
-        for (String list : allLists) {
+        for (Snapshot snapshot : current.snapshots()) {
+            ManifestLists.readList(storage, snapshot)
+                    .forEach(manifest -> manifests.put(manifest.getLocation(), manifest));
+        }
+        Set<String> currentManifests = Set.copyOf(manifests.keySet());
+        for (String list : Sets.difference(allLists, currentLists)) {
             readFile(
-                    currentLists.contains(list),
-                    () -> ManifestLists.readList(storage, list).forEach(manifest -> {
-                        manifests.put(manifest.getLocation(), manifest);
-                        if (currentLists.contains(list)) {
-                            currentManifests.add(manifest.getLocation());
-                        }
-                    }));
+                    false,
+                    () -> ManifestLists.readList(storage, list)
+                            .forEach(manifest -> manifests.putIfAbsent(manifest.getLocation(), manifest)));
         }
         ReferencedFiles result = new ReferencedFiles(allLists.size()
                 + manifests.size()

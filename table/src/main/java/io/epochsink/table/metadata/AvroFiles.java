@@ -4,16 +4,22 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.apache.avro.file.CodecFactory;
+import org.apache.avro.file.DataFileConstants;
+import org.apache.avro.file.DataFileReader;
 import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.file.SeekableByteArrayInput;
+import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.io.BinaryEncoder;
 import org.apache.avro.io.Encoder;
 import org.apache.avro.io.EncoderFactory;
 
-/** Writes Avro files whose records are encoded field by field, with no intermediate objects. */
+/** Verifies Avro files, and writes ones whose records are encoded field by field, with no intermediate objects. */
 final class AvroFiles {
     static final int NULL_BRANCH = 0;
     static final int VALUE_BRANCH = 1;
@@ -56,5 +62,28 @@ final class AvroFiles {
     static boolean writePresence(boolean present, Encoder out) throws IOException {
         out.writeIndex(present ? VALUE_BRANCH : NULL_BRANCH);
         return present;
+    }
+
+    /**
+     * Throws {@link DamagedFileException} unless {@code content} ends where a block ends. Avro's reader silently omits an
+     * incomplete last block. Only a record count can reveal that whole blocks are missing.
+     */
+    static void checkLastBlock(String location, byte[] content) {
+        int headerEnd = readHeader(location, content, reader -> Math.toIntExact(reader.previousSync()));
+        int syncBytes = DataFileConstants.SYNC_SIZE;
+        if (!Arrays.equals(
+                content, headerEnd - syncBytes, headerEnd, content, content.length - syncBytes, content.length)) {
+            throw new DamagedFileException(
+                    location, "its %d bytes do not end with the Avro sync marker".formatted(content.length));
+        }
+    }
+
+    static <T> T readHeader(String location, byte[] content, Function<DataFileReader<?>, T> extractor) {
+        try (DataFileReader<?> reader =
+                new DataFileReader<>(new SeekableByteArrayInput(content), new GenericDatumReader<>())) {
+            return extractor.apply(reader);
+        } catch (IOException | RuntimeException e) {
+            throw new DamagedFileException(location, e);
+        }
     }
 }

@@ -6,14 +6,15 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.primitives.Longs;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.PartitionSummary;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.avro.file.CodecFactory;
 import org.apache.avro.io.Encoder;
 import org.apache.iceberg.FileFormat;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ManifestLists {
     private static final int CACHE_SIZE = 16;
+    private static final String PARENT_ID_KEY = "parent-snapshot-id";
     private static final org.apache.avro.Schema AVRO_SCHEMA = AvroSchemaUtil.convert(
             new Schema(
                     ManifestFile.PATH,
@@ -72,16 +74,35 @@ public final class ManifestLists {
         String location = requireNonNull(snapshot.manifestListLocation(), "The snapshot has no manifest list");
         List<ManifestInfo> manifests = cache.getIfPresent(location);
         if (manifests == null) {
-            manifests = readList(storage, location);
+            manifests = readList(storage, snapshot);
             cache.put(location, manifests);
         }
         return manifests;
     }
 
-    /** Reads a manifest list without a cache. */
+    /** Returns the id of the snapshot's parent from the header of its manifest list, where most writers repeat it. */
+    public Optional<Long> readParentId(Snapshot snapshot) {
+        String location = snapshot.manifestListLocation();
+        return AvroFiles.readHeader(
+                location,
+                storage.getObject(location),
+                header ->
+                        Optional.ofNullable(header.getMetaString(PARENT_ID_KEY)).map(Longs::tryParse));
+    }
+
+    /** Reads without a cache. Throws {@link DamagedFileException} if the list has less than the snapshot's totals. */
+    public static List<ManifestInfo> readList(ObjectStorage storage, Snapshot snapshot) {
+        List<ManifestInfo> manifests = readList(storage, snapshot.manifestListLocation());
+        SnapshotTotals.checkManifestList(snapshot, manifests);
+        return manifests;
+    }
+
+    /** Reads the list of an expired snapshot, whose totals are unknown. Throws {@link DamagedFileException} if it is malformed. */
     public static List<ManifestInfo> readList(ObjectStorage storage, String location) {
+        byte[] content = storage.getObject(location);
+        AvroFiles.checkLastBlock(location, content);
         try (CloseableIterable<ManifestFile> manifests = InternalData.read(
-                        FileFormat.AVRO, new InMemoryInputFile(location, storage.getObject(location)))
+                        FileFormat.AVRO, new InMemoryInputFile(location, content))
                 .setRootType(GenericManifestFile.class)
                 .setCustomType(ManifestFile.PARTITION_SUMMARIES_ELEMENT_ID, GenericPartitionFieldSummary.class)
                 .project(ManifestFile.schema())
@@ -89,17 +110,20 @@ public final class ManifestLists {
             List<ManifestInfo> result = new ArrayList<>();
             manifests.forEach(manifest -> result.add(Manifests.toInfo(manifest)));
             return List.copyOf(result);
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot read manifest list " + location, e);
+        } catch (IOException | RuntimeException e) {
+            throw new DamagedFileException(location, e);
         }
     }
 
     /** Returns the content of the snapshot's manifest list, which the caller stores. */
     public byte[] encodeList(Snapshot snapshot, List<ManifestInfo> manifests) {
         Map<String, String> metadata = Map.of(
-                "snapshot-id", Long.toString(snapshot.snapshotId()),
-                "parent-snapshot-id", String.valueOf(snapshot.parentId()),
-                "sequence-number", Long.toString(snapshot.sequenceNumber()));
+                "snapshot-id",
+                Long.toString(snapshot.snapshotId()),
+                PARENT_ID_KEY,
+                String.valueOf(snapshot.parentId()),
+                "sequence-number",
+                Long.toString(snapshot.sequenceNumber()));
         cache.put(snapshot.manifestListLocation(), manifests);
         return AvroFiles.encodeFile(
                 AVRO_SCHEMA,

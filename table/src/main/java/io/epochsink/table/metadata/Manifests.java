@@ -3,8 +3,6 @@ package io.epochsink.table.metadata;
 import com.google.protobuf.ByteString;
 import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.PartitionSummary;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,7 +12,6 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
-import org.apache.iceberg.ManifestReader;
 import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.TableProperties;
@@ -40,19 +37,15 @@ public final class Manifests {
         return ManifestFiles.write(TABLE_FORMAT_VERSION, spec, output, null, WRITER_PROPERTIES);
     }
 
-    /** Calls {@code action} with each live data file of a manifest, without its column statistics. */
+    /** Calls {@code action} with each live data file of a manifest, without its column statistics. See {@link VerifiedManifest}. */
     public static void forEachDataFile(
             ManifestInfo manifest, FileIO io, Map<Integer, PartitionSpec> specs, Consumer<DataFile> action) {
-        try (ManifestReader<DataFile> files = ManifestFiles.read(toManifestFile(manifest), io, specs)
-                .select(List.of(
-                        DataFile.FILE_PATH.name(),
-                        DataFile.PARTITION_NAME,
-                        DataFile.RECORD_COUNT.name(),
-                        DataFile.FILE_SIZE.name()))) {
-            files.forEach(action);
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot read manifest " + manifest.getLocation(), e);
-        }
+        List<String> columns = List.of(
+                DataFile.FILE_PATH.name(),
+                DataFile.PARTITION_NAME,
+                DataFile.RECORD_COUNT.name(),
+                DataFile.FILE_SIZE.name());
+        VerifiedManifest.download(manifest, io).readDataFiles(specs, columns).forEach(action);
     }
 
     public static long countLiveFiles(ManifestInfo manifest) {

@@ -1,5 +1,7 @@
 package io.epochsink.table.metadata;
 
+import com.google.common.primitives.Longs;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.apache.iceberg.Snapshot;
 
@@ -30,5 +32,12 @@ public final class Summaries {
     public static OptionalLong findEpoch(Snapshot snapshot, String job) {
         String epoch = isOwnSnapshot(snapshot) ? snapshot.summary().get(EPOCH_PREFIX + job) : null;
         return epoch == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(epoch));
+    }
+
+    /** Returns one of Iceberg's optional counters, or nothing if it is absent or malformed. */
+    public static Optional<Long> findCount(Snapshot snapshot, String key) {
+        return Optional.ofNullable(snapshot.summary())
+                .map(summary -> summary.get(key))
+                .map(Longs::tryParse);
     }
 }

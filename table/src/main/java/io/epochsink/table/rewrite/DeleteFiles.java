@@ -2,10 +2,8 @@ package io.epochsink.table.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochsink.table.metadata.Manifests;
+import io.epochsink.table.metadata.VerifiedManifest;
 import io.epochsink.table.v1.ManifestInfo;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -18,8 +16,6 @@ import java.util.TreeSet;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileContent;
-import org.apache.iceberg.ManifestFiles;
-import org.apache.iceberg.ManifestReader;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.io.FileIO;
@@ -47,12 +43,7 @@ public final class DeleteFiles {
             List<ManifestInfo> manifests, FileIO io, Map<Integer, PartitionSpec> specs) {
         DeleteFiles result = new DeleteFiles(specs);
         for (ManifestInfo manifest : manifests) {
-            try (ManifestReader<DeleteFile> files =
-                    ManifestFiles.readDeleteManifest(Manifests.toManifestFile(manifest), io, specs)) {
-                files.forEach(result::addFile);
-            } catch (IOException e) {
-                throw new UncheckedIOException("Cannot read manifest " + manifest.getLocation(), e);
-            }
+            VerifiedManifest.download(manifest, io).readDeleteFiles(specs).forEach(result::addFile);
         }
         return result;
     }

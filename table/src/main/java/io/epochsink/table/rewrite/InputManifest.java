@@ -1,7 +1,6 @@
 package io.epochsink.table.rewrite;
 
-import com.google.common.collect.ImmutableList;
-import io.epochsink.table.metadata.Manifests;
+import io.epochsink.table.metadata.VerifiedManifest;
 import io.epochsink.table.v1.ManifestInfo;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,8 +12,6 @@ import org.apache.avro.file.DataFileStream;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.ManifestFiles;
-import org.apache.iceberg.ManifestReader;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
@@ -27,18 +24,14 @@ final class InputManifest {
             .endRecord();
 
     private final ManifestInfo info;
-    private final FileIO io;
+    private final VerifiedManifest content;
     private final List<DataFile> files;
     private @Nullable List<Long> snapshotIds;
 
     InputManifest(ManifestInfo info, FileIO io, Map<Integer, PartitionSpec> specs) {
         this.info = info;
-        this.io = io;
-        try (ManifestReader<DataFile> reader = ManifestFiles.read(Manifests.toManifestFile(info), io, specs)) {
-            files = ImmutableList.copyOf(reader);
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot read manifest " + info.getLocation(), e);
-        }
+        content = VerifiedManifest.download(info, io);
+        files = content.readDataFiles(specs, List.of("*"));
     }
 
     List<DataFile> getFiles() {
@@ -59,8 +52,7 @@ final class InputManifest {
     private List<Long> readSnapshotIds() {
         List<Long> ids = new ArrayList<>();
         try (DataFileStream<GenericRecord> entries = new DataFileStream<>(
-                io.newInputFile(info.getLocation()).newStream(),
-                new GenericDatumReader<GenericRecord>(null, SNAPSHOT_ID_PROJECTION))) {
+                content.openStream(), new GenericDatumReader<GenericRecord>(null, SNAPSHOT_ID_PROJECTION))) {
             entries.forEach(entry -> ids.add(entry.get(0) instanceof Long id ? id : info.getSnapshotId()));
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot read manifest " + info.getLocation(), e);

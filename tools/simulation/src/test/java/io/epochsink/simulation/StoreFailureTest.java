@@ -6,6 +6,8 @@ import io.epochsink.simulation.runtime.Network;
 import io.epochsink.simulation.store.StoreProfile;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Failures and changes of the store that users of comparable systems have reported, or that follow from the design. */
 class StoreFailureTest {
@@ -137,6 +139,22 @@ class StoreFailureTest {
             assertThat(scenario.getStatus().getPhase()).isEqualTo("failed");
             assertThat(scenario.getStatus().getBlockedBy())
                     .contains("rolled back", "epochs " + savedEpoch + " to " + savedEpoch);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 60})
+    void jobGoesOnWhileHalfOfTheLoadsComeFromALaggingReplica(int lagSeconds) {
+        cluster.runEachStep(10, (scenario, step) -> {
+            scenario.getTable().setReplicaLag(Duration.ofSeconds(lagSeconds));
+            for (CoordinatorMachine coordinator : scenario.world.coordinators) {
+                scenario.runSeconds(40);
+                coordinator.kill(true);
+                coordinator.startIfStopped();
+            }
+
+            assertThat(scenario.getJob().getFailure()).isEmpty();
+            assertThat(scenario.getSavedEpoch()).isGreaterThan(90);
         });
     }
 

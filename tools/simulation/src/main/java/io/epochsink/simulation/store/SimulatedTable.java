@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -39,6 +40,8 @@ public final class SimulatedTable {
     private final BiConsumer<String, Checkpoint> onEpochAdded;
     private final List<Runnable> heldCalls = new ArrayList<>();
     private final Multiset<String> callsByMachine = HashMultiset.create();
+    private final TreeMap<Long, TableState> versionsByNanos = new TreeMap<>();
+    private Duration replicaLag = Duration.ZERO;
     private StoreProfile profile;
     private TableState state;
     private double faultProbability;
@@ -63,7 +66,15 @@ public final class SimulatedTable {
 
     TableState load() {
         loadCount++;
-        return state;
+        versionsByNanos.put(scheduler.getNowNanos(), state);
+        Map.Entry<Long, TableState> replica =
+                versionsByNanos.floorEntry(scheduler.getNowNanos() - replicaLag.toNanos());
+        return replica != null && !replicaLag.isZero() && scheduler.drawChance(0.5) ? replica.getValue() : state;
+    }
+
+    /** Serves half of the loads from a replica that is {@code lag} behind. */
+    public void setReplicaLag(Duration lag) {
+        replicaLag = lag;
     }
 
     public long getCallCount() {

@@ -17,6 +17,11 @@ public record TableState(
     }
 
     @Override
+    public boolean isOlderThan(TableView other) {
+        return headSnapshotId < other.getHeadSnapshotId();
+    }
+
+    @Override
     public Optional<Watermark> findWatermark(String job) {
         return Optional.ofNullable(watermarks.get(job));
     }

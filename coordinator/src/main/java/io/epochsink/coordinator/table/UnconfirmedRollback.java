@@ -1,0 +1,53 @@
+package io.epochsink.coordinator.table;
+
+import java.time.Duration;
+
+/**
+ * Consecutive views that all lack a saved epoch of a job. A catalog may serve loads from a cache or a lagging replica,
+ * and only an operator can restart a stopped job, so one such view proves nothing. The job commits nothing meanwhile.
+ */
+final class UnconfirmedRollback {
+    /** If half of all loads are stale, this many in a row have a probability of 1e-12, whatever the lag is. */
+    private static final int MIN_LOAD_COUNT = 40;
+
+    private static final Duration LOAD_INTERVAL = Duration.ofMillis(100);
+    private static final Duration MIN_DURATION = Duration.ofSeconds(5);
+    /** The lag that is tolerated of a replica which serves every load. */
+    private static final Duration MAX_REPLICA_LAG = Duration.ofSeconds(20);
+
+    private final CommitContext context;
+    private final long startNanos;
+    private int loadCount;
+    private long confirmingLoadNumber;
+    private String reason = "";
+
+    UnconfirmedRollback(CommitContext context) {
+        this.context = context;
+        startNanos = context.loop.getNanoTime();
+    }
+
+    /** Records that the current view lacks the epoch too, and requests the next load if it is due. */
+    void recordView(Comparison.TableBehind comparison) {
+        reason = comparison.reason();
+        if (context.loader.requestPeriodicLoad(LOAD_INTERVAL)) {
+            loadCount++;
+            Duration minDuration = comparison.isEarlierVersion() ? MAX_REPLICA_LAG : MIN_DURATION;
+            if (confirmingLoadNumber == 0
+                    && loadCount >= MIN_LOAD_COUNT
+                    && context.loop.getElapsed(startNanos).compareTo(minDuration) >= 0) {
+                confirmingLoadNumber = context.loader.requestLoad();
+            }
+        }
+    }
+
+    boolean isConfirmed() {
+        return confirmingLoadNumber > 0 && context.loader.hasLoaded(confirmingLoadNumber);
+    }
+
+    /** Returns an empty string until a second load agrees, because a view is often older than the replicated state. */
+    String describeDelay() {
+        return loadCount < 2
+                ? ""
+                : reason + ". The job stops unless a later load shows that the catalog's reply was stale";
+    }
+}

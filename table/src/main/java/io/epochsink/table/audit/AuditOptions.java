@@ -1,0 +1,14 @@
+package io.epochsink.table.audit;
+
+import java.time.Duration;
+import java.util.OptionalLong;
+
+/**
+ * What an audit tolerates.
+ *
+ * @param deletedRowCount how many saved rows the operator knows to be deleted by snapshots that have expired
+ * @param publicationTimeout how long after the table's last commit its dead letters may still be unpublished
+ */
+public record AuditOptions(OptionalLong deletedRowCount, Duration publicationTimeout) {
+    public static final AuditOptions DEFAULTS = new AuditOptions(OptionalLong.empty(), Duration.ofSeconds(30));
+}

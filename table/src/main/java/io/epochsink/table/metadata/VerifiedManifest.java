@@ -1,0 +1,109 @@
+package io.epochsink.table.metadata;
+
+import com.google.common.collect.ImmutableList;
+import io.epochsink.table.v1.ManifestInfo;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.ManifestReader;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.OutputFile;
+
+/**
+ * The content of a manifest. Every method throws {@link DamagedFileException} unless its length, file count and row count
+ * are those of its entry in the manifest list. Iceberg's reader checks none of them.
+ */
+public final class VerifiedManifest {
+    private final ManifestInfo info;
+    private final byte[] content;
+
+    private VerifiedManifest(ManifestInfo info, byte[] content) {
+        this.info = info;
+        this.content = content;
+    }
+
+    /** Throws {@link org.apache.iceberg.exceptions.NotFoundException} if the manifest does not exist. */
+    public static VerifiedManifest download(ManifestInfo info, FileIO io) {
+        try (InputStream stream = io.newInputFile(info.getLocation()).newStream()) {
+            byte[] content = stream.readAllBytes();
+            if (content.length != info.getSizeBytes()) {
+                throw new DamagedFileException(
+                        info.getLocation(),
+                        "it has %d bytes, expected %d".formatted(content.length, info.getSizeBytes()));
+            }
+            return new VerifiedManifest(info, content);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot read manifest " + info.getLocation(), e);
+        }
+    }
+
+    /** Returns the live data files. {@code columns} includes {@code record_count}, or is {@code *} for all. */
+    public List<DataFile> readDataFiles(Map<Integer, PartitionSpec> specs, List<String> columns) {
+        return readFiles(io ->
+                ManifestFiles.read(Manifests.toManifestFile(info), io, specs).select(columns));
+    }
+
+    public List<DeleteFile> readDeleteFiles(Map<Integer, PartitionSpec> specs) {
+        return readFiles(io -> ManifestFiles.readDeleteManifest(Manifests.toManifestFile(info), io, specs));
+    }
+
+    public InputStream openStream() {
+        return new ByteArrayInputStream(content);
+    }
+
+    private <F extends ContentFile<F>> List<F> readFiles(Function<FileIO, ManifestReader<F>> openReader) {
+        List<F> files;
+        try (ManifestReader<F> reader =
+                openReader.apply(new SingleFileIO(new InMemoryInputFile(info.getLocation(), content)))) {
+            files = ImmutableList.copyOf(reader);
+        } catch (IOException | RuntimeException e) {
+            throw new DamagedFileException(info.getLocation(), e);
+        }
+        long rowCount = files.stream().mapToLong(ContentFile::recordCount).sum();
+        if (files.size() != Manifests.countLiveFiles(info) || rowCount != Manifests.countLiveRows(info)) {
+            throw new DamagedFileException(
+                    info.getLocation(),
+                    "it has %d live files with %d rows, expected %d with %d"
+                            .formatted(
+                                    files.size(),
+                                    rowCount,
+                                    Manifests.countLiveFiles(info),
+                                    Manifests.countLiveRows(info)));
+        }
+        return files;
+    }
+
+    /** Iceberg's manifest readers take only a FileIO, and its InMemoryFileIO keeps files in a static map. */
+    private record SingleFileIO(InputFile file) implements FileIO {
+        @Override
+        public InputFile newInputFile(String location) {
+            return file;
+        }
+
+        @Override
+        public OutputFile newOutputFile(String location) {
+            throw new UnsupportedOperationException("Cannot write " + location + " through a read-only FileIO");
+        }
+
+        @Override
+        public void deleteFile(String location) {
+            throw new UnsupportedOperationException("Cannot delete " + location + " through a read-only FileIO");
+        }
+
+        @Override
+        public Map<String, String> properties() {
+            return Map.of();
+        }
+    }
+}

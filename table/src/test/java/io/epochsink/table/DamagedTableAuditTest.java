@@ -1,0 +1,140 @@
+package io.epochsink.table;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.protocol.v1.BadRecordPolicy;
+import io.epochsink.table.audit.AuditOptions;
+import io.epochsink.table.audit.TableAuditor;
+import io.epochsink.table.catalog.CatalogClient;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.expressions.Expressions;
+import org.junit.jupiter.api.Test;
+
+/** The audit fails on each kind of damaged table that release 0.1.0 could leave. */
+class DamagedTableAuditTest extends SimulatedTableTest {
+    /** What a truncated manifest list or a replaced main left, once the snapshots around the loss had expired. */
+    @Test
+    void failsOnMissingRowsThatNoSnapshotRemoves() {
+        TestJob job = startJob();
+        committer.commitEpochs(job, 5);
+        long deletionId = deleteAllRows();
+        committer.commitEpoch(job);
+        assertThat(fixture.auditTable()).isEmpty();
+
+        fixture.loadTable()
+                .expireSnapshots()
+                .expireSnapshotId(deletionId)
+                .deleteWith(location -> {})
+                .commit();
+
+        assertThat(fixture.auditTable().orElseThrow()).contains("lacks 30 saved rows");
+        assertThat(auditWithDeletedRows(29)).isPresent();
+        assertThat(auditWithDeletedRows(30)).isEmpty();
+    }
+
+    @Test
+    void comparesMissingRowsOnlyWithAGivenCountAfterAnotherClientsExpiry() {
+        TestJob job = startJob();
+        committer.commitEpochs(job, 2);
+        deleteAllRows();
+        committer.commitEpoch(job);
+
+        fixture.loadTable().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+
+        assertThat(fixture.auditTable()).isEmpty();
+        assertThat(auditWithDeletedRows(11).orElseThrow()).contains("lacks 12 saved rows");
+    }
+
+    @Test
+    void failsOnATruncatedDataFile() {
+        TestJob job = startJob();
+        committer.commitEpoch(job);
+        String location = job.getLastStagedLocations().get(0);
+
+        fixture.storage.putObject(location, new byte[0]);
+
+        assertThat(fixture.auditTable().orElseThrow()).contains(location + " has 0 bytes");
+    }
+
+    @Test
+    void failsOnAMissingFileOfAnEarlierSnapshot() {
+        TestJob job = startJob();
+        committer.commitEpoch(job);
+        String location = job.getLastStagedLocations().get(0);
+        deleteAllRows();
+
+        fixture.storage.deleteObjects(List.of(location));
+
+        assertThat(fixture.auditTable().orElseThrow()).contains("retained snapshot", location + " is missing");
+    }
+
+    @Test
+    void failsOnATruncatedOrDeletedMetadataFile() {
+        committer.commitEpoch(startJob());
+        String location =
+                ((BaseTable) fixture.loadTable()).operations().current().metadataFileLocation();
+
+        fixture.storage.putObject(location, Arrays.copyOf(fixture.storage.getObject(location), 100));
+        assertThat(fixture.auditTable().orElseThrow()).contains(location + " is damaged");
+        fixture.storage.deleteObjects(List.of(location));
+        assertThat(fixture.auditTable().orElseThrow()).contains(location + " is missing");
+    }
+
+    @Test
+    void failsOnUnpublishedDeadLetters() {
+        TestJob job = fixture.startJob(
+                committer,
+                TestJob.createSpec("parcels").toBuilder()
+                        .setBadRecordPolicy(BadRecordPolicy.BAD_RECORD_POLICY_DEAD_LETTER)
+                        .build());
+        committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
+
+        assertThat(auditWithDeletedRows(0).orElseThrow()).contains("2 dead letters are committed and not in table");
+    }
+
+    @Test
+    void failsOnAnImplausibleSourceTime() {
+        committer.commitEpoch(startJob());
+        Table table = fixture.loadTable();
+        String key = "epochsink.watermark.parcels";
+
+        table.updateProperties()
+                .set(key, requireNonNull(table.properties().get(key)).replace("1970-01", "2146-01"))
+                .commit();
+
+        assertThat(fixture.auditTable().orElseThrow()).contains("job parcels: its source time 2146-01-01T00:00:01Z");
+    }
+
+    @Test
+    void failsOnAnUpsertTable() {
+        committer.commitEpoch(startJob());
+
+        fixture.loadTable()
+                .updateProperties()
+                .set("write.upsert.enabled", "true")
+                .commit();
+
+        assertThat(fixture.auditTable().orElseThrow()).contains("write.upsert.enabled=true");
+    }
+
+    /** Returns the id of the snapshot that deletes them. */
+    private long deleteAllRows() {
+        Table table = fixture.loadTable();
+        table.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+        return table.currentSnapshot().snapshotId();
+    }
+
+    private Optional<String> auditWithDeletedRows(long deletedRowCount) {
+        try (CatalogClient catalog = new CatalogClient(fixture.properties)) {
+            return new TableAuditor(catalog, fixture.storage, line -> {})
+                    .auditTable(TableFixture.TABLE, new AuditOptions(OptionalLong.of(deletedRowCount), Duration.ZERO));
+        }
+    }
+}

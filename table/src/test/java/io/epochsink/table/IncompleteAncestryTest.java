@@ -1,0 +1,132 @@
+package io.epochsink.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.epochsink.table.api.BuildResult;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.util.JsonUtil;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whether {@code main} holds a job's epochs, when the table's metadata does not show its whole ancestry. */
+class IncompleteAncestryTest extends SimulatedTableTest {
+    private static final String BRANCH = "correction";
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void replacementOfMainByABranchWithAnExpiredBaseIsARollback(boolean isCompacted, boolean isAppendExpired) {
+        TestJob job = startJob();
+        committer.commitEpochs(job, 3);
+        long baseSnapshotId = committer.loadTable().getHeadSnapshotId();
+        fixture.loadTable().manageSnapshots().createBranch(BRANCH).commit();
+        committer.commitEpochs(job, 8);
+        Table table = fixture.loadTable();
+        DataFile file = fixture.writeExternalFile(table, 1);
+        table.newFastAppend().appendFile(file).toBranch(BRANCH).commit();
+        Snapshot append = table.snapshot(BRANCH);
+        if (isCompacted) {
+            table.newRewrite()
+                    .validateFromSnapshot(append.snapshotId())
+                    .dataSequenceNumber(append.sequenceNumber())
+                    .deleteFile(file)
+                    .addFile(fixture.writeExternalFile(table, 1))
+                    .toBranch(BRANCH)
+                    .commit();
+        } else {
+            committer.commitFence();
+        }
+        expireSnapshot(baseSnapshotId);
+        if (isAppendExpired) {
+            expireSnapshot(append.snapshotId());
+        }
+
+        fixture.loadTable().manageSnapshots().replaceBranch("main", BRANCH).commit();
+
+        assertThat(fixture.readIds()).hasSize(19);
+        assertThat(committer.loadWatermark(job).isRolledBack()).isTrue();
+        assertThat(committer.buildResult(job.toBatch(job.prepareEpoch())))
+                .isInstanceOf(BuildResult.Uncommittable.class);
+        assertThat(fixture.auditTable().orElseThrow()).contains("rolled back", "to 11");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void externalAppendsInACatalogWithoutHistoryAreNoRollback(int appendCount) throws IOException {
+        TestJob job = startJob();
+        committer.commitEpochs(job, 2);
+        committer.commitBatch(job.toBatch(job.prepareEmptyEpoch()));
+        List<Long> externalIds = LongStream.range(0, appendCount).boxed().toList();
+        externalIds.forEach(fixture::appendExternalRow);
+
+        removeHistory();
+
+        assertThat(committer.loadWatermark(job).lastEpochOnMain()).isEqualTo(3);
+        committer.commitEpoch(job);
+        assertTableHolds(job, externalIds.toArray(Long[]::new));
+    }
+
+    @Test
+    void externalDeleteOfTheNewestFilesInACatalogWithoutHistoryIsNoRollback() throws IOException {
+        TestJob job = startJob();
+        committer.commitEpochs(job, 2);
+        fixture.loadTable()
+                .newDelete()
+                .deleteFromRowFilter(Expressions.alwaysTrue())
+                .commit();
+
+        removeHistory();
+
+        assertThat(committer.loadWatermark(job).lastEpochOnMain()).isEqualTo(2);
+    }
+
+    @Test
+    void rollbackInACatalogWithoutHistoryIsDetected() throws IOException {
+        TestJob job = startJob();
+        committer.commitEpoch(job);
+        long firstSnapshotId = committer.loadTable().getHeadSnapshotId();
+        committer.commitEpoch(job);
+        fixture.loadTable().manageSnapshots().rollbackTo(firstSnapshotId).commit();
+        fixture.appendExternalRow(1);
+
+        removeHistory();
+
+        assertThat(committer.loadWatermark(job).isRolledBack()).isTrue();
+    }
+
+    private void expireSnapshot(long snapshotId) {
+        fixture.loadTable()
+                .expireSnapshots()
+                .expireSnapshotId(snapshotId)
+                .deleteWith(location -> {})
+                .commit();
+    }
+
+    /** Leaves the metadata as Nessie returns it: only the current snapshot, without its parent's id. */
+    private void removeHistory() throws IOException {
+        TableOperations operations = ((BaseTable) fixture.loadTable()).operations();
+        TableMetadata base = operations.current();
+        ObjectNode head = (ObjectNode) JsonUtil.mapper().readTree(SnapshotParser.toJson(base.currentSnapshot()));
+        head.put("snapshot-id", 1)
+                .put("sequence-number", base.nextSequenceNumber())
+                .remove("parent-snapshot-id");
+        operations.commit(
+                base,
+                TableMetadata.buildFrom(base)
+                        .setBranchSnapshot(SnapshotParser.fromJson(head.toString()), "main")
+                        .removeSnapshots(base.snapshots())
+                        .build());
+    }
+}

@@ -37,7 +37,7 @@ final class RemovedRowAuditor {
         if (unexplainedCount > 0
                 && unexplainedCount > maxCount.orElseGet(() -> isHistoryCut(table) ? Long.MAX_VALUE : 0)) {
             throw new DiscrepancyException(
-                    ("table %s lacks %d saved rows that no retained snapshot removes. If they were deleted on purpose by snapshots that have expired, pass --deleted-rows %d")
+                    "table %s lacks %d saved rows that no retained snapshot removes. If they were deleted on purpose by snapshots that have expired, pass --deleted-rows %d"
                             .formatted(table.getName(), unexplainedCount, unexplainedCount));
         }
         return Math.max(0, unexplainedCount);

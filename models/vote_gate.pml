@@ -6,6 +6,7 @@
  * acknowledgement after its sender has lost it.
  *
  * Checked: a term has at most one leader, a leader has every committed entry, and committed logs do not diverge.
+ * Once every node has a floor and has probed again, some node can open its gate.
  *
  * Bounds: NODES voters (3 or 5) and MAX_TERM terms (at most 3). CANDIDATES and FAULTY are the bit sets of the nodes that
  * stand for election and that restart. MAX_LOSSES nodes each have their disk rolled back or wiped once. If
@@ -19,6 +20,7 @@
 #define IS_MAJORITY(set) (2 * COUNT(set) > NODES)
 #define LAST_TERM(entries) (HAS(entries, 3) -> 3 : (HAS(entries, 2) -> 2 : (HAS(entries, 1) -> 1 : 0)))
 #define UP_TO(entries, t) ((entries) & (BIT((t) + 1) - 1))
+#define MIN(a, b) ((a) < (b) -> (a) : (b))
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 
 mtype = { FOLLOWER, CANDIDATE, LEADER, PROBING, CATCHING_UP, OPEN };
@@ -37,6 +39,8 @@ byte replied_open[NODES];
 byte replied_leader_term[NODES];
 byte floor_term[NODES];
 byte floor_last_term[NODES];
+byte replied_term[NODES];
+byte replied_last_term[NODES];
 
 /* History. */
 byte committed[MAX_TERM + 1]; /* by the term of the leader that committed the log */
@@ -47,13 +51,13 @@ byte lost_disks;
 #define AGREE(t, u) (u > MAX_TERM || committed[t] == 0 || committed[u] == 0 || UP_TO(committed[u], t) == committed[t])
 #define HAS_FLOOR(n) (phase[n] == CATCHING_UP || phase[n] == OPEN)
 
+#define CAN_OPEN(n) (phase[n] == CATCHING_UP && LAST_TERM(entries[n]) >= floor_last_term[n])
+
 /* Each rule of the gate, and the flag that disables it. */
 #ifdef NO_GATE
 #define PHASE_AT_START OPEN
-#define FLOOR_AT_START(value) 0
 #else
 #define PHASE_AT_START PROBING
-#define FLOOR_AT_START(value) value
 #endif
 
 #ifdef NO_START_DELAY
@@ -73,7 +77,19 @@ byte lost_disks;
 #ifdef NO_LEADER_REPLY
 #define HAS_LEADER_REPLY(n) true
 #else
-#define HAS_LEADER_REPLY(n) (replied_leader_term[n] > 0 && replied_leader_term[n] == floor_term[n])
+#define HAS_LEADER_REPLY(n) (replied_leader_term[n] > 0 && replied_leader_term[n] == MAX(term[n], replied_term[n]))
+#endif
+
+#ifdef COUNT_SELF
+#define COUNTED_NODES(n) (INTACT_REPLIES(n) | BIT(n))
+#else
+#define COUNTED_NODES(n) INTACT_REPLIES(n)
+#endif
+
+#ifdef FIXED_FLOOR
+#define MAY_PROBE(n) (phase[n] == PROBING)
+#else
+#define MAY_PROBE(n) (phase[n] != OPEN)
 #endif
 
 #ifdef NO_TERM_FLOOR
@@ -110,6 +126,8 @@ inline become_follower(n, new_term) {
 inline forget_replies(n) {
     replied[n] = 0;
     replied_open[n] = 0;
+    replied_term[n] = 0;
+    replied_last_term[n] = 0;
     replied_leader_term[n] = 0
 }
 
@@ -136,12 +154,26 @@ inline probe(n, peer) {
     replied[n] = replied[n] | BIT(peer);
     replied_open[n] = replied_open[n] | (phase[peer] == OPEN -> BIT(peer) : 0);
     replied_leader_term[n] = MAX(replied_leader_term[n], (role[peer] == LEADER -> term[peer] : 0));
-    floor_term[n] = MAX(floor_term[n], term[peer]);
-    floor_last_term[n] = MAX(floor_last_term[n], LAST_TERM(entries[peer]));
+    replied_term[n] = MAX(replied_term[n], term[peer]);
+    replied_last_term[n] = MAX(replied_last_term[n], LAST_TERM(entries[peer]));
     if
-    :: (replied[n] | BIT(n)) == ALL_NODES || (IS_MAJORITY(INTACT_REPLIES(n)) && HAS_LEADER_REPLY(n)) ->
+    :: (replied[n] | BIT(n)) == ALL_NODES || (IS_MAJORITY(COUNTED_NODES(n)) && HAS_LEADER_REPLY(n)) ->
+        replied_last_term[n] = MAX(replied_last_term[n], LAST_TERM(entries[n]));
+        if
+        :: phase[n] == PROBING ->
+            floor_term[n] = MAX(term[n], replied_term[n]);
+            floor_last_term[n] = replied_last_term[n]
+        :: else -> floor_last_term[n] = MIN(floor_last_term[n], replied_last_term[n])
+        fi;
         phase[n] = CATCHING_UP;
         forget_replies(n)
+    :: else
+    fi
+}
+
+inline probe_both_peers(n) {
+    if
+    :: MAY_PROBE(n) -> forget_replies(n); probe(n, (n + 1) % 3); probe(n, (n + 2) % 3)
     :: else
     fi
 }
@@ -158,7 +190,7 @@ inline probe(n, peer) {
         p != self && role[p] == LEADER && term[p] >= term[self] && MAY_ACKNOWLEDGE(self, term[p]) -> \
         acknowledge(self, p) \
     } \
-    :: d_step { p != self && phase[self] == PROBING && IS_DELAY_OVER(self) && !HAS(replied[self], p) -> probe(self, p) }
+    :: d_step { p != self && MAY_PROBE(self) && !CAN_OPEN(self) && IS_DELAY_OVER(self) && !HAS(replied[self], p) -> probe(self, p) }
 
 active [NODES] proctype node() {
     do
@@ -207,12 +239,22 @@ active [NODES] proctype node() {
         fi;
         become_follower(self, term[self]);
         forget_replies(self);
-        floor_term[self] = FLOOR_AT_START(term[self]);
-        floor_last_term[self] = FLOOR_AT_START(LAST_TERM(entries[self]));
+        floor_term[self] = 0;
+        floor_last_term[self] = 0;
         phase[self] = PHASE_AT_START
     }
+#if NODES == 3
+    :: d_step { /* no node can stand for election, and no fault occurs while all probe again */
+        self == 0 && phase[0] == CATCHING_UP && phase[1] == CATCHING_UP && phase[2] == CATCHING_UP ->
+        probe_both_peers(0);
+        probe_both_peers(1);
+        probe_both_peers(2);
+        assert(CAN_OPEN(0) || CAN_OPEN(1) || CAN_OPEN(2))
+    }
+#endif
     :: d_step { /* open the gate; of the floor, only the ban on a vote in its term remains */
-        phase[self] == CATCHING_UP && LAST_TERM(entries[self]) >= floor_last_term[self] ->
+        CAN_OPEN(self) ->
+        forget_replies(self);
         phase[self] = OPEN;
         term[self] = MAX(term[self], floor_term[self]);
         has_voted[self] = has_voted[self] || !MAY_VOTE_IN(self, term[self]);

@@ -35,7 +35,7 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
         ConsoleAppender<ILoggingEvent> appender = new ConsoleAppender<>();
         appender.setContext(loggers);
         appender.setTarget("System.err");
-        appender.setEncoder(encoder);
+        appender.setEncoder(new RedactingEncoder(encoder));
         appender.start();
 
         Logger root = loggers.getLogger(Logger.ROOT_LOGGER_NAME);

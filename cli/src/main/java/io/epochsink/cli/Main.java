@@ -1,5 +1,7 @@
 package io.epochsink.cli;
 
+import io.epochsink.runtime.Secrets;
+import java.util.Map;
 import io.epochsink.monitoring.ErrorMessages;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -18,9 +20,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        // gRPC logs through java.util.logging.
-        SLF4JBridgeHandler.removeHandlersForRootLogger();
-        SLF4JBridgeHandler.install();
+        RedactingLogBridge.replaceRootHandlers();
         System.exit(runCommand(
                 List.of(arguments),
                 new PrintWriter(System.out, true, StandardCharsets.UTF_8),
@@ -28,6 +28,7 @@ public final class Main {
     }
 
     static int runCommand(List<String> arguments, PrintWriter out, PrintWriter err) {
+        registerSecrets(arguments);
         Optional<CommandEntry> entry = CommandEntry.ALL.stream()
                 .filter(candidate -> candidate.matches(arguments))
                 .findFirst();
@@ -46,6 +47,16 @@ public final class Main {
         return command.execute(arguments
                 .subList(entry.get().getWords().size(), arguments.size())
                 .toArray(String[]::new));
+    }
+
+    /** A usage error quotes arguments, so the secrets of {@code KEY=VALUE} arguments are registered before parsing. */
+    private static void registerSecrets(List<String> arguments) {
+        for (String argument : arguments) {
+            String[] property = argument.replaceFirst("^--[a-z-]+=", "").split("=", 2);
+            if (property.length == 2) {
+                Secrets.registerProperties(Map.of(property[0], property[1]));
+            }
+        }
     }
 
     private static Class<?> loadClass(CommandEntry entry) {
@@ -89,7 +100,7 @@ public final class Main {
 
     private static int reportUsageError(ParameterException error) {
         String name = error.getCommandLine().getCommandSpec().qualifiedName();
-        error.getCommandLine().getErr().printf("%s: %s (see '%s --help')%n", name, error.getMessage(), name);
+        error.getCommandLine().getErr().printf("%s: %s (see '%s --help')%n", name, Secrets.redactText(String.valueOf(error.getMessage())), name);
         return ExitCode.USAGE;
     }
 

@@ -63,6 +63,12 @@ class MainTest {
     }
 
     @Test
+    void usageErrorHoldsNoSecret() {
+        assertThat(runCommand("job", "validate", "a.yaml", "--catalog", "s3.secret-access-key=hunter33")).isEqualTo(2);
+        assertThat(err.toString()).contains("s3.secret-access-key=***");
+    }
+
+    @Test
     void listsTheCommandsAfterAnUnknownOne() {
         assertThat(runCommand("cluster", "start")).isEqualTo(2);
         assertThat(err.toString()).contains("unknown command 'cluster start'", "cluster up");

@@ -1,27 +1,26 @@
 package io.epochsink.monitoring;
 
+import io.epochsink.runtime.Futures;
+import io.epochsink.runtime.Secrets;
 import com.google.common.base.Throwables;
 import java.nio.file.FileSystemException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 
-/** Exceptions as one line for an operator. */
+/** Exceptions as one line for an operator, without secrets. */
 public final class ErrorMessages {
     private ErrorMessages() {}
 
     /** Returns the error's message, followed by that of its root cause if that adds anything. */
-    public static String describeError(Throwable error) {
-        Throwable cause = error.getCause();
-        if (cause != null && (error instanceof ExecutionException || error instanceof CompletionException)) {
-            return describeError(cause);
-        }
+    public static String describeError(Throwable failure) {
+        Throwable error = Futures.unwrapError(failure);
         String message = getMessage(error);
         String rootMessage = getMessage(Throwables.getRootCause(error));
         // An IllegalArgumentException is written for the user, and is complete.
         if (!(error instanceof IllegalArgumentException) && !message.contains(rootMessage)) {
             message += ": " + rootMessage;
         }
-        return message.strip().replaceAll("\\s*\\R\\s*", " ");
+        return Secrets.redactText(message).strip().replaceAll("\\s*\\R\\s*", " ");
     }
 
     private static String getMessage(Throwable error) {

@@ -34,9 +34,10 @@ public final class Futures {
                 .thenApply(done -> futures.stream().map(CompletableFuture::join).toList());
     }
 
-    /** Returns the exception that a stage has thrown, without the wrapper that dependent stages add. */
+    /** Returns the exception that a stage has thrown, without the wrappers of dependent stages and {@code get}. */
     public static Throwable unwrapError(Throwable error) {
         Throwable cause = error.getCause();
-        return error instanceof CompletionException && cause != null ? cause : error;
+        boolean isWrapper = error instanceof CompletionException || error instanceof ExecutionException;
+        return isWrapper && cause != null ? unwrapError(cause) : error;
     }
 }

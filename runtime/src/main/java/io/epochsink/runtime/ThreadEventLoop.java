@@ -1,5 +1,6 @@
 package io.epochsink.runtime;
 
+import java.util.function.Consumer;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -13,8 +14,16 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ThreadEventLoop.class);
 
     private final ScheduledThreadPoolExecutor executor;
+    private final Consumer<Throwable> onFailure;
 
+    /** Creates a loop that logs an exception of a task and continues, which suits only tasks that share no state. */
     public ThreadEventLoop(String threadName) {
+        this(threadName, error -> {});
+    }
+
+    /** {@code onFailure} runs on the loop after a task has thrown, and must end the state machines on the loop. */
+    public ThreadEventLoop(String threadName, Consumer<Throwable> onFailure) {
+        this.onFailure = onFailure;
         executor = new ScheduledThreadPoolExecutor(
                 1,
                 task -> {
@@ -52,12 +61,13 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
         executor.shutdownNow();
     }
 
-    private static void runTask(Runnable task) {
+    private void runTask(Runnable task) {
         try {
             task.run();
         } catch (RuntimeException | Error error) {
             // The executor would otherwise keep the exception in a future that nothing reads.
             LOG.error("Event loop task failed", error);
+            onFailure.accept(error);
         }
     }
 }

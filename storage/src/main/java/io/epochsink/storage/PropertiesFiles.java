@@ -1,5 +1,6 @@
 package io.epochsink.storage;
 
+import io.epochsink.runtime.Secrets;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.charset.CharacterCodingException;
@@ -37,6 +38,7 @@ public final class PropertiesFiles {
         Map<String, String> properties = new TreeMap<>();
         parsed.forEach(
                 (key, value) -> properties.put(key.toString(), value.toString().strip()));
+        Secrets.registerProperties(properties);
         return properties;
     }
 }

@@ -1,5 +1,8 @@
 package io.epochsink.coordinator.node;
 
+import io.epochsink.coordinator.state.FormatVersions;
+import io.epochsink.coordinator.job.JobStatusReader;
+import static com.google.common.base.Preconditions.checkState;
 import io.epochsink.coordinator.job.JobCoordinator;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.Jobs;
@@ -33,8 +36,8 @@ public final class CoordinatorNode {
     private final Alarm heartbeatAlarm;
     private final StoreProbe storeProbe;
     private final Set<NodeStream> streams = new LinkedHashSet<>();
-    private final SortedMap<String, JobCoordinator> coordinators = new TreeMap<>();
-    private final SortedMap<String, TableCommitter> committers = new TreeMap<>();
+    private final SortedMap<String, TermSupervisor<JobCoordinator>> coordinators = new TreeMap<>();
+    private final SortedMap<String, TermSupervisor<TableCommitter>> committers = new TreeMap<>();
     private Routing routing = new Routing(ClusterTransitions.INITIAL_STATE);
     private boolean inContact = true;
     private boolean closed;
@@ -53,6 +56,9 @@ public final class CoordinatorNode {
         if (closed) {
             return;
         }
+        checkState(
+                state.getLastTerm() >= routing.state().getLastTerm(),
+                "Node %s received a state with last_term %s after one with %s", nodeId, state.getLastTerm(), routing.state().getLastTerm());
         SortedMap<String, List<JobState>> jobsByTable = Jobs.groupByTable(state);
         for (String job : List.copyOf(coordinators.keySet())) {
             if (!state.containsJobs(job)) {
@@ -65,8 +71,8 @@ public final class CoordinatorNode {
             }
         }
         jobsByTable.forEach((table, jobs) -> {
-            updateCommitter(table, state.getTablesOrDefault(table, Ownership.getDefaultInstance()), jobs);
-            jobs.forEach(job -> updateCoordinator(state.getClusterUuid(), job, jobs.size() > 1));
+            updateCommitter(state, table, state.getTablesOrDefault(table, Ownership.getDefaultInstance()), jobs);
+            jobs.forEach(job -> updateCoordinator(state, job, jobs.size() > 1));
         });
         storeProbe.onClusterState(state);
         environment.observer().onClusterState(state);
@@ -97,19 +103,25 @@ public final class CoordinatorNode {
 
     /** Returns the job's status, or empty if this node does not own the job. */
     public Optional<JobStatus> getJobStatus(String job) {
-        return Optional.ofNullable(coordinators.get(job))
-                .map(JobCoordinator::getStatus)
-                .map(status -> inContact
-                        ? status
-                        : status.toBuilder()
-                                .setBlockedBy("Node " + nodeId + " has no contact with a quorum of coordinators")
-                                .build());
+        return Optional.ofNullable(coordinators.get(job)).map(supervisor -> {
+            JobStatus.Builder status = supervisor
+                    .queryMachine(coordinator -> coordinator.getStatus().toBuilder())
+                    .orElseGet(() -> JobStatusReader.readReplicatedStatus(routing.state().getJobsOrThrow(job)));
+            return status.setBlockedBy(inContact
+                            ? supervisor.describeBlocker(status.getBlockedBy())
+                            : "Node " + nodeId + " has no contact with a quorum of coordinators")
+                    .build();
+        });
     }
 
     /** Returns the table's status, or empty if this node does not own its committer. */
     public Optional<TableStatus> getTableStatus(String table) {
         return Optional.ofNullable(committers.get(table))
-                .map(committer -> committer.getStatus().setOwner(nodeId).build());
+                .map(supervisor -> {
+            TableStatus.Builder status = supervisor.queryMachine(TableCommitter::getStatus)
+                    .orElseGet(() -> TableStatus.newBuilder().setTable(table).setTerm(supervisor.getTerm()));
+            return status.setOwner(nodeId).setBlockedBy(supervisor.describeBlocker(status.getBlockedBy())).build();
+        });
     }
 
     /** Stops every state machine and closes every stream. */
@@ -131,11 +143,9 @@ public final class CoordinatorNode {
     }
 
     void routeMessage(NodeStream stream, WriterMessage message) {
-        JobCoordinator coordinator = coordinators.get(message.getJob());
-        if (coordinator != null) {
-            coordinator.onMessage(stream, message);
-        } else {
-            stream.refuse(
+        TermSupervisor<JobCoordinator> supervisor = coordinators.get(message.getJob());
+        if (supervisor == null || !supervisor.runTask(coordinator -> coordinator.onMessage(stream, message))) {
+            stream.sendRefusal(
                     message,
                     RefusalCode.REFUSAL_CODE_NOT_OWNER,
                     "Node " + nodeId + " does not own job " + message.getJob());
@@ -144,43 +154,58 @@ public final class CoordinatorNode {
 
     void removeStream(NodeStream stream) {
         streams.remove(stream);
-        coordinators.values().forEach(coordinator -> coordinator.onStreamClosed(stream));
+        coordinators.values().forEach(supervisor -> supervisor.runTask(coordinator -> coordinator.onStreamClosed(stream)));
     }
 
-    private void updateCoordinator(String clusterUuid, JobState job, boolean tableShared) {
+    private void updateCoordinator(ClusterState state, JobState job, boolean tableShared) {
         String name = job.getSpec().getName();
-        JobCoordinator current = coordinators.get(name);
-        if (current != null && current.getTerm() != job.getOwner().getTerm()) {
+        if (!isOwner(job.getOwner())) {
             closeCoordinator(name);
+            return;
         }
-        if (isOwner(job.getOwner())) {
-            coordinators
-                    .computeIfAbsent(
-                            name, key -> new JobCoordinator(environment.createJobEnvironment(), clusterUuid, job))
-                    .onJobState(job, tableShared);
-        }
+        coordinators
+                .computeIfAbsent(
+                        name,
+                        key -> new TermSupervisor<>(
+                                "coordinator of job " + name, environment, JobCoordinator::close, () -> refuseWriters(name)))
+                .onGrant(new TermSupervisor.Grant<>(
+                        job.getOwner().getTerm(),
+                        FormatVersions.isLatest(state),
+                        loop -> new JobCoordinator(environment.createJobEnvironment(loop), state.getClusterUuid(), job),
+                        coordinator -> coordinator.onJobState(job, tableShared)));
     }
 
-    private void updateCommitter(String table, Ownership owner, List<JobState> jobs) {
-        TableCommitter current = committers.get(table);
-        if (current != null && current.getTerm() != owner.getTerm()) {
+    private void updateCommitter(ClusterState state, String table, Ownership owner, List<JobState> jobs) {
+        if (!isOwner(owner)) {
             closeCommitter(table);
+            return;
         }
-        if (isOwner(owner)) {
-            committers
-                    .computeIfAbsent(
-                            table,
-                            key -> new TableCommitter(environment.createCommitEnvironment(), table, owner.getTerm()))
-                    .onJobStates(jobs);
-        }
+        committers
+                .computeIfAbsent(
+                        table,
+                        key -> new TermSupervisor<>("committer of table " + table, environment, TableCommitter::close, () -> {}))
+                .onGrant(new TermSupervisor.Grant<>(
+                        owner.getTerm(),
+                        FormatVersions.isLatest(state),
+                        loop -> new TableCommitter(environment.createCommitEnvironment(loop), table, owner.getTerm()),
+                        committer -> committer.onJobStates(jobs)));
+    }
+
+    /** Makes every writer of {@code job} join again. */
+    private void refuseWriters(String job) {
+        WriterMessage subject = WriterMessage.newBuilder().setJob(job).build();
+        streams.stream()
+                .filter(stream -> stream.isWatching(job))
+                .forEach(stream -> stream.sendRefusal(
+                        subject, RefusalCode.REFUSAL_CODE_NOT_OWNER, "The job's coordinator has restarted"));
     }
 
     private void closeCoordinator(String job) {
-        Optional.ofNullable(coordinators.remove(job)).ifPresent(JobCoordinator::close);
+        Optional.ofNullable(coordinators.remove(job)).ifPresent(TermSupervisor::close);
     }
 
     private void closeCommitter(String table) {
-        Optional.ofNullable(committers.remove(table)).ifPresent(TableCommitter::close);
+        Optional.ofNullable(committers.remove(table)).ifPresent(TermSupervisor::close);
     }
 
     private boolean isOwner(Ownership owner) {

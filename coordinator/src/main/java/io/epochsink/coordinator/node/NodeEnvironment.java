@@ -9,11 +9,11 @@ import io.epochsink.table.api.Warehouse;
 /** Everything outside itself that a node uses. */
 public record NodeEnvironment(
         EventLoop loop, ReplicatedLog log, Warehouse warehouse, NodeSettings settings, NodeObserver observer) {
-    JobEnvironment createJobEnvironment() {
-        return new JobEnvironment(loop, log, warehouse, settings.job(), observer);
+    JobEnvironment createJobEnvironment(EventLoop jobLoop) {
+        return new JobEnvironment(jobLoop, log, warehouse, settings.job(), observer);
     }
 
-    CommitEnvironment createCommitEnvironment() {
-        return new CommitEnvironment(loop, log, warehouse, settings.commit(), observer);
+    CommitEnvironment createCommitEnvironment(EventLoop tableLoop) {
+        return new CommitEnvironment(tableLoop, log, warehouse, settings.commit(), observer);
     }
 }

@@ -18,14 +18,14 @@ import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's end of one writer process's stream: the greeting, heartbeats and batching. Used on the event loop only. */
+/** A node's end of one writer process's stream: the handshake, heartbeats and batching. Used on the event loop only. */
 public final class NodeStream implements WriterStream {
     private static final Logger LOG = LoggerFactory.getLogger(NodeStream.class);
     private static final int MAX_DESCRIPTION_LENGTH = 200;
     private static final int MAX_BATCH_BYTES = Limits.MAX_MESSAGE_BYTES / 4;
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
     /** A process that is starting may open its stream well before it can send on it. */
-    private static final int GREETING_TIMEOUT_FACTOR = 4;
+    private static final int HANDSHAKE_TIMEOUT_FACTOR = 4;
 
     private final CoordinatorNode node;
     private final NodeEnvironment environment;
@@ -93,7 +93,7 @@ public final class NodeStream implements WriterStream {
         outboxBytes += message.getSerializedSize();
     }
 
-    boolean isGreeted() {
+    boolean isHandshakeComplete() {
         return !processId.isEmpty();
     }
 
@@ -107,7 +107,7 @@ public final class NodeStream implements WriterStream {
      */
     void onTick() {
         silentTickCount++;
-        if (silentTickCount > NodeSettings.HEARTBEATS_PER_TIMEOUT * (isGreeted() ? 1 : GREETING_TIMEOUT_FACTOR)) {
+        if (silentTickCount > NodeSettings.HEARTBEATS_PER_TIMEOUT * (isHandshakeComplete() ? 1 : HANDSHAKE_TIMEOUT_FACTOR)) {
             LOG.info("Process {} has been silent for the session timeout", description);
             environment.observer().onSessionTimeout();
             close("Nothing arrived within the session timeout of "
@@ -129,7 +129,7 @@ public final class NodeStream implements WriterStream {
     }
 
     /** Refuses a message that no job coordinator has seen. */
-    void refuse(WriterMessage message, RefusalCode code, String reason) {
+    void sendRefusal(WriterMessage message, RefusalCode code, String reason) {
         Refusal.Builder refusal =
                 Refusal.newBuilder().setCode(code).setReason(reason).setRetryDelayMs((int) RETRY_DELAY.toMillis());
         if (message.hasJoin()) {
@@ -146,19 +146,19 @@ public final class NodeStream implements WriterStream {
     }
 
     private void onMessage(WriterMessage message) {
-        if (!isGreeted()) {
+        if (!isHandshakeComplete()) {
             onHello(message);
         } else if (!Limits.NAME.matcher(message.getJob()).matches()) {
-            refuse(message, RefusalCode.REFUSAL_CODE_INVALID_MESSAGE, "The job name must match " + Limits.NAME);
+            sendRefusal(message, RefusalCode.REFUSAL_CODE_INVALID_MESSAGE, "The job name must match " + Limits.NAME);
         } else if (!connection.authorizeJob(message.getJob())) {
-            refuse(
+            sendRefusal(
                     message,
                     RefusalCode.REFUSAL_CODE_PERMISSION_DENIED,
                     "The writer's credential does not cover job " + message.getJob());
         } else if (!message.hasWatchJob()) {
             node.routeMessage(this, message);
         } else if (watchedJobs.size() >= Limits.MAX_JOBS) {
-            refuse(
+            sendRefusal(
                     message,
                     RefusalCode.REFUSAL_CODE_LIMIT_EXCEEDED,
                     "A stream can watch at most " + Limits.MAX_JOBS + " jobs");
@@ -196,7 +196,7 @@ public final class NodeStream implements WriterStream {
     }
 
     private void refuseStream(RefusalCode code, String reason) {
-        refuse(WriterMessage.getDefaultInstance(), code, reason);
+        sendRefusal(WriterMessage.getDefaultInstance(), code, reason);
         close(reason);
     }
 

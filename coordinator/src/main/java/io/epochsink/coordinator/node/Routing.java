@@ -37,7 +37,7 @@ record Routing(ClusterState state) {
         Map<String, NodeState> previousNodes = previous.state.getNodesMap();
         if (!state.getNodesMap().equals(previousNodes)) {
             CoordinatorMessage directory = createDirectory();
-            streams.stream().filter(NodeStream::isGreeted).forEach(stream -> stream.send(directory));
+            streams.stream().filter(NodeStream::isHandshakeComplete).forEach(stream -> stream.send(directory));
         }
         // Every change of an owner grants a term, except the deletion of a job.
         if (state.getLastTerm() == previous.state.getLastTerm()

@@ -48,7 +48,7 @@ final class StoreProbe {
         this.incarnation = incarnation;
         this.environment = environment;
         loop = environment.loop();
-        alarm = new Alarm(loop, this::advance);
+        alarm = new Alarm(loop, this::advanceState);
         proposer = new Proposer(environment.log(), loop, alarm);
         nextProbeNanos = loop.getNanoTime();
     }
@@ -66,7 +66,7 @@ final class StoreProbe {
         alarm.close();
     }
 
-    private void advance() {
+    private void advanceState() {
         // With no other node there is nobody to take over from or to hand over to.
         if (state.getTablesCount() == 0
                 || state.getNodesCount() < 2

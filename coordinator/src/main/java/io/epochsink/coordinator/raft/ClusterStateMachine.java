@@ -1,5 +1,6 @@
 package io.epochsink.coordinator.raft;
 
+import com.google.common.base.Throwables;
 import com.google.common.io.MoreFiles;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.FormatVersions;
@@ -46,6 +47,7 @@ final class ClusterStateMachine extends BaseStateMachine {
     private final AppliedState appliedState;
     private final Consumer<IOException> onUnreadableData;
     private ClusterState state = FormatVersions.EMPTY_LOG_STATE;
+    private volatile boolean writeFailed;
 
     ClusterStateMachine(AppliedState appliedState, Consumer<IOException> onUnreadableData) {
         this.appliedState = appliedState;
@@ -105,7 +107,32 @@ final class ClusterStateMachine extends BaseStateMachine {
     }
 
     @Override
+    public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
+        recordWriteFailure(cause);
+    }
+
+    @Override
     public synchronized long takeSnapshot() throws IOException {
+        try {
+            return writeSnapshot();
+        } catch (IOException | RuntimeException error) {
+            recordWriteFailure(error);
+            throw error;
+        }
+    }
+
+    boolean hasWriteFailed() {
+        return writeFailed;
+    }
+
+    private void recordWriteFailure(Throwable cause) {
+        if (!writeFailed) {
+            writeFailed = true;
+            LOGGER.warn("Cannot write to the Raft directory: {}", Throwables.getRootCause(cause).toString());
+        }
+    }
+
+    private long writeSnapshot() throws IOException {
         TermIndex applied = getLastAppliedTermIndex();
         File file = storage.getSnapshotFile(applied.getTerm(), applied.getIndex());
         byte[] bytes = StoredFormats.encodeSnapshot(state);

@@ -49,7 +49,7 @@ final class FailureDetector {
     }
 
     /** Advances the clock. It is called once per probe interval, with the real time since the previous call. */
-    void advance(Duration elapsed, PeerStatus localStatus, ClusterState state) {
+    void advanceClock(Duration elapsed, PeerStatus localStatus, ClusterState state) {
         nowNanos += Math.min(elapsed.toNanos(), 2 * timeouts.getProbeInterval().toNanos());
         if (localStatus.getAppliedIndex() != local.getAppliedIndex()
                 || !localStatus.getLastEntry().equals(local.getLastEntry())

@@ -32,6 +32,7 @@ final class LocalMember implements AutoCloseable {
     private final Set<String> verifiedIds = ConcurrentHashMap.newKeySet();
 
     private volatile @Nullable RatisMember ratis;
+    private volatile @Nullable ClusterStateMachine stateMachine;
     private volatile PeerStatus lastStatus = PeerStatus.getDefaultInstance();
     private Parameters parameters = new Parameters();
     private boolean closed;
@@ -133,12 +134,23 @@ final class LocalMember implements AutoCloseable {
         return closed || failure.isDone();
     }
 
-    /** Replaces the Ratis server with one that is behind a closed gate. */
-    synchronized void restartRatis() throws IOException {
+    /** Returns whether the current Ratis server has failed to write its log or a snapshot. */
+    boolean hasWriteFailed() {
+        ClusterStateMachine current = stateMachine;
+        return current != null && current.hasWriteFailed();
+    }
+
+    /** Closes the Ratis server and the gate. It may be repeated. */
+    synchronized void stopRatis() throws IOException {
+        gate.reset();
+        getRatis().close();
+    }
+
+    synchronized void startRatis() throws IOException {
         if (!isStopped()) {
-            gate.reset();
-            getRatis().close();
-            startRatis();
+            ClusterStateMachine started = new ClusterStateMachine(appliedState, failure::complete);
+            ratis = RatisMember.start(config, properties, parameters, started);
+            stateMachine = started;
         }
     }
 
@@ -149,10 +161,5 @@ final class LocalMember implements AutoCloseable {
         if (current != null) {
             current.close();
         }
-    }
-
-    private void startRatis() throws IOException {
-        ratis = RatisMember.start(
-                config, properties, parameters, new ClusterStateMachine(appliedState, failure::complete));
     }
 }

@@ -18,8 +18,6 @@ import org.slf4j.LoggerFactory;
 /** The member's periodic work: it drives the gate, the probes and the liveness policy, and appends what they decide. */
 final class MemberController {
     private static final Logger LOG = LoggerFactory.getLogger(MemberController.class);
-    private static final Duration RESTART_RETRY_DELAY = Duration.ofSeconds(1);
-    private static final int MAX_RESTART_FAILURES = 30;
 
     private final EventLoop loop;
     private final ClusterTimeouts timeouts;
@@ -28,9 +26,8 @@ final class MemberController {
     private final FailureDetector detector;
     private final LivenessPolicy policy;
     private final PeerProber prober;
+    private final RatisRestarter restarter;
     private long lastTickNanos;
-    private long lastRestartNanos;
-    private int restartFailureCount;
     private boolean registering;
     private boolean appendingAsLeader;
     private String loggedLeaderId = "";
@@ -52,6 +49,7 @@ final class MemberController {
         detector = new FailureDetector(timeouts);
         policy = new LivenessPolicy(timeouts, detector);
         prober = new PeerProber(loop, config, local, connections, detector, blockingExecutor);
+        restarter = new RatisRestarter(loop, local, config.dataDirectory());
         lastTickNanos = loop.getNanoTime();
     }
 
@@ -89,19 +87,33 @@ final class MemberController {
         loop.schedule(timeouts.getProbeInterval(), this::runTick);
         Duration elapsed = loop.getElapsed(lastTickNanos);
         lastTickNanos = loop.getNanoTime();
-        if (!local.getRatis().isRunning() || detector.isLocalLogStuck()) {
+        if (restarter.detectFailure(blockedBy.isEmpty()) || detector.isLocalLogStuck()) {
             inContact = false;
-            blockedBy = "the Raft server has stopped";
-            restartRatis();
+            setBlockedBy(restarter.describeFailure());
+            if (restarter.restartIfDue()) {
+                prober.restartDiscovery();
+                detector.recordLocalProgress();
+            }
             return;
         }
+        try {
+            advanceState(elapsed);
+        } catch (RuntimeException error) {
+            // A server that closes meanwhile throws from any call, and the next tick replaces it.
+            if (local.getRatis().isRunning() && !local.hasWriteFailed()) {
+                throw error;
+            }
+        }
+    }
+
+    private void advanceState(Duration elapsed) {
         PeerStatus status = local.readStatus();
         ClusterState state = local.getAppliedState().getState();
-        detector.advance(elapsed, status, state);
+        detector.advanceClock(elapsed, status, state);
         inContact = status.getGateOpen() && detector.isInContact();
         prober.sendProbes(status);
         if (prober.isDiscoveryComplete()) {
-            local.getGate().update(status);
+            local.getGate().updatePhase(status);
         }
         controlElections(status);
         if (status.getGateOpen()) {
@@ -111,32 +123,6 @@ final class MemberController {
             appendLeaderRecords(state);
         }
         logChanges(status, state);
-    }
-
-    /**
-     * Ratis closes itself after a storage error or its removal from the cluster. An attempt can fail because the old server
-     * is still releasing its directory, so only repeated failures stop the member.
-     */
-    private void restartRatis() {
-        if (local.isStopped()
-                || (restartFailureCount > 0 && loop.getElapsed(lastRestartNanos).compareTo(RESTART_RETRY_DELAY) < 0)) {
-            return;
-        }
-        LOG.warn(
-                "Restarting the Raft server of node {}, which has closed or makes no progress",
-                local.getNode().getId());
-        try {
-            local.restartRatis();
-            restartFailureCount = 0;
-        } catch (IOException error) {
-            LOG.warn("Cannot restart the Raft server: {}", error.getMessage());
-            if (++restartFailureCount == MAX_RESTART_FAILURES) {
-                local.getFailure().complete(error);
-            }
-        }
-        lastRestartNanos = loop.getNanoTime();
-        prober.restartDiscovery();
-        detector.recordLocalProgress();
     }
 
     private void controlElections(PeerStatus status) {
@@ -196,10 +182,13 @@ final class MemberController {
             loggedLeaderId = status.getLeaderId();
             LOG.info("Node {} is the Raft leader in term {}", loggedLeaderId, status.getTerm());
         }
-        String current = findBlocker(status, state);
+        setBlockedBy(findBlocker(status, state));
+    }
+
+    private void setBlockedBy(String current) {
         if (!current.equals(blockedBy)) {
             blockedBy = current;
-            LOG.info("Node {} is {}", status.getId(), current.isEmpty() ? "ready" : "not ready: " + current);
+            LOG.info("Node {} is {}", local.getNode().getId(), current.isEmpty() ? "ready" : "not ready: " + current);
         }
     }
 

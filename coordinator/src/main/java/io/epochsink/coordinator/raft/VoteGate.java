@@ -1,5 +1,6 @@
 package io.epochsink.coordinator.raft;
 
+import com.google.common.collect.Comparators;
 import io.epochsink.protocol.v1.cluster.LogPosition;
 import io.epochsink.protocol.v1.cluster.Membership;
 import io.epochsink.protocol.v1.cluster.PeerStatus;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>It asks the other voters for their term and last entry, and neither votes nor acknowledges.
  *   <li>The highest of each is its <em>floor</em>. It acknowledges only leaders from the floor's term on, and votes
  *       only in later terms, for a log that reaches the floor. Refusing all votes would deadlock a whole-cluster
- *       restart.
+ *       restart. Later replies are as valid as the first, and lower the floor if an uncommitted entry has vanished
+ *       with its only copy.
  *   <li>Once its own term and log reach the floor, the gate is open and it may be a candidate.
  * </ol>
  *
@@ -65,19 +67,19 @@ final class VoteGate {
         Floor current = floor;
         return current != null
                 && (preVote || candidateTerm > current.term())
-                && LOG_ORDER.compare(candidateLastEntry, current.lastEntry()) >= 0;
+                && (open || LOG_ORDER.compare(candidateLastEntry, current.lastEntry()) >= 0);
     }
 
     /** Records the reply to a probe that was sent after every election round of the previous incarnation had ended. */
     synchronized void recordReply(PeerStatus reply) {
-        if (floor == null) {
+        if (!open) {
             replies.put(reply.getId(), reply);
         }
     }
 
     /** Discards the reply of a peer that has stopped answering, so that a floor comes from replies of about one time. */
     synchronized void discardReply(String peerId) {
-        if (floor == null) {
+        if (!open) {
             replies.remove(peerId);
         }
     }
@@ -97,9 +99,9 @@ final class VoteGate {
     }
 
     /** Moves to the next phase if the replies and the {@code local} status permit it. */
-    synchronized void update(PeerStatus local) {
-        if (floor == null) {
-            findFloor(local);
+    synchronized void updatePhase(PeerStatus local) {
+        if (!open) {
+            updateFloor(local);
         }
         Floor current = floor;
         if (open || current == null) {
@@ -117,7 +119,7 @@ final class VoteGate {
         }
     }
 
-    private void findFloor(PeerStatus local) {
+    private void updateFloor(PeerStatus local) {
         PeerStatus latest = findLatest(local);
         long highestTerm =
                 replies.values().stream().mapToLong(PeerStatus::getTerm).reduce(local.getTerm(), Math::max);
@@ -125,8 +127,11 @@ final class VoteGate {
         silentVoters.remove(local.getId());
         silentVoters.removeAll(replies.keySet());
         if (silentVoters.isEmpty() || hasIntactQuorumWithLeader(latest.getMembership(), highestTerm)) {
-            floor = new Floor(highestTerm, latest.getLastEntry());
-        } else {
+            Floor previous = floor;
+            floor = previous == null
+                    ? new Floor(highestTerm, latest.getLastEntry())
+                    : new Floor(previous.term(), Comparators.min(previous.lastEntry(), latest.getLastEntry(), LOG_ORDER));
+        } else if (floor == null) {
             blockedBy = "waiting for the voters " + silentVoters + " to report their Raft logs";
         }
     }

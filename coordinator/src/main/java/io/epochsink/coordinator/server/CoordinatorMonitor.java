@@ -56,7 +56,7 @@ final class CoordinatorMonitor implements Monitored {
     @Override
     public Optional<String> findUnreadyReason() {
         // The detailed reason names other nodes, and this text is shown without authentication.
-        return status.findUnreadyReason().map(reason -> "catching up, or no quorum");
+        return status.findUnreadyReason().map(reason -> "catching up, no quorum, or a full disk");
     }
 
     @Override

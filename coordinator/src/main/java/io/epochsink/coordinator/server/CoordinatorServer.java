@@ -53,7 +53,7 @@ final class CoordinatorServer implements AutoCloseable {
 
     /** Returns a future whose value is the error after which the process must exit. */
     CompletableFuture<IOException> getFailure() {
-        return member.getFailure();
+        return member.getFailure().applyToEither(host.getFailure(), error -> error);
     }
 
     /** Moves this node's jobs, committers and Raft leadership to other nodes, so that closing it costs no timeout. */

@@ -1,5 +1,6 @@
 package io.epochsink.coordinator.server;
 
+import java.io.IOException;
 import io.epochsink.coordinator.node.CoordinatorNode;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.runtime.EventLoop;
@@ -19,7 +20,8 @@ final class NodeHost implements AutoCloseable {
     private static final Duration CONTACT_POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
-    private final ThreadEventLoop loop = new ThreadEventLoop("coordinator");
+    private final CompletableFuture<IOException> failure = new CompletableFuture<>();
+    private final ThreadEventLoop loop = new ThreadEventLoop("coordinator", this::onTaskFailure);
     /** The newest state that the node has not seen, so that a busy loop queues one state and not all. */
     private final AtomicReference<@Nullable ClusterState> pendingState = new AtomicReference<>();
 
@@ -31,6 +33,11 @@ final class NodeHost implements AutoCloseable {
         node = factory.apply(loop);
         loop.execute(this::deliverClusterState);
         loop.execute(() -> pollContact(isInContact));
+    }
+
+    /** Returns a future whose value is an exception of the node itself, as opposed to one of a job or a table. */
+    CompletableFuture<IOException> getFailure() {
+        return failure.copy();
     }
 
     void offerClusterState(ClusterState state) {
@@ -66,9 +73,14 @@ final class NodeHost implements AutoCloseable {
     /** Closes the node's streams, after the messages that earlier cluster states have caused, and stops the loop. */
     @Override
     public void close() {
-        if (node != null) {
+        if (node != null && !failure.isDone()) {
             Futures.awaitSuccess(runTask(CoordinatorNode::close), CLOSE_TIMEOUT);
         }
+        loop.close();
+    }
+
+    private void onTaskFailure(Throwable error) {
+        failure.complete(new IOException("the coordinator's event loop has failed", error));
         loop.close();
     }
 

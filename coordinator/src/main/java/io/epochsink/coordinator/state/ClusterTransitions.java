@@ -47,7 +47,11 @@ public final class ClusterTransitions {
         boolean isVersion1 = state.getFormatVersion() <= 1 && record.getFormatVersion() <= 1;
         LogRecord interpreted = isVersion1 ? Version1Records.removeLaterFields(record) : record;
         try {
-            return new Transition(applyBody(state, interpreted), ApplyResult.getDefaultInstance());
+            ClusterState next = applyBody(state, interpreted);
+            if (!isVersion1) {
+                StateInvariants.checkTransition(state, next);
+            }
+            return new Transition(next, ApplyResult.getDefaultInstance());
         } catch (RejectedRecordException rejection) {
             return new Transition(
                     state,
@@ -68,6 +72,7 @@ public final class ClusterTransitions {
             case EXPIRE_NODE -> Placement.assignOwners(expireNode(state, record.getExpireNode()));
             case DRAIN_NODE -> Placement.assignOwners(drainNode(state, record.getDrainNode()));
             case SET_STORE_ACCESS -> Placement.assignOwners(setStoreAccess(state, record.getSetStoreAccess()));
+            case END_TERM -> Placement.endTerm(state, record.getEndTerm().getTerm());
             case REBALANCE -> Placement.rebalance(state);
             case SUBMIT_JOB -> Placement.assignOwners(submitJob(state, record.getSubmitJob()));
             case ALTER_JOB -> Placement.assignOwners(alterJob(state, record.getAlterJob()));

@@ -80,6 +80,23 @@ final class Placement {
         return placement.next.build();
     }
 
+    /** Grants a new term to the node that holds {@code term}. Terms are unique over all jobs and tables. */
+    static ClusterState endTerm(ClusterState state, long term) {
+        Placement placement = new Placement(state);
+        state.getJobsMap().forEach((name, job) -> {
+            if (job.getOwner().getTerm() == term) {
+                Ownership owner = placement.grantTerm(job.getOwner().getNodeId());
+                placement.next.putJobs(name, JobTransitions.changeOwner(job, owner));
+            }
+        });
+        state.getTablesMap().forEach((table, owner) -> {
+            if (owner.getTerm() == term) {
+                placement.moveTable(table, owner.getNodeId());
+            }
+        });
+        return placement.next.build();
+    }
+
     private void moveJob(JobState job, String nodeId) {
         Ownership owner = grantTerm(nodeId);
         next.putJobs(job.getSpec().getName(), JobTransitions.changeOwner(job, owner));

@@ -90,7 +90,7 @@ final class TestCluster implements AutoCloseable {
     /** Starts a node as plain Ratis would, with a gate that has been opened on the lowest possible floor. */
     ClusterMember startWithoutGate(String id) throws IOException {
         VoteGate gate = new VoteGate(true);
-        gate.update(PeerStatus.getDefaultInstance());
+        gate.updatePhase(PeerStatus.getDefaultInstance());
         assertThat(gate.isOpen()).isTrue();
         return start(id, gate);
     }

@@ -17,7 +17,7 @@ class VoteGateTest {
     @Test
     void refusesEverythingUntilBothOtherVotersHaveReplied() {
         gate.recordReply(createStatus("b", THREE, 4, 4, 10).setLeaderId("b").build());
-        gate.update(createStatus("a", THREE, 4, 4, 10).build());
+        gate.updatePhase(createStatus("a", THREE, 4, 4, 10).build());
 
         assertThat(gate.isOpen()).isFalse();
         assertThat(gate.allowsAppend(9)).isFalse();
@@ -29,7 +29,7 @@ class VoteGateTest {
     void votesAndAcknowledgesOnlyAboveTheFloor() {
         gate.recordReply(createStatus("b", THREE, 7, 3, 50).build());
         gate.recordReply(createStatus("c", THREE, 5, 4, 20).build());
-        gate.update(createStatus("a", THREE, 2, 2, 5).build());
+        gate.updatePhase(createStatus("a", THREE, 2, 2, 5).build());
 
         assertThat(gate.getFloor()).contains(new VoteGate.Floor(7, createPosition(4, 20)));
         assertThat(gate.allowsAppend(6)).isFalse();
@@ -46,11 +46,11 @@ class VoteGateTest {
         gate.recordReply(createStatus("b", THREE, 7, 4, 20).build());
         gate.recordReply(createStatus("c", THREE, 7, 4, 20).build());
 
-        gate.update(createStatus("a", THREE, 6, 4, 20).build());
+        gate.updatePhase(createStatus("a", THREE, 6, 4, 20).build());
         assertThat(gate.isOpen()).isFalse();
-        gate.update(createStatus("a", THREE, 7, 4, 19).build());
+        gate.updatePhase(createStatus("a", THREE, 7, 4, 19).build());
         assertThat(gate.isOpen()).isFalse();
-        gate.update(createStatus("a", THREE, 7, 4, 20).build());
+        gate.updatePhase(createStatus("a", THREE, 7, 4, 20).build());
         assertThat(gate.isOpen()).isTrue();
     }
 
@@ -60,23 +60,43 @@ class VoteGateTest {
         gate.recordReply(createStatus("b", FIVE, 3, 3, 9).setLeaderId("e").build());
         gate.recordReply(createStatus("c", FIVE, 3, 3, 9).setLeaderId("e").build());
         gate.recordReply(createStatus("d", FIVE, 2, 2, 8).setLeaderId("d").build());
-        gate.update(local);
+        gate.updatePhase(local);
         assertThat(gate.getFloor()).as("the leader of term 3 is silent").isEmpty();
 
         gate.recordReply(createStatus("d", FIVE, 4, 4, 10).setLeaderId("d").build());
         gate.recordReply(createStatus("c", FIVE, 3, 3, 9).setGateOpen(false).build());
-        gate.update(local);
+        gate.updatePhase(local);
         assertThat(gate.getFloor()).as("c is recovering too").isEmpty();
 
         gate.recordReply(createStatus("c", FIVE, 4, 4, 10).build());
-        gate.update(local);
+        gate.updatePhase(local);
         assertThat(gate.getFloor()).contains(new VoteGate.Floor(4, createPosition(4, 10)));
+    }
+
+    @Test
+    void floorFallsWhenItsOnlyCopyIsLost() {
+        PeerStatus local = createStatus("a", THREE, 4, 4, 9).build();
+        gate.recordReply(createStatus("b", THREE, 4, 4, 11).build());
+        gate.recordReply(createStatus("c", THREE, 4, 4, 10).build());
+        gate.updatePhase(local);
+        assertThat(gate.allowsVote(false, 5, createPosition(4, 10))).isFalse();
+
+        gate.discardReply("b");
+        gate.updatePhase(local);
+        assertThat(gate.allowsVote(false, 5, createPosition(4, 10))).as("while b is down").isFalse();
+
+        gate.recordReply(createStatus("b", THREE, 0, 0, 0).build());
+        gate.recordReply(createStatus("c", THREE, 5, 4, 10).build());
+        gate.updatePhase(local);
+        assertThat(gate.getFloor()).contains(new VoteGate.Floor(4, createPosition(4, 10)));
+        assertThat(gate.allowsVote(false, 5, createPosition(4, 10))).isTrue();
+        assertThat(gate.isOpen()).isFalse();
     }
 
     @Test
     void votersComeFromTheMostRecentLog() {
         gate.recordReply(createStatus("b", THREE, 2, 2, 30).build());
-        gate.update(createStatus("a", List.of("a"), 1, 1, 5).build());
+        gate.updatePhase(createStatus("a", List.of("a"), 1, 1, 5).build());
 
         assertThat(gate.getFloor()).isEmpty();
     }
@@ -85,12 +105,12 @@ class VoteGateTest {
     void resetGateNeedsNewRepliesAndDoesNotBootstrapAgain() {
         VoteGate bootstrapGate = new VoteGate(true);
         PeerStatus empty = createStatus("a", List.of("a"), 0, 0, 0).build();
-        bootstrapGate.update(empty);
+        bootstrapGate.updatePhase(empty);
         assertThat(bootstrapGate.isOpen()).isTrue();
 
         bootstrapGate.reset();
         assertThat(bootstrapGate.allowsAppend(9)).isFalse();
-        bootstrapGate.update(empty);
+        bootstrapGate.updatePhase(empty);
         assertThat(bootstrapGate.isOpen()).isFalse();
     }
 
@@ -99,7 +119,7 @@ class VoteGateTest {
         gate.recordReply(createStatus("b", THREE, 1, 1, 1).build());
         gate.discardReply("b");
         gate.recordReply(createStatus("c", THREE, 1, 1, 1).build());
-        gate.update(createStatus("a", THREE, 1, 1, 1).build());
+        gate.updatePhase(createStatus("a", THREE, 1, 1, 1).build());
 
         assertThat(gate.getFloor()).isEmpty();
     }
@@ -109,7 +129,7 @@ class VoteGateTest {
         VoteGate bootstrapGate = new VoteGate(true);
         bootstrapGate.recordReply(createStatus("b", THREE, 0, 0, 0).build());
         bootstrapGate.recordReply(createStatus("c", THREE, 1, 1, 0).build());
-        bootstrapGate.update(createStatus("a", THREE, 1, 0, 0).build());
+        bootstrapGate.updatePhase(createStatus("a", THREE, 1, 0, 0).build());
 
         assertThat(bootstrapGate.isOpen()).isFalse();
         assertThat(bootstrapGate.allowsVote(false, 2, createPosition(0, 0))).isFalse();

@@ -1,5 +1,6 @@
 package io.epochsink.table.catalog;
 
+import io.epochsink.runtime.Secrets;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -51,7 +52,6 @@ public final class CatalogClient implements AutoCloseable {
     private static final Duration CLOSE_DELAY = Duration.ofSeconds(90);
 
     private final Map<String, String> properties;
-    private final SecretRedactor redactor;
     private final ReentrantLock connectLock = new ReentrantLock();
     private final AtomicReference<@Nullable CatalogConnection> connection = new AtomicReference<>();
     private final Set<String> authorizedActions = ConcurrentHashMap.newKeySet();
@@ -66,7 +66,7 @@ public final class CatalogClient implements AutoCloseable {
      */
     public CatalogClient(Map<String, String> catalogProperties) {
         properties = new HashMap<>(catalogProperties);
-        redactor = new SecretRedactor(properties);
+        Secrets.registerProperties(properties);
         String uri = properties.getOrDefault(CatalogProperties.URI, "");
         if (!properties.containsKey(CatalogProperties.CATALOG_IMPL)) {
             properties.putIfAbsent(
@@ -78,7 +78,7 @@ public final class CatalogClient implements AutoCloseable {
         checkArgument(
                 !isRestCatalog() || uri.matches("(?i)(https?://|env:).+"),
                 "The catalog property uri must be an http://, https:// or jdbc: address, but is '%s'",
-                redactor.redactText(uri));
+                Secrets.redactText(uri));
     }
 
     /** Returns the table, which is {@code previous} if the catalog says that it has not changed. */
@@ -226,7 +226,7 @@ public final class CatalogClient implements AutoCloseable {
 
     /** The result has no cause, because a cause's message can hold a credential. */
     private CatalogException describeFailure(String action, Throwable failure) {
-        String causes = redactor.redactText(Throwables.getCausalChain(failure).stream()
+        String causes = Secrets.redactText(Throwables.getCausalChain(failure).stream()
                 .map(cause -> Objects.requireNonNullElse(
                         cause.getMessage(), cause.getClass().getSimpleName()))
                 .distinct()
@@ -235,7 +235,7 @@ public final class CatalogClient implements AutoCloseable {
                 "Cannot %s catalog %s: %s"
                         .formatted(
                                 action,
-                                redactor.redactText(properties.getOrDefault(CatalogProperties.URI, "")),
+                                Secrets.redactText(properties.getOrDefault(CatalogProperties.URI, "")),
                                 Ascii.truncate(causes, MAX_CAUSE_LENGTH, "...")),
                 getHttpStatus(failure));
     }

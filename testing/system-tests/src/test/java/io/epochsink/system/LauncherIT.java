@@ -50,6 +50,22 @@ class LauncherIT {
     }
 
     @Test
+    void printsNoPasswordOfAnInvalidPostgresUri() throws Exception {
+        Path properties = Files.writeString(directory.resolve("catalog.properties"), """
+                uri=jdbc:postgresql://127.0.0.1:1?user=iceberg&password=hunter%2222
+                warehouse=s3://warehouse
+                """);
+        for (String format : List.of("text", "json")) {
+            Result result = runLauncher(
+                    LAUNCHER,
+                    Map.of("EPOCHSINK_LOG_FORMAT", format, "EPOCHSINK_LOG_LEVEL", "debug", "AWS_EC2_METADATA_DISABLED", "true"),
+                    "audit", "test.events", "--catalog-properties=" + properties);
+
+            assertThat(result.output()).contains("JDBC URL must contain a /", "password=***").doesNotContain("hunter");
+        }
+    }
+
+    @Test
     void javaOptionsOverrideTheLaunchersFlags() throws Exception {
         Result result = runLauncher(
                 LAUNCHER, Map.of("EPOCHSINK_JAVA_OPTS", "-Xmx256m -XX:+PrintCommandLineFlags"), "--version");

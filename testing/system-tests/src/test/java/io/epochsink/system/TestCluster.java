@@ -164,10 +164,14 @@ final class TestCluster implements AutoCloseable {
         return values;
     }
 
-    void killProcess(String id) {
-        ProcessHandle process = restartedProcesses.containsKey(id)
+    ProcessHandle getProcess(String id) {
+        return restartedProcesses.containsKey(id)
                 ? restartedProcesses.get(id)
                 : ProcessHandle.of(getProcessEntry(id).get("pid").asLong()).orElseThrow();
+    }
+
+    void killProcess(String id) {
+        ProcessHandle process = getProcess(id);
         process.destroyForcibly();
         await().atMost(TIMEOUT).until(() -> !isRunning(process));
     }

@@ -1,5 +1,6 @@
 package io.epochsink.simulation;
 
+import io.epochsink.simulation.runtime.InjectedException;
 import io.epochsink.coordinator.node.CoordinatorNode;
 import io.epochsink.coordinator.node.NodeEnvironment;
 import io.epochsink.coordinator.node.NodeObserver;
@@ -24,6 +25,7 @@ final class CoordinatorMachine extends Machine implements NodeObserver {
 
     private @Nullable CoordinatorNode node;
     private long lastHeartbeatNanos;
+    private String failingJob = "";
 
     CoordinatorMachine(World world, String name) {
         super(world, name);
@@ -32,6 +34,11 @@ final class CoordinatorMachine extends Machine implements NodeObserver {
 
     CoordinatorNode getNode() {
         return Objects.requireNonNull(node);
+    }
+
+    /** Makes the coordinator of {@code job} throw at every alignment. An empty name ends that. */
+    void setFailingJob(String job) {
+        failingJob = job;
     }
 
     /** Expires the node whether or not it has failed. */
@@ -60,7 +67,7 @@ final class CoordinatorMachine extends Machine implements NodeObserver {
         CoordinatorNode started = new CoordinatorNode(
                 name,
                 identity.getIncarnation(),
-                new NodeEnvironment(process, client, warehouse, world.configuration.settings(), this));
+                new NodeEnvironment(getLoop(), client, warehouse, world.configuration.settings(), this));
         node = started;
         log.addReplica(process, started::onClusterState);
         sendHeartbeat(process, client, identity);
@@ -73,6 +80,9 @@ final class CoordinatorMachine extends Machine implements NodeObserver {
 
     @Override
     public void onRoundAligned(String job, RoundSummary round) {
+        if (job.equals(failingJob)) {
+            throw new InjectedException();
+        }
         world.scheduler.countBranch("round: " + round.getReason().replaceAll("(\\w*\\d[\\w-]*(, )?)+", "N"));
     }
 

@@ -1,5 +1,7 @@
 package io.epochsink.simulation;
 
+import io.epochsink.simulation.runtime.ExceptionInjector;
+import java.time.Duration;
 import io.epochsink.simulation.runtime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,10 +10,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine that runs one process at a time. */
 abstract class Machine {
+    private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
+
     final World world;
     final String name;
     private final List<Runnable> connectionResets = new ArrayList<>();
     private @Nullable SimulatedProcess process;
+    private @Nullable ExceptionInjector loop;
 
     Machine(World world, String name) {
         this.world = world;
@@ -25,6 +30,11 @@ abstract class Machine {
         return Objects.requireNonNull(process);
     }
 
+    /** Returns the loop for the state machines of the current process. */
+    final ExceptionInjector getLoop() {
+        return Objects.requireNonNull(loop);
+    }
+
     final boolean isRunning() {
         return process != null && process.isAlive();
     }
@@ -32,6 +42,11 @@ abstract class Machine {
     final void startIfStopped() {
         if (!isRunning()) {
             process = new SimulatedProcess(world.scheduler, name);
+            process.setOnUncaughtException(() -> {
+                kill(true);
+                world.scheduler.schedule(RESTART_DELAY, this::startIfStopped);
+            });
+            loop = new ExceptionInjector(process);
             startProgram(process);
         }
     }

@@ -16,6 +16,8 @@ public final class SimulatedProcess implements EventLoop {
     private long clockSkewMillis;
     private boolean alive = true;
     private boolean paused;
+    private boolean runningTask;
+    private Runnable onUncaughtException = this::kill;
 
     public SimulatedProcess(Scheduler scheduler, String machine) {
         this.scheduler = scheduler;
@@ -32,6 +34,15 @@ public final class SimulatedProcess implements EventLoop {
 
     public boolean isAlive() {
         return alive;
+    }
+
+    boolean isRunningTask() {
+        return runningTask;
+    }
+
+    /** Sets what follows an {@link InjectedException} that the program does not catch. */
+    public void setOnUncaughtException(Runnable handler) {
+        onUncaughtException = handler;
     }
 
     public void kill() {
@@ -80,7 +91,15 @@ public final class SimulatedProcess implements EventLoop {
         if (alive && paused) {
             deferredTasks.add(task);
         } else if (alive) {
-            task.run();
+            runningTask = true;
+            try {
+                task.run();
+            } catch (InjectedException error) {
+                scheduler.countBranch("process ended by an exception");
+                onUncaughtException.run();
+            } finally {
+                runningTask = false;
+            }
         }
     }
 

@@ -1,0 +1,31 @@
+package io.epochsink.runtime;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Map;
+import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+class SecretsTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            uri                  | jdbc:postgresql://user:p@ss-1@host/db        | invalid port p@ss-1@host | invalid port ***@host
+            uri                  | jdbc:postgresql://user:head-2/tail@host/db   | invalid port head-2      | invalid port ***
+            uri                  | jdbc:postgresql://host:1?password=a;b-3&x=y  | got a;b-3                | got ***
+            uri                  | jdbc:postgresql://host/db?password=a%26b-4   | got a&b-4                | got ***
+            credential           | client:value-5                               | secret value-5           | secret ***
+            header.Authorization | Bearer value-6                               | token value-6            | token ***
+            jdbc.password        | va"lue-7                                     | json va\\"lue-7          | json ***
+            warehouse            | s3://bucket-8                                | in s3://bucket-8         | in s3://bucket-8
+            """)
+    void registeredSecretIsMasked(String key, String value, String text, String expected) {
+        Secrets.registerProperties(Map.of(key, value));
+
+        assertThat(Secrets.redactText(text)).isEqualTo(expected);
+    }
+
+    @Test
+    void credentialsOfAnUnregisteredUriAreMasked() {
+        assertThat(Secrets.redactText("via http://me:ab@proxy:1/x?a=b&X-Amz-Security-Token=cd&e=f to http://host:2/y"))
+                .isEqualTo("via http://me:***@proxy:1/x?a=b&X-Amz-Security-Token=***&e=f to http://host:2/y");
+    }
+}

@@ -1,0 +1,59 @@
+package io.epochsink.simulation;
+
+import io.epochsink.protocol.v1.JobState;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import io.epochsink.coordinator.state.FormatVersions;
+import io.epochsink.protocol.v1.ClusterState;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.epochsink.simulation.Scenario.countBranch;
+
+/** Exceptions that interrupt a state machine in the middle of a step. */
+class UnexpectedExceptionTest {
+    private final Scenario.Builder cluster = new Scenario.Builder();
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, FormatVersions.LATEST})
+    void jobContinuesAfterAnExceptionAtEachStepOfItsNode(int formatVersion) {
+        List<Simulation.Result> results = cluster.runEachStep(150, (scenario, step) -> {
+            scenario.world.replaceClusterState(scenario.world.getLog().getState().toBuilder()
+                    .setFormatVersion(formatVersion)
+                    .build());
+            scenario.waitForSavedEpochs(3);
+            if (step % 2 == 0) {
+                scenario.rescale(5);
+            }
+            scenario.getOwner().getLoop().injectAfter(2 * step);
+            scenario.waitForSavedEpochs(6);
+        });
+
+        assertThat(countBranch(results, "log: The {} has failed")).isGreaterThan(75);
+        assertThat(countBranch(results, "process ended by an exception")).isPositive();
+    }
+
+    @Test
+    void jobThatAlwaysThrowsAffectsNoNodeAndNoOtherJob() {
+        cluster.jobCount = 6;
+        Simulation.Result result = cluster.run(scenario -> {
+            ClusterState before = scenario.world.getLog().getState();
+            scenario.world.coordinators.forEach(machine -> machine.setFailingJob(Scenario.JOB));
+            scenario.rescale(5);
+            scenario.runSeconds(60);
+
+            assertThat(scenario.getStatus().getBlockedBy()).contains("coordinator of job job0", "injected exception");
+            assertThat(scenario.getJob().getOwner().getTerm() - before.getLastTerm())
+                    .as("terms in 60 s")
+                    .isBetween(10L, 20L);
+            for (int index = 1; index < cluster.jobCount; index++) {
+                JobState job = scenario.getJob("job" + index);
+                assertThat(job.getRound()).isEqualTo(before.getJobsOrThrow("job" + index).getRound());
+                assertThat(job.getCommitted().getEpoch()).isGreaterThan(40);
+            }
+            scenario.world.coordinators.forEach(machine -> machine.setFailingJob(""));
+        });
+
+        assertThat(result.branchCounts()).doesNotContainKey("process ended by an exception");
+    }
+}

@@ -30,6 +30,25 @@ empty node under the lost id answers with an empty log.
 Yes, once the floor is known and only for leaders of the floor's term or later. Log matching makes each acknowledgement true,
 but a node that has forgotten its term would help a deposed leader to commit (`UNGATED_ACKNOWLEDGEMENT`).
 
+## A floor that vanishes
+
+The floor was at first fixed once it was known. If all three voters restart, two take the third's uncommitted entry as their
+floor, and the third then loses its disk, no log reaches any floor (`FIXED_FLOOR`). Every complete set of replies since the
+start bounds what earlier incarnations acknowledged, so the gate now keeps the lowest. The floor's term is not refreshed,
+because a term that followed each candidate's would forbid the vote for it.
+
+## Three voters: one down, another restarted
+
+The restarted node waits for the third, which stops all commits. The alternative counts the node itself toward the majority
+if the one peer that answers is an open-gated leader (`COUNT_SELF`). The model has a counterexample with one lost disk. The
+reason is general: the peer cannot tell a node that is intact from one that formed a quorum with the third node and was then
+rolled back.
+
+The table would survive such a loss of log entries, since `commit.pml` holds with a log that is restored to an earlier
+state. But that model has one log, and here the third node can return with a committed log that diverges. Acknowledged
+submissions, pauses and deletions, which only the log holds, would be lost, and the node would vote before it has caught
+up. So the wait stays. Five voters do not have it.
+
 ## What remains assumed
 
 With five voters, a candidate that the node did not reach may still hold its forgotten vote. A candidate drops its votes after

@@ -1,0 +1,23 @@
+# Unexpected exceptions and full disks
+
+## An exception in a state machine
+
+The event loop logged an exception and continued. A state machine requests its next wake-up at the end of a step, so one
+that was interrupted never ran again, while its node reported that it was healthy.
+
+| Option | Result |
+|---|---|
+| End the process | Rejected for jobs and tables: a failure that their state causes would move with them, and end every node in turn. Used for the node's own code. |
+| Move the job to another node | Rejected: the backoff and the cause for the status would have to be replicated, and a cause that is local to a node is rare. |
+| A new instance in the same term | Used only while the state has format 1, which has no record to end a term. It does not fence the failed instance's records in flight. |
+| A new term on the same node, after a backoff | Chosen |
+
+The simulation throws from the event loop's clock and timer calls, which interrupts a step at an arbitrary point with no hook
+in the product (`UnexpectedExceptionTest`, and the fault `THROW_EXCEPTION`).
+
+## A full disk
+
+After a failed write Ratis keeps running and fails every later write, so its life cycle shows nothing. The member now takes
+`notifyLogFailed` and a failed snapshot as the server's end, closes it so that peers take over, and starts another once a
+probe can write and 8 MB are free. Exiting was rejected: the process could not start again on that disk, and so could not
+say what is wrong. Tests set the process's file size limit to zero, which needs no privileges, unlike a small file system.

@@ -77,7 +77,7 @@ byte lost_disks;
 #ifdef NO_LEADER_REPLY
 #define HAS_LEADER_REPLY(n) true
 #else
-#define HAS_LEADER_REPLY(n) (replied_leader_term[n] > 0 && replied_leader_term[n] == MAX(term[n], replied_term[n]))
+#define HAS_LEADER_REPLY(n) (replied_leader_term[n] > 0 && replied_leader_term[n] == replied_term[n])
 #endif
 
 #ifdef COUNT_SELF
@@ -89,8 +89,12 @@ byte lost_disks;
 #ifdef FIXED_FLOOR
 #define MAY_PROBE(n) (phase[n] == PROBING)
 #else
-#define MAY_PROBE(n) (phase[n] != OPEN)
+/* Until a disk is lost no floor is needed, so lowering one earlier would only add states. */
+#define MAY_PROBE(n) (phase[n] == PROBING || (phase[n] == CATCHING_UP && lost_disks != 0))
 #endif
+
+/* Safety depends only on the floor of a node that has lost its disk, so the others lower theirs in one step. */
+#define NEEDS_SINGLE_PROBES(n) (phase[n] == PROBING || (HAS(lost_disks, n) && !CAN_OPEN(n)))
 
 #ifdef NO_TERM_FLOOR
 #define MAY_VOTE_IN(n, t) true
@@ -154,11 +158,10 @@ inline probe(n, peer) {
     replied[n] = replied[n] | BIT(peer);
     replied_open[n] = replied_open[n] | (phase[peer] == OPEN -> BIT(peer) : 0);
     replied_leader_term[n] = MAX(replied_leader_term[n], (role[peer] == LEADER -> term[peer] : 0));
-    replied_term[n] = MAX(replied_term[n], term[peer]);
-    replied_last_term[n] = MAX(replied_last_term[n], LAST_TERM(entries[peer]));
+    replied_term[n] = MAX(MAX(replied_term[n], term[n]), term[peer]);
+    replied_last_term[n] = MAX(replied_last_term[n], LAST_TERM(entries[peer] | entries[n]));
     if
     :: (replied[n] | BIT(n)) == ALL_NODES || (IS_MAJORITY(COUNTED_NODES(n)) && HAS_LEADER_REPLY(n)) ->
-        replied_last_term[n] = MAX(replied_last_term[n], LAST_TERM(entries[n]));
         if
         :: phase[n] == PROBING ->
             floor_term[n] = MAX(term[n], replied_term[n]);
@@ -190,7 +193,10 @@ inline probe_both_peers(n) {
         p != self && role[p] == LEADER && term[p] >= term[self] && MAY_ACKNOWLEDGE(self, term[p]) -> \
         acknowledge(self, p) \
     } \
-    :: d_step { p != self && MAY_PROBE(self) && !CAN_OPEN(self) && IS_DELAY_OVER(self) && !HAS(replied[self], p) -> probe(self, p) }
+    :: d_step { \
+        p != self && MAY_PROBE(self) && NEEDS_SINGLE_PROBES(self) && IS_DELAY_OVER(self) && !HAS(replied[self], p) -> \
+        probe(self, p) \
+    }
 
 active [NODES] proctype node() {
     do

@@ -61,7 +61,8 @@ public final class Secrets {
         for (String form : List.of(secret, decodeUrl(secret))) {
             if (form.length() >= MIN_SECRET_LENGTH) {
                 SECRETS.add(form);
-                SECRETS.add(form.replace("\\", "\\\\").replace("\"", "\\\""));
+                String escaped = form.replace("\\", "\\\\").replace("\"", "\\\"");
+                SECRETS.addAll(List.of(escaped, escaped.replace("/", "\\/")));
             }
         }
     }

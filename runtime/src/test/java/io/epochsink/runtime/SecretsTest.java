@@ -15,6 +15,7 @@ class SecretsTest {
             credential           | client:value-5                               | secret value-5           | secret ***
             header.Authorization | Bearer value-6                               | token value-6            | token ***
             jdbc.password        | va"lue-7                                     | json va\\"lue-7          | json ***
+            s3.secret-access-key | va/lue-9                                     | json va\\/lue-9          | json ***
             warehouse            | s3://bucket-8                                | in s3://bucket-8         | in s3://bucket-8
             """)
     void registeredSecretIsMasked(String key, String value, String text, String expected) {

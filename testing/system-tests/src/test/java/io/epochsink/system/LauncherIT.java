@@ -61,7 +61,7 @@ class LauncherIT {
                     Map.of("EPOCHSINK_LOG_FORMAT", format, "EPOCHSINK_LOG_LEVEL", "debug", "AWS_EC2_METADATA_DISABLED", "true"),
                     "audit", "test.events", "--catalog-properties=" + properties);
 
-            assertThat(result.output()).contains("JDBC URL must contain a /", "password=***").doesNotContain("hunter");
+            assertThat(result.output()).contains("JDBC URL must contain", "password=***").doesNotContain("hunter");
         }
     }
 

@@ -21,3 +21,7 @@ After a failed write Ratis keeps running and fails every later write, so its lif
 `notifyLogFailed` and a failed snapshot as the server's end, closes it so that peers take over, and starts another once a
 probe can write and 8 MB are free. Exiting was rejected: the process could not start again on that disk, and so could not
 say what is wrong. Tests set the process's file size limit to zero, which needs no privileges, unlike a small file system.
+
+A writer's log already continued from memory, and the simulation agreed. On a real process it did not: zstd unpacks its
+native library at the first page above 4 KB, and a class whose initializer has failed stays unusable. The library is now
+loaded at the start, and again before each use until that succeeds.

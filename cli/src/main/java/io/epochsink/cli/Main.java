@@ -1,15 +1,14 @@
 package io.epochsink.cli;
 
-import io.epochsink.runtime.Secrets;
-import java.util.Map;
 import io.epochsink.monitoring.ErrorMessages;
+import io.epochsink.runtime.Secrets;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.slf4j.LoggerFactory;
-import org.slf4j.bridge.SLF4JBridgeHandler;
 import picocli.CommandLine;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.OptionSpec;
@@ -100,7 +99,11 @@ public final class Main {
 
     private static int reportUsageError(ParameterException error) {
         String name = error.getCommandLine().getCommandSpec().qualifiedName();
-        error.getCommandLine().getErr().printf("%s: %s (see '%s --help')%n", name, Secrets.redactText(String.valueOf(error.getMessage())), name);
+        error.getCommandLine()
+                .getErr()
+                .printf(
+                        "%s: %s (see '%s --help')%n",
+                        name, Secrets.redactText(String.valueOf(error.getMessage())), name);
         return ExitCode.USAGE;
     }
 

@@ -1,10 +1,11 @@
 package io.epochsink.cli;
 
-import ch.qos.logback.classic.spi.ILoggingEvent;
-import io.epochsink.runtime.Secrets;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.encoder.Encoder;
 import ch.qos.logback.core.encoder.EncoderBase;
+import io.epochsink.runtime.Secrets;
 
 /** Removes secrets from encoded log events, which include the messages of libraries and of exceptions. */
 final class RedactingEncoder extends EncoderBase<ILoggingEvent> {

@@ -1,10 +1,10 @@
 package io.epochsink.cli;
 
-import org.slf4j.bridge.SLF4JBridgeHandler;
 import io.epochsink.runtime.Secrets;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;
 import java.util.logging.SimpleFormatter;
+import org.slf4j.bridge.SLF4JBridgeHandler;
 
 /**
  * Passes {@code java.util.logging} records, such as those of gRPC and of the PostgreSQL driver, to SLF4J. The driver logs

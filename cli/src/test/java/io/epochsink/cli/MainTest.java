@@ -64,7 +64,8 @@ class MainTest {
 
     @Test
     void usageErrorHoldsNoSecret() {
-        assertThat(runCommand("job", "validate", "a.yaml", "--catalog", "s3.secret-access-key=hunter33")).isEqualTo(2);
+        assertThat(runCommand("job", "validate", "a.yaml", "--catalog", "s3.secret-access-key=hunter33"))
+                .isEqualTo(2);
         assertThat(err.toString()).contains("s3.secret-access-key=***");
     }
 

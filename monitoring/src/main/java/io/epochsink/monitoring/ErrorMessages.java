@@ -1,11 +1,9 @@
 package io.epochsink.monitoring;
 
+import com.google.common.base.Throwables;
 import io.epochsink.runtime.Futures;
 import io.epochsink.runtime.Secrets;
-import com.google.common.base.Throwables;
 import java.nio.file.FileSystemException;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 
 /** Exceptions as one line for an operator, without secrets. */
 public final class ErrorMessages {

@@ -69,6 +69,7 @@ record PageCodec(CompressionCodec thriftCodec, int level, int smallPageLevel, in
         target.truncate(0);
         switch (thriftCodec) {
             case ZSTD -> {
+                ZstdLibrary.loadLibrary();
                 int capacity = Math.toIntExact(Zstd.compressBound(length));
                 target.allocate(capacity);
                 target.truncate(ZSTD_COMPRESSOR
@@ -95,7 +96,10 @@ record PageCodec(CompressionCodec thriftCodec, int level, int smallPageLevel, in
             throws IOException {
         byte[] page = new byte[expectedLength];
         int actualLength = switch (codec) {
-            case ZSTD -> ZSTD_DECOMPRESSOR.get().decompressByteArray(page, 0, page.length, source, offset, length);
+            case ZSTD -> {
+                ZstdLibrary.loadLibrary();
+                yield ZSTD_DECOMPRESSOR.get().decompressByteArray(page, 0, page.length, source, offset, length);
+            }
             case SNAPPY -> new SnappyDecompressor().decompress(source, offset, length, page, 0, page.length);
             case GZIP -> {
                 try (InputStream stream = new GZIPInputStream(new ByteArrayInputStream(source, offset, length))) {

@@ -2,6 +2,7 @@ package io.epochsink.runtime;
 
 import java.time.Duration;
 import java.util.function.Consumer;
+
 /**
  * The tasks of one state machine on a loop that it shares with others. An exception of one of these tasks goes to the
  * machine's supervisor instead of the shared loop, so it affects no other machine.

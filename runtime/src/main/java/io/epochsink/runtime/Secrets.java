@@ -1,13 +1,13 @@
 package io.epochsink.runtime;
 
-import java.util.Set;
-import java.util.Comparator;
-import java.nio.charset.StandardCharsets;
-import java.util.Map;
-import java.util.List;
-import java.util.regex.Pattern;
 import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.regex.Pattern;
 
 /**
  * The credentials that this process has been given, and their removal from text.

@@ -1,10 +1,12 @@
 package io.epochsink.runtime;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Map;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class SecretsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """

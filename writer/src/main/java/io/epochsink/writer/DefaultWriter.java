@@ -3,6 +3,7 @@ package io.epochsink.writer;
 import io.epochsink.protocol.SliceLists;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.runtime.EventLoop;
+import io.epochsink.runtime.Secrets;
 import io.epochsink.writer.log.LogStatistics;
 import io.epochsink.writer.log.WriterLog;
 import io.epochsink.writer.session.SessionCounters;
@@ -55,12 +56,12 @@ final class DefaultWriter implements Writer {
 
     @Override
     public void failJob(String reason) {
-        loop.execute(() -> session.failJob(reason));
+        loop.execute(() -> session.failJob(Secrets.redactText(reason)));
     }
 
     @Override
     public void setSourceError(String message) {
-        loop.execute(() -> session.setSourceError(message));
+        loop.execute(() -> session.setSourceError(Secrets.redactText(message)));
     }
 
     @Override

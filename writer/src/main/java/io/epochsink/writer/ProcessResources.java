@@ -1,5 +1,6 @@
 package io.epochsink.writer;
 
+import io.epochsink.parquet.ZstdLibrary;
 import io.epochsink.runtime.DaemonThreads;
 import io.epochsink.runtime.ThreadEventLoop;
 import io.epochsink.writer.log.FileLogDisk;
@@ -23,6 +24,7 @@ final class ProcessResources {
 
     static WriterEnvironment open(WriterClientConfig config) throws IOException {
         config.coordinators().forEach(config.security()::checkAddress);
+        ZstdLibrary.preloadLibrary();
         DataDirectory directory = DataDirectory.lock(config.dataDirectory());
         ParquetEpochStager stager;
         try {

@@ -1,10 +1,11 @@
 package io.epochsink.coordinator.node;
 
-import io.epochsink.coordinator.state.FormatVersions;
-import io.epochsink.coordinator.job.JobStatusReader;
 import static com.google.common.base.Preconditions.checkState;
+
 import io.epochsink.coordinator.job.JobCoordinator;
+import io.epochsink.coordinator.job.JobStatusReader;
 import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.coordinator.state.FormatVersions;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.coordinator.table.TableCommitter;
 import io.epochsink.protocol.v1.ClusterState;
@@ -58,7 +59,10 @@ public final class CoordinatorNode {
         }
         checkState(
                 state.getLastTerm() >= routing.state().getLastTerm(),
-                "Node %s received a state with last_term %s after one with %s", nodeId, state.getLastTerm(), routing.state().getLastTerm());
+                "Node %s received a state with last_term %s after one with %s",
+                nodeId,
+                state.getLastTerm(),
+                routing.state().getLastTerm());
         SortedMap<String, List<JobState>> jobsByTable = Jobs.groupByTable(state);
         for (String job : List.copyOf(coordinators.keySet())) {
             if (!state.containsJobs(job)) {
@@ -106,21 +110,25 @@ public final class CoordinatorNode {
         return Optional.ofNullable(coordinators.get(job)).map(supervisor -> {
             JobStatus.Builder status = supervisor
                     .queryMachine(coordinator -> coordinator.getStatus().toBuilder())
-                    .orElseGet(() -> JobStatusReader.readReplicatedStatus(routing.state().getJobsOrThrow(job)));
-            return status.setBlockedBy(inContact
-                            ? supervisor.describeBlocker(status.getBlockedBy())
-                            : "Node " + nodeId + " has no contact with a quorum of coordinators")
+                    .orElseGet(() ->
+                            JobStatusReader.readReplicatedStatus(routing.state().getJobsOrThrow(job)));
+            return status.setBlockedBy(
+                            inContact
+                                    ? supervisor.describeBlocker(status.getBlockedBy())
+                                    : "Node " + nodeId + " has no contact with a quorum of coordinators")
                     .build();
         });
     }
 
     /** Returns the table's status, or empty if this node does not own its committer. */
     public Optional<TableStatus> getTableStatus(String table) {
-        return Optional.ofNullable(committers.get(table))
-                .map(supervisor -> {
-            TableStatus.Builder status = supervisor.queryMachine(TableCommitter::getStatus)
+        return Optional.ofNullable(committers.get(table)).map(supervisor -> {
+            TableStatus.Builder status = supervisor
+                    .queryMachine(TableCommitter::getStatus)
                     .orElseGet(() -> TableStatus.newBuilder().setTable(table).setTerm(supervisor.getTerm()));
-            return status.setOwner(nodeId).setBlockedBy(supervisor.describeBlocker(status.getBlockedBy())).build();
+            return status.setOwner(nodeId)
+                    .setBlockedBy(supervisor.describeBlocker(status.getBlockedBy()))
+                    .build();
         });
     }
 
@@ -154,7 +162,9 @@ public final class CoordinatorNode {
 
     void removeStream(NodeStream stream) {
         streams.remove(stream);
-        coordinators.values().forEach(supervisor -> supervisor.runTask(coordinator -> coordinator.onStreamClosed(stream)));
+        coordinators
+                .values()
+                .forEach(supervisor -> supervisor.runTask(coordinator -> coordinator.onStreamClosed(stream)));
     }
 
     private void updateCoordinator(ClusterState state, JobState job, boolean tableShared) {
@@ -167,7 +177,10 @@ public final class CoordinatorNode {
                 .computeIfAbsent(
                         name,
                         key -> new TermSupervisor<>(
-                                "coordinator of job " + name, environment, JobCoordinator::close, () -> refuseWriters(name)))
+                                "coordinator of job " + name,
+                                environment,
+                                JobCoordinator::close,
+                                () -> refuseWriters(name)))
                 .onGrant(new TermSupervisor.Grant<>(
                         job.getOwner().getTerm(),
                         FormatVersions.isLatest(state),
@@ -183,7 +196,8 @@ public final class CoordinatorNode {
         committers
                 .computeIfAbsent(
                         table,
-                        key -> new TermSupervisor<>("committer of table " + table, environment, TableCommitter::close, () -> {}))
+                        key -> new TermSupervisor<>(
+                                "committer of table " + table, environment, TableCommitter::close, () -> {}))
                 .onGrant(new TermSupervisor.Grant<>(
                         owner.getTerm(),
                         FormatVersions.isLatest(state),

@@ -107,7 +107,8 @@ public final class NodeStream implements WriterStream {
      */
     void onTick() {
         silentTickCount++;
-        if (silentTickCount > NodeSettings.HEARTBEATS_PER_TIMEOUT * (isHandshakeComplete() ? 1 : HANDSHAKE_TIMEOUT_FACTOR)) {
+        if (silentTickCount
+                > NodeSettings.HEARTBEATS_PER_TIMEOUT * (isHandshakeComplete() ? 1 : HANDSHAKE_TIMEOUT_FACTOR)) {
             LOG.info("Process {} has been silent for the session timeout", description);
             environment.observer().onSessionTimeout();
             close("Nothing arrived within the session timeout of "

@@ -1,26 +1,27 @@
 package io.epochsink.coordinator.node;
 
-import io.epochsink.coordinator.state.ClusterTransitions;
 import com.google.common.base.Ascii;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.coordinator.state.Proposer;
+import io.epochsink.protocol.Limits;
+import io.epochsink.protocol.v1.EndTerm;
 import io.epochsink.runtime.Alarm;
+import io.epochsink.runtime.EventLoop;
+import io.epochsink.runtime.ExponentialBackoff;
+import io.epochsink.runtime.GuardedEventLoop;
+import io.epochsink.runtime.Secrets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import io.epochsink.runtime.GuardedEventLoop;
-import io.epochsink.coordinator.state.Proposer;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.function.Consumer;
-import io.epochsink.protocol.Limits;
-import java.util.List;
-import java.util.ArrayList;
-import org.slf4j.LoggerFactory;
-import java.time.Duration;
-import io.epochsink.runtime.EventLoop;
-import io.epochsink.runtime.Secrets;
 import java.util.function.Function;
-import org.slf4j.Logger;
-import io.epochsink.protocol.v1.EndTerm;
-import io.epochsink.runtime.ExponentialBackoff;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Runs the state machine of one job or table, with a new instance for each term of this node.
  *
@@ -133,7 +134,10 @@ final class TermSupervisor<T> {
         failureCount = hasRecentFailure() ? failureCount + 1 : 1;
         failureNanos = loop.getNanoTime();
         failure = "The %s restarts after an internal error (failure %d): %s"
-                .formatted(description, failureCount, Ascii.truncate(Secrets.redactText(error.toString()), Limits.MAX_TEXT_LENGTH, "..."));
+                .formatted(
+                        description,
+                        failureCount,
+                        Ascii.truncate(Secrets.redactText(error.toString()), Limits.MAX_TEXT_LENGTH, "..."));
         closeMachine();
         alarm.wakeNow();
     }

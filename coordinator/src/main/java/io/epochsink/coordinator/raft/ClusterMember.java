@@ -49,7 +49,10 @@ public final class ClusterMember implements ReplicatedLog, AutoCloseable {
     private ClusterMember(ClusterConfig config, LocalMember local) {
         this.local = local;
         timeouts = config.timeouts();
-        loop = new ThreadEventLoop("cluster-" + config.nodeId(), error -> local.getFailure().complete(new IOException("the Raft member's event loop has failed", error)));
+        loop = new ThreadEventLoop(
+                "cluster-" + config.nodeId(),
+                error ->
+                        local.getFailure().complete(new IOException("the Raft member's event loop has failed", error)));
         blockingLoop = new ThreadEventLoop("cluster-reconnect-" + config.nodeId());
         connections = new PeerConnections(config);
         leaderService = new LeaderService(local, connections, timeouts);

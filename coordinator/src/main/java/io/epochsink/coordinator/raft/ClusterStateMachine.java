@@ -128,7 +128,9 @@ final class ClusterStateMachine extends BaseStateMachine {
     private void recordWriteFailure(Throwable cause) {
         if (!writeFailed) {
             writeFailed = true;
-            LOGGER.warn("Cannot write to the Raft directory: {}", Throwables.getRootCause(cause).toString());
+            LOGGER.warn(
+                    "Cannot write to the Raft directory: {}",
+                    Throwables.getRootCause(cause).toString());
         }
     }
 

@@ -1,10 +1,11 @@
 package io.epochsink.coordinator.raft;
 
-import java.nio.file.StandardOpenOption;
-import java.util.Optional;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.io.IOException;
+import java.nio.file.StandardOpenOption;
+import java.util.Optional;
+
 /** Tests whether the Raft directory accepts writes. */
 final class DiskProbe {
     private static final String FILE_NAME = "disk-probe";

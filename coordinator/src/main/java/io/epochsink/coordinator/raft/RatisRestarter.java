@@ -1,11 +1,12 @@
 package io.epochsink.coordinator.raft;
 
 import io.epochsink.runtime.EventLoop;
-import org.slf4j.LoggerFactory;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.slf4j.Logger;
-import java.io.IOException;
+import org.slf4j.LoggerFactory;
+
 /**
  * Replaces a Ratis server that has failed. Ratis closes itself after some errors and after its removal from the cluster,
  * but after a failed write of its log it keeps running and fails every later write. It runs on the member's loop.

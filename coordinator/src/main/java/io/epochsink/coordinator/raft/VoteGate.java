@@ -1,11 +1,11 @@
 package io.epochsink.coordinator.raft;
 
-import java.util.List;
-import java.util.Collections;
 import io.epochsink.protocol.v1.cluster.LogPosition;
 import io.epochsink.protocol.v1.cluster.Membership;
 import io.epochsink.protocol.v1.cluster.PeerStatus;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
@@ -131,7 +131,9 @@ final class VoteGate {
             Floor previous = floor;
             floor = previous == null
                     ? new Floor(highestTerm, latest.getLastEntry())
-                    : new Floor(previous.term(), Collections.min(List.of(previous.lastEntry(), latest.getLastEntry()), LOG_ORDER));
+                    : new Floor(
+                            previous.term(),
+                            Collections.min(List.of(previous.lastEntry(), latest.getLastEntry()), LOG_ORDER));
         } else if (floor == null) {
             blockedBy = "waiting for the voters " + silentVoters + " to report their Raft logs";
         }

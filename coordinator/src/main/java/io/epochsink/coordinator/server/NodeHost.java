@@ -1,11 +1,11 @@
 package io.epochsink.coordinator.server;
 
-import java.io.IOException;
 import io.epochsink.coordinator.node.CoordinatorNode;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.runtime.EventLoop;
 import io.epochsink.runtime.Futures;
 import io.epochsink.runtime.ThreadEventLoop;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

@@ -229,7 +229,8 @@ class LivenessPolicyTest {
     private void runTick(Duration elapsed) {
         appliedIndex++;
         long localIndex = behaviors.get("a") == Behavior.STALLED ? 0 : appliedIndex;
-        detector.advanceClock(elapsed, createStatus("a").setAppliedIndex(localIndex).build(), state);
+        detector.advanceClock(
+                elapsed, createStatus("a").setAppliedIndex(localIndex).build(), state);
         if (leaderId.equals("a")) {
             List<LogRecord> decided = policy.decideLeaderRecords(state);
             records.addAll(decided);

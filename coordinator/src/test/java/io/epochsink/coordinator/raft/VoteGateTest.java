@@ -83,7 +83,9 @@ class VoteGateTest {
 
         gate.discardReply("b");
         gate.updatePhase(local);
-        assertThat(gate.allowsVote(false, 5, createPosition(4, 10))).as("while b is down").isFalse();
+        assertThat(gate.allowsVote(false, 5, createPosition(4, 10)))
+                .as("while b is down")
+                .isFalse();
 
         gate.recordReply(createStatus("b", THREE, 0, 0, 0).build());
         gate.recordReply(createStatus("c", THREE, 5, 4, 10).build());

@@ -1,12 +1,12 @@
 package io.epochsink.table.catalog;
 
-import io.epochsink.runtime.Secrets;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
 import io.epochsink.protocol.v1.StorageProperty;
+import io.epochsink.runtime.Secrets;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;

@@ -1,17 +1,18 @@
 package io.epochsink.system;
 
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.CleanupMode;
-import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
+
+import java.net.URI;
+import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.net.http.HttpClient;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A file size limit of zero fails every write of a process, as a full disk does, and needs no privileges. */
 @EnabledOnOs(OS.LINUX)
@@ -19,14 +20,17 @@ class FullDiskIT {
     private static final String JOB = "events";
 
     @Test
-    void coordinatorAndWriterRecoverWithoutARestart(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+    void coordinatorAndWriterRecoverWithoutARestart(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+            throws Exception {
         try (TestCluster cluster = new TestCluster(directory)) {
             cluster.startJobs(1, JOB);
 
             setFileSizeLimit(cluster.getProcess("c0"), "0");
             cluster.appendRows(JOB, 0, "coordinator-full", 50);
             await().atMost(TestCluster.TIMEOUT)
-                    .untilAsserted(() -> assertThat(fetchPage(cluster, "/api/cluster").body()).contains("is full or not writable"));
+                    .untilAsserted(
+                            () -> assertThat(fetchPage(cluster, "/api/cluster").body())
+                                    .contains("is full or not writable"));
             assertThat(fetchPage(cluster, "/readyz").statusCode()).isEqualTo(503);
             assertThat(fetchPage(cluster, "/api/jobs/" + JOB).body()).contains("is full or not writable");
             setFileSizeLimit(cluster.getProcess("c0"), "unlimited");
@@ -48,6 +52,7 @@ class FullDiskIT {
 
     private static HttpResponse<String> fetchPage(TestCluster cluster, String path) throws Exception {
         URI uri = URI.create("http://" + cluster.getStatusPageAddress() + path);
-        return HttpClient.newHttpClient().send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
+        return HttpClient.newHttpClient()
+                .send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
     }
 }

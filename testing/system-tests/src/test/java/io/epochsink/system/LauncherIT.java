@@ -58,10 +58,20 @@ class LauncherIT {
         for (String format : List.of("text", "json")) {
             Result result = runLauncher(
                     LAUNCHER,
-                    Map.of("EPOCHSINK_LOG_FORMAT", format, "EPOCHSINK_LOG_LEVEL", "debug", "AWS_EC2_METADATA_DISABLED", "true"),
-                    "audit", "test.events", "--catalog-properties=" + properties);
+                    Map.of(
+                            "EPOCHSINK_LOG_FORMAT",
+                            format,
+                            "EPOCHSINK_LOG_LEVEL",
+                            "debug",
+                            "AWS_EC2_METADATA_DISABLED",
+                            "true"),
+                    "audit",
+                    "test.events",
+                    "--catalog-properties=" + properties);
 
-            assertThat(result.output()).contains("JDBC URL must contain", "password=***").doesNotContain("hunter");
+            assertThat(result.output())
+                    .contains("JDBC URL must contain", "password=***")
+                    .doesNotContain("hunter");
         }
     }
 

@@ -1,6 +1,5 @@
 package io.epochsink.simulation;
 
-import io.epochsink.simulation.runtime.InjectedException;
 import io.epochsink.coordinator.node.CoordinatorNode;
 import io.epochsink.coordinator.node.NodeEnvironment;
 import io.epochsink.coordinator.node.NodeObserver;
@@ -11,6 +10,7 @@ import io.epochsink.protocol.v1.NodeState;
 import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.RegisterNode;
 import io.epochsink.protocol.v1.RoundSummary;
+import io.epochsink.simulation.runtime.InjectedException;
 import io.epochsink.simulation.runtime.Network;
 import io.epochsink.simulation.runtime.SimulatedProcess;
 import io.epochsink.simulation.store.SimulatedWarehouse;

@@ -83,7 +83,11 @@ final class FaultInjector {
                 process.pause();
                 repairLater(process::resume);
             }
-            case THROW_EXCEPTION -> scheduler.drawElement(world.coordinators).getLoop().injectAfter(scheduler.getRandom().nextInt(200));
+            case THROW_EXCEPTION ->
+                scheduler
+                        .drawElement(world.coordinators)
+                        .getLoop()
+                        .injectAfter(scheduler.getRandom().nextInt(200));
             case PARTITION -> partitionMachine(machine);
             case SLOW_NETWORK -> {
                 world.network.setExtraDelay(machine.name, scheduler.drawDuration(50, 5_000));

@@ -1,8 +1,8 @@
 package io.epochsink.simulation;
 
 import io.epochsink.simulation.runtime.ExceptionInjector;
-import java.time.Duration;
 import io.epochsink.simulation.runtime.SimulatedProcess;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,14 +1,15 @@
 package io.epochsink.simulation;
 
-import io.epochsink.protocol.v1.JobState;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import java.util.List;
+import static io.epochsink.simulation.Scenario.countBranch;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.epochsink.coordinator.state.FormatVersions;
 import io.epochsink.protocol.v1.ClusterState;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.epochsink.simulation.Scenario.countBranch;
+import io.epochsink.protocol.v1.JobState;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Exceptions that interrupt a state machine in the middle of a step. */
 class UnexpectedExceptionTest {
@@ -48,7 +49,8 @@ class UnexpectedExceptionTest {
                     .isBetween(10L, 20L);
             for (int index = 1; index < cluster.jobCount; index++) {
                 JobState job = scenario.getJob("job" + index);
-                assertThat(job.getRound()).isEqualTo(before.getJobsOrThrow("job" + index).getRound());
+                assertThat(job.getRound())
+                        .isEqualTo(before.getJobsOrThrow("job" + index).getRound());
                 assertThat(job.getCommitted().getEpoch()).isGreaterThan(40);
             }
             scenario.world.coordinators.forEach(machine -> machine.setFailingJob(""));

@@ -1,7 +1,8 @@
 package io.epochsink.simulation.runtime;
 
-import java.time.Duration;
 import io.epochsink.runtime.EventLoop;
+import java.time.Duration;
+
 /** A process's event loop whose methods can throw, which interrupts a state machine in the middle of a step. */
 public final class ExceptionInjector implements EventLoop {
     private final SimulatedProcess process;

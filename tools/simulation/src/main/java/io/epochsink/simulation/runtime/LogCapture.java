@@ -59,7 +59,8 @@ public final class LogCapture extends TurboFilter {
         Throwable error = thrown != null ? thrown : MessageFormatter.getThrowableCandidate(arguments);
         if (level == Level.ERROR
                 && error != null
-                && Throwables.getCausalChain(error).stream().noneMatch(cause -> cause instanceof IOException || cause instanceof InjectedException)) {
+                && Throwables.getCausalChain(error).stream()
+                        .noneMatch(cause -> cause instanceof IOException || cause instanceof InjectedException)) {
             run.scheduler().reportViolation(format + ": " + Throwables.getStackTraceAsString(error));
         }
         if (run.verbose()) {

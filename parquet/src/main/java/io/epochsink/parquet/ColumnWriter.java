@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 /** Buffers one column's open page and the compressed pages of its open chunk. Pages are plain-encoded, version 1. */
 final class ColumnWriter {
     private static final List<Encoding> ENCODINGS = List.of(Encoding.PLAIN, Encoding.RLE);
-    private static final int INITIAL_CAPACITY = 128;
 
     private final LeafColumn column;
     private final PhysicalType physicalType;
@@ -38,8 +37,8 @@ final class ColumnWriter {
 
     // The open page. It has one definition level per entry even if the column is required, and one byte per boolean.
     private ByteSink repetitionLevels = new ByteSink(0);
-    private ByteSink definitionLevels = new ByteSink(INITIAL_CAPACITY);
-    private ByteSink values = new ByteSink(INITIAL_CAPACITY);
+    private ByteSink definitionLevels = new ByteSink(0);
+    private ByteSink values = new ByteSink(0);
 
     /** Scratch space that the columns of one file share. */
     record PageBuffers(ByteSink uncompressed, ByteSink compressed) {}
@@ -111,6 +110,10 @@ final class ColumnWriter {
         }
     }
 
+    void appendBlock(RowBlock block, int columnIndex) {
+        block.copyColumnTo(columnIndex, isRepeated, repetitionLevels, definitionLevels, values);
+    }
+
     boolean isPageFull(ParquetLayout layout) {
         return layout.isPageFull(definitionLevels.getSize(), values.getSize());
     }
@@ -166,11 +169,17 @@ final class ColumnWriter {
         }
     }
 
-    /** Frees the buffers of the open page, which must be empty. */
-    void releaseBuffers() {
-        repetitionLevels = new ByteSink(0);
-        definitionLevels = new ByteSink(0);
-        values = new ByteSink(0);
+    /** Exchanges the buffers of two empty pages, so that columns that are written in turn share one set. */
+    void swapBuffers(ColumnWriter other) {
+        ByteSink ownRepetitionLevels = repetitionLevels;
+        ByteSink ownDefinitionLevels = definitionLevels;
+        ByteSink ownValues = values;
+        repetitionLevels = other.repetitionLevels;
+        definitionLevels = other.definitionLevels;
+        values = other.values;
+        other.repetitionLevels = ownRepetitionLevels;
+        other.definitionLevels = ownDefinitionLevels;
+        other.values = ownValues;
     }
 
     /** Moves the flushed pages to {@code output}, where they start at {@code fileOffset}. */

@@ -60,13 +60,35 @@ public final class ParquetFileWriter {
         return outputBytes + rowGroupBytes;
     }
 
-    /** Compresses the open pages and frees their buffers. */
-    public void releaseMemory() {
-        for (ColumnWriter column : columns) {
-            flushPage(column, false);
-            column.releaseBuffers();
+    /** Writes the blocks as whole row groups. A page or row group ends only between blocks. */
+    public void writeBlocks(List<RowBlock> blocks) {
+        int start = 0;
+        long sizeBytes = 0;
+        for (int end = 1; end <= blocks.size(); end++) {
+            sizeBytes += blocks.get(end - 1).getSizeBytes();
+            if (sizeBytes >= layout.getRowGroupBytes() || end == blocks.size()) {
+                writeRowGroup(blocks.subList(start, end));
+                start = end;
+                sizeBytes = 0;
+            }
         }
-        buffers = createBuffers();
+    }
+
+    /** Writes one column after another, so that only one page is open, however wide the table is. */
+    private void writeRowGroup(List<RowBlock> blocks) {
+        for (int index = 0; index < columns.length; index++) {
+            ColumnWriter column = columns[index];
+            for (RowBlock block : blocks) {
+                column.appendBlock(block, index);
+                if (column.isPageFull(layout)) {
+                    flushPage(column, false);
+                }
+            }
+            flushPage(column, true);
+            column.swapBuffers(columns[(index + 1) % columns.length]);
+        }
+        blocks.forEach(block -> rowGroupRowCount += block.getRowCount());
+        finishRowGroup();
     }
 
     /** Completes the file. The writer cannot be used afterwards. */

@@ -75,11 +75,11 @@ public final class ParquetLayout {
         return codec;
     }
 
-    boolean isPageFull(int valueCount, int valueBytes) {
+    public boolean isPageFull(int valueCount, long valueBytes) {
         return valueCount >= pageValueLimit || valueBytes >= pageBytes;
     }
 
-    long getRowGroupBytes() {
+    public long getRowGroupBytes() {
         return rowGroupBytes;
     }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Converts exact statistics to the forms that Parquet footers and Iceberg manifests hold. */
 final class StatisticsConverter {
     /** Bounds travel in reports, so even the metrics mode {@code full} truncates them here. */
-    private static final int MAX_BOUND_LENGTH = 256;
+    static final int MAX_BOUND_LENGTH = 256;
 
     private StatisticsConverter() {}
 
@@ -55,10 +55,16 @@ final class StatisticsConverter {
         byte[] minimum = statistics.getMinimum();
         byte[] maximum = statistics.getMaximum();
         if (minimum != null && maximum != null && hasPortableOrder(column) && !(mode instanceof MetricsModes.Counts)) {
-            int length = mode instanceof MetricsModes.Truncate truncate ? truncate.length() : MAX_BOUND_LENGTH;
-            setBounds(result, column, minimum, maximum, Math.min(length, MAX_BOUND_LENGTH));
+            setBounds(result, column, minimum, maximum, getBoundLength(mode));
         }
         return result.build();
+    }
+
+    /** Returns the characters or bytes to which bounds are truncated. */
+    static int getBoundLength(MetricsMode mode) {
+        return mode instanceof MetricsModes.Truncate truncate
+                ? Math.min(truncate.length(), MAX_BOUND_LENGTH)
+                : MAX_BOUND_LENGTH;
     }
 
     /** A truncated maximum has no upper bound if none of its characters or bytes can be incremented. */

@@ -83,6 +83,18 @@ public final class ByteSink extends OutputStream {
         target[offset + 3] = (byte) (value >>> 24);
     }
 
+    public int getInt(int offset) {
+        byte[] source = bytes;
+        return (source[offset] & 0xFF)
+                | (source[offset + 1] & 0xFF) << 8
+                | (source[offset + 2] & 0xFF) << 16
+                | source[offset + 3] << 24;
+    }
+
+    public long getLong(int offset) {
+        return Integer.toUnsignedLong(getInt(offset)) | (long) getInt(offset + Integer.BYTES) << Integer.SIZE;
+    }
+
     /** Writes an unsigned LEB128 integer. */
     public void writeVarint(long value) {
         long remaining = value;

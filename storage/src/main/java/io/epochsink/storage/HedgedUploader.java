@@ -11,6 +11,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,7 +59,16 @@ public final class HedgedUploader implements AutoCloseable {
      * Dependent actions may run on an I/O thread, and must not block.
      */
     public CompletableFuture<Void> uploadObject(ObjectStorage storage, String location, byte[] content) {
-        Upload upload = new Upload(storage, location, content);
+        return uploadObject(storage, location, content, failureCount -> true);
+    }
+
+    /**
+     * Like {@link #uploadObject(ObjectStorage, String, byte[])}, but tests the number of failed attempts before each
+     * attempt. If the test fails, the future is cancelled, at a time when only a hedge can still use {@code content}.
+     */
+    public CompletableFuture<Void> uploadObject(
+            ObjectStorage storage, String location, byte[] content, IntPredicate attemptFilter) {
+        Upload upload = new Upload(storage, location, content, attemptFilter);
         upload.submitRequest(false);
         return upload.result;
     }
@@ -98,10 +108,12 @@ public final class HedgedUploader implements AutoCloseable {
         private final ObjectStorage storage;
         private final String location;
         private final byte[] content;
+        private final IntPredicate attemptFilter;
         private final CompletableFuture<Void> result = new CompletableFuture<>();
         private final AtomicInteger failureCount = new AtomicInteger();
 
-        Upload(ObjectStorage storage, String location, byte[] content) {
+        Upload(ObjectStorage storage, String location, byte[] content, IntPredicate attemptFilter) {
+            this.attemptFilter = attemptFilter;
             this.storage = storage;
             this.location = location;
             this.content = content;
@@ -112,6 +124,9 @@ public final class HedgedUploader implements AutoCloseable {
         }
 
         private void sendRequest(boolean isHedge) {
+            if (!isHedge && !attemptFilter.test(failureCount.get())) {
+                result.cancel(false);
+            }
             if (result.isDone()) {
                 finishRequest();
                 return;

@@ -2,8 +2,8 @@ package io.epochsink.writer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.epochsink.writer.record.RecordLimits;
 import io.epochsink.writer.staging.RecordEncoding;
-import io.epochsink.writer.staging.RecordLimits;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 

@@ -1,7 +1,7 @@
 package io.epochsink.writer.log;
 
+import io.epochsink.writer.record.RecordLimits;
 import io.epochsink.writer.staging.RecordEncoding;
-import io.epochsink.writer.staging.RecordLimits;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;

@@ -1,7 +1,7 @@
 package io.epochsink.writer.log;
 
+import io.epochsink.writer.record.RecordLimits;
 import io.epochsink.writer.staging.RecordEncoding;
-import io.epochsink.writer.staging.RecordLimits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,24 +2,17 @@ package io.epochsink.writer.staging;
 
 import io.epochsink.parquet.EncodedFile;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.Stream;
 
-/** A {@link StagedEpoch} before upload. Its files have partitions, but no names. */
-record EncodedEpoch(
-        List<EncodedFile> files,
-        List<EncodedFile> deadLetterFiles,
-        Map<Integer, Long> maxEventTimeMicros,
-        Map<Integer, Long> recordCounts,
-        Map<Integer, Long> deadLetterCounts) {
+/**
+ * A {@link StagedEpoch} before upload. Its files have partitions, but no names.
+ *
+ * @param summary the counts and event times, without files
+ */
+record EncodedEpoch(List<EncodedFile> files, List<EncodedFile> deadLetterFiles, StagedEpoch summary) {
     long getSizeBytes() {
-        return sumSizes(files) + sumSizes(deadLetterFiles);
-    }
-
-    private static long sumSizes(List<EncodedFile> files) {
-        long sizeBytes = 0;
-        for (EncodedFile file : files) {
-            sizeBytes += file.content().length;
-        }
-        return sizeBytes;
+        return Stream.concat(files.stream(), deadLetterFiles.stream())
+                .mapToLong(file -> file.content().length)
+                .sum();
     }
 }

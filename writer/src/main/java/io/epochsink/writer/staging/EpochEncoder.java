@@ -1,150 +1,129 @@
 package io.epochsink.writer.staging;
 
 import io.epochsink.parquet.EncodedFile;
-import io.epochsink.parquet.ParquetFileWriter;
-import io.epochsink.protocol.v1.BadRecordPolicy;
-import io.epochsink.protocol.v1.StagedFile;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.time.Instant;
-import java.util.ArrayList;
+import io.epochsink.writer.record.RowBuilder;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Lock;
 
 /**
- * Encodes the records of one request in memory, as one file per partition. A record is decoded and validated completely
- * before any column receives it, so a bad record leaves no partial row.
+ * Encodes one request in memory, in two parallel phases. First threads take inputs, and sort their decoded rows into
+ * one draft per file. Then threads take drafts, so each has one Parquet file open. See journal/writer-memory.md.
  */
 final class EpochEncoder {
-    /** After this much input, the open pages of all partitions are compressed. */
-    private static final int MAX_BUFFERED_BYTES = 8 << 20;
+    private static final int LARGE_BLOCK_BYTES = PartitionedBatch.MAX_BATCH_BYTES + RowBuilder.LARGE_ROW_BYTES;
+
+    /** The request's first record needs a larger lease than the pool could give. */
+    static final class LeaseTooSmallException extends RuntimeException {
+        private static final long serialVersionUID = 1L;
+
+        final long requiredBytes;
+
+        LeaseTooSmallException(long requiredBytes) {
+            super("The first record needs a lease of " + requiredBytes + " bytes");
+            this.requiredBytes = requiredBytes;
+        }
+    }
 
     private final StagingPlan plan;
     private final StagingRequest request;
-    private final Map<List<@Nullable Object>, ParquetFileWriter> openFiles = new LinkedHashMap<>();
-    private final List<EncodedFile> files = new ArrayList<>();
-    private final EventTimeTracker eventTimes;
-    private @Nullable DeadLetterWriter deadLetters;
+    private final EpochDraft draft;
+    private final EncoderPool pool;
+    private final Queue<StagingInput> remainingInputs;
+    private final Map<Integer, Long> maxEventTimeMicros = new HashMap<>();
     private final Map<Integer, Long> recordCounts = new HashMap<>();
     private final Map<Integer, Long> deadLetterCounts = new HashMap<>();
-    private final BitSet truncatedSlices = new BitSet();
-    private long bufferedBytes;
+    private CompletableFuture<Void> otherDecoders = CompletableFuture.completedFuture(null);
+    private boolean hasFirstRecord;
 
-    private EpochEncoder(StagingPlan plan, StagingRequest request) {
+    EpochEncoder(StagingPlan plan, StagingRequest request, EpochDraft draft, EncoderPool pool) {
         this.plan = plan;
-        eventTimes = new EventTimeTracker(Instant.now(), plan.hasEventTimeZone());
         this.request = request;
+        this.draft = draft;
+        this.pool = pool;
+        remainingInputs = new ConcurrentLinkedQueue<>(request.inputs());
     }
 
-    /** Throws {@link BadRecordException}. */
-    static EncodedEpoch encodeEpoch(StagingPlan plan, StagingRequest request) {
-        EpochEncoder encoder = new EpochEncoder(plan, request);
-        try (RecordCursor cursor = request.openCursor()) {
-            while (cursor.next()) {
-                if (!encoder.truncatedSlices.get(cursor.getSlice())) {
-                    encoder.addRecord(cursor);
+    /**
+     * Is called once, on a thread of the pool, which does a share of the work. The future completes when no thread uses
+     * the draft any more. It can fail with {@link BadRecordException} or {@link LeaseTooSmallException}.
+     */
+    CompletableFuture<EncodedEpoch> encodeEpoch() {
+        CompletableFuture<Void> ownDecoder = runOnThisThread(this::decodeInputs);
+        return CompletableFuture.allOf(ownDecoder, otherDecoders).thenCompose(ignored -> encodeFiles());
+    }
+
+    private static CompletableFuture<Void> runOnThisThread(Runnable task) {
+        return CompletableFuture.runAsync(task, Runnable::run);
+    }
+
+    private void decodeInputs() {
+        InputDecoder decoder = new InputDecoder(plan, request, draft, pool.getLargeRecordLock());
+        for (StagingInput input = remainingInputs.poll(); input != null; input = remainingInputs.poll()) {
+            try (RecordCursor cursor = input.cursors().get()) {
+                if (!hasFirstRecord && cursor.next()) {
+                    addFirstRecord(decoder, cursor);
+                }
+                while (cursor.next()) {
+                    decoder.tryAddRecord(cursor);
                 }
             }
         }
-        return encoder.finishEpoch();
+        addSummary(decoder.finishDecoding());
     }
 
-    private void addRecord(RecordCursor cursor) {
-        ByteBuffer payload = cursor.getPayload();
-        byte[] bytes = payload.array();
-        int start = payload.arrayOffset() + payload.position();
-        int length = payload.remaining();
-        RecordEncoding encoding = cursor.getEncoding();
-        if (encoding == RecordEncoding.REJECTED) {
-            addRejectedRecord(cursor, bytes, start, start + length);
-        } else {
-            try {
-                RecordLimits.checkRecordSize(length);
-                addRow(
-                        cursor.getSlice(),
-                        encoding == RecordEncoding.JSON
-                                ? plan.jsonDecoder().decodeRow(bytes, start, length)
-                                : plan.rowDecoder().decodeRow(bytes, start, length));
-            } catch (InvalidValueException e) {
-                int rawLength =
-                        length > RecordLimits.MAX_RECORD_BYTES ? RecordLimits.MAX_REJECTED_PREFIX_BYTES : length;
-                addBadRecord(cursor, Arrays.copyOfRange(bytes, start, start + rawLength), e.getReason());
+    /** Other threads start after the record with the highest priority, so they cannot take its file or memory. */
+    private void addFirstRecord(InputDecoder decoder, RecordCursor cursor) {
+        if (!decoder.tryAddRecord(cursor)) {
+            throw new LeaseTooSmallException(draft.getRefusedBytes());
+        }
+        hasFirstRecord = true;
+        int threadCount = pool.selectThreadCount(remainingInputs.size() + 1, request.getPayloadBytes());
+        otherDecoders = pool.runTasks(threadCount - 1, this::decodeInputs);
+    }
+
+    /** Inputs hold disjoint slices, so the threads' summaries do too. */
+    private synchronized void addSummary(StagedEpoch summary) {
+        maxEventTimeMicros.putAll(summary.maxEventTimeMicros());
+        recordCounts.putAll(summary.recordCounts());
+        deadLetterCounts.putAll(summary.deadLetterCounts());
+    }
+
+    private CompletableFuture<EncodedEpoch> encodeFiles() {
+        List<FileDraft> drafts = draft.getFiles();
+        List<EncodedFile> files = Arrays.asList(new EncodedFile[drafts.size()]);
+        AtomicInteger nextIndex = new AtomicInteger();
+        Runnable task = () -> {
+            for (int index = nextIndex.getAndIncrement(); index < drafts.size(); index = nextIndex.getAndIncrement()) {
+                files.set(index, encodeFile(drafts.get(index)));
             }
-        }
-        if (!truncatedSlices.get(cursor.getSlice())) {
-            recordCounts.merge(cursor.getSlice(), 1L, Long::sum);
-        }
-        bufferedBytes += length;
-        if (bufferedBytes > MAX_BUFFERED_BYTES && openFiles.size() > 1) {
-            openFiles.values().forEach(ParquetFileWriter::releaseMemory);
-            bufferedBytes = 0;
-        }
+        };
+        CompletableFuture<Void> otherTasks =
+                pool.runTasks(pool.selectThreadCount(drafts.size(), draft.getReservedBytes()) - 1, task);
+        int dataFileCount = draft.getDataFileCount();
+        return CompletableFuture.allOf(runOnThisThread(task), otherTasks)
+                .thenApply(ignored -> new EncodedEpoch(
+                        files.subList(0, dataFileCount),
+                        files.subList(dataFileCount, files.size()),
+                        new StagedEpoch(List.of(), List.of(), maxEventTimeMicros, recordCounts, deadLetterCounts)));
     }
 
-    private void addRow(int slice, @Nullable Object[] row) throws InvalidValueException {
-        List<@Nullable Object> partition = plan.partitioner().computePartition(row);
-        ParquetFileWriter file = openFiles.get(partition);
-        if (file == null) {
-            if (files.size() + openFiles.size() >= request.limits().maxFileCount()) {
-                truncatedSlices.set(slice);
-                return;
-            }
-            file = new ParquetFileWriter(plan.parquetLayout());
-            openFiles.put(partition, file);
+    private EncodedFile encodeFile(FileDraft file) {
+        if (file.getMaxBlockBytes() <= LARGE_BLOCK_BYTES) {
+            return file.encodeFile();
         }
-        file.writeRow(row);
-        if (file.getFlushedBytes() >= plan.targetFileBytes()) {
-            finishFile(partition, file);
-            openFiles.remove(partition);
+        Lock lock = pool.getLargeRecordLock();
+        lock.lock();
+        try {
+            return file.encodeFile();
+        } finally {
+            lock.unlock();
         }
-        FieldAccessor eventTime = plan.eventTime();
-        if (eventTime != null && eventTime.getValue(row) instanceof Long micros) {
-            eventTimes.addEventTime(slice, micros);
-        }
-    }
-
-    private void addRejectedRecord(RecordCursor cursor, byte[] bytes, int start, int end) {
-        int separator = start;
-        while (separator < end && bytes[separator] != 0) {
-            separator++;
-        }
-        addBadRecord(
-                cursor,
-                Arrays.copyOfRange(bytes, Math.min(separator + 1, end), end),
-                new String(bytes, start, separator - start, StandardCharsets.UTF_8));
-    }
-
-    private void addBadRecord(RecordCursor cursor, byte[] rawBytes, String reason) {
-        if (request.align().getSpec().getBadRecordPolicy() != BadRecordPolicy.BAD_RECORD_POLICY_DEAD_LETTER) {
-            throw new BadRecordException(cursor.getSlice(), cursor.getOffset(), reason);
-        }
-        if (deadLetters == null) {
-            deadLetters = new DeadLetterWriter(request.align(), request.epoch());
-        }
-        deadLetterCounts.merge(cursor.getSlice(), 1L, Long::sum);
-        deadLetters.writeRecord(cursor.getSlice(), cursor.getOffset(), rawBytes, reason);
-    }
-
-    private void finishFile(List<@Nullable Object> partition, ParquetFileWriter writer) {
-        EncodedFile file = writer.finishFile();
-        StagedFile description = file.description().toBuilder()
-                .addAllPartition(plan.partitioner().serializePartition(partition))
-                .build();
-        files.add(new EncodedFile(file.content(), description));
-    }
-
-    private EncodedEpoch finishEpoch() {
-        openFiles.forEach(this::finishFile);
-        return new EncodedEpoch(
-                files,
-                deadLetters == null ? List.of() : List.of(deadLetters.finishFile()),
-                eventTimes.getMaxEventTimes(),
-                recordCounts,
-                deadLetterCounts);
     }
 }

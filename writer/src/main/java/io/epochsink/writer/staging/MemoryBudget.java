@@ -3,12 +3,14 @@ package io.epochsink.writer.staging;
 /**
  * Divides the heap of a writer process among everything that allocates by input. No share depends on the number of
  * jobs, writers, partitions or columns. The shares are fixed, so a full one never blocks the stage that drains it.
+ *
+ * <p>The rest of the heap holds the sessions, and the one large record that is being decoded or encoded.
  */
 public record MemoryBudget(long heapBytes) {
     /** The upper bound of an encoder thread's log frame, column batch and page buffers. */
     private static final long ENCODER_THREAD_BYTES = 16 << 20;
 
-    private static final int MAX_ENCODER_THREAD_COUNT = 8;
+    static final int MAX_ENCODER_THREAD_COUNT = 8;
 
     /** Returns the budget for this JVM's maximum heap size. */
     public static MemoryBudget ofProcess() {
@@ -23,6 +25,10 @@ public record MemoryBudget(long heapBytes) {
     /** Returns the limit for decoded rows, and for encoded files until they are stored. */
     long getStagingBytes() {
         return heapBytes / 4;
+    }
+
+    long getPlanCacheBytes() {
+        return heapBytes / 16;
     }
 
     int getEncoderThreadCount(int processorCount) {

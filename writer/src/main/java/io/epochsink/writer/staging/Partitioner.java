@@ -2,6 +2,10 @@ package io.epochsink.writer.staging;
 
 import com.google.protobuf.ByteString;
 import io.epochsink.protocol.v1.PartitionValue;
+import io.epochsink.writer.record.Field;
+import io.epochsink.writer.record.InvalidValueException;
+import io.epochsink.writer.record.RecordLimits;
+import io.epochsink.writer.record.RowBuilder;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -24,7 +28,7 @@ final class Partitioner {
     /** One per partition field; null for the void transform, whose source column may have been dropped. */
     private final @Nullable BoundTransform[] transforms;
 
-    private record BoundTransform(FieldAccessor source, Function<Object, Object> function, Type resultType) {}
+    private record BoundTransform(Field source, Function<Object, Object> function, Type resultType) {}
 
     Partitioner(Field root, PartitionSpec spec) {
         transforms = new BoundTransform[spec.fields().size()];
@@ -39,8 +43,8 @@ final class Partitioner {
         if (transform.isVoid()) {
             return null;
         }
-        FieldAccessor source = new FieldAccessor(root, field.sourceId());
-        Type sourceType = source.getField().type;
+        Field source = root.getDescendant(field.sourceId());
+        Type sourceType = source.type;
         return new BoundTransform(source, bindFunction(transform, sourceType), transform.getResultType(sourceType));
     }
 
@@ -61,11 +65,11 @@ final class Partitioner {
     }
 
     /** Returns the row's partition tuple, which can be used as a hash key. */
-    List<@Nullable Object> computePartition(@Nullable Object[] row) throws InvalidValueException {
+    List<@Nullable Object> computePartition(RowBuilder row) throws InvalidValueException {
         @Nullable Object[] tuple = new Object[transforms.length];
         for (int index = 0; index < tuple.length; index++) {
             BoundTransform transform = transforms[index];
-            Object value = transform == null ? null : transform.source().getValue(row);
+            Object value = transform == null ? null : row.getValue(transform.source());
             if (transform != null && value != null) {
                 tuple[index] = applyTransform(transform, value);
             }
@@ -88,7 +92,7 @@ final class Partitioner {
     }
 
     private static Object applyTransform(BoundTransform transform, Object value) throws InvalidValueException {
-        Field field = transform.source().getField();
+        Field field = transform.source();
         Object result = transform.function().apply(convertToIcebergValue(field, value));
         if (result instanceof BigDecimal decimal
                 && decimal.precision() > ((Types.DecimalType) transform.resultType()).precision()) {

@@ -1,6 +1,9 @@
 package io.epochsink.writer.staging;
 
 import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.writer.record.Field;
+import io.epochsink.writer.record.InvalidValueException;
+import io.epochsink.writer.record.RowValueWriter;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.SchemaParser;

@@ -1,8 +1,14 @@
 package io.epochsink.writer.staging;
 
+import io.epochsink.parquet.FileSizeBounds;
 import io.epochsink.parquet.ParquetLayout;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.writer.record.Field;
+import io.epochsink.writer.record.FieldKind;
+import io.epochsink.writer.record.JsonDecoder;
+import io.epochsink.writer.record.RecordDecoder;
+import io.epochsink.writer.record.RowDecoder;
 import java.util.Map;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
@@ -10,7 +16,6 @@ import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types.NestedField;
-import org.apache.iceberg.types.Types.TimestampType;
 import org.apache.iceberg.util.PropertyUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -18,35 +23,52 @@ import org.jspecify.annotations.Nullable;
  * Everything that staging derives from a job and its table's layout. It is compiled once and shared between threads.
  *
  * @param eventTime null if the job has no event time column
+ * @param maxDecodedFileBytes the decoded size at which a partition starts another file
  */
 record StagingPlan(
-        JsonDecoder jsonDecoder,
-        RowDecoder rowDecoder,
+        JobSpec spec,
+        Field root,
         Partitioner partitioner,
-        @Nullable FieldAccessor eventTime,
-        boolean hasEventTimeZone,
+        @Nullable Field eventTime,
         ParquetLayout parquetLayout,
-        long targetFileBytes) {
+        FileSizeBounds sizeBounds,
+        long maxDecodedFileBytes) {
+    /** The files of a larger partition are encoded and uploaded in parallel. */
+    private static final long MAX_DECODED_FILE_BYTES = 16 << 20;
 
     static StagingPlan compilePlan(JobSpec spec, TableLayout layout) {
         Schema schema = SchemaParser.fromJson(layout.getSchemaJson());
         Map<String, String> properties = layout.getWritePropertiesMap();
         Field root = Field.createRoot(schema);
+        ParquetLayout parquetLayout = new ParquetLayout(schema, properties);
+        long targetFileBytes = PropertyUtil.propertyAsLong(
+                properties,
+                TableProperties.WRITE_TARGET_FILE_SIZE_BYTES,
+                TableProperties.WRITE_TARGET_FILE_SIZE_BYTES_DEFAULT);
         return new StagingPlan(
-                new JsonDecoder(root, spec.getTruncateTimestamps()),
-                new RowDecoder(root),
+                spec,
+                root,
                 new Partitioner(root, PartitionSpecParser.fromJson(schema, layout.getPartitionSpecJson())),
                 findEventTime(schema, root, spec.getEventTimeColumn()),
-                spec.getEventTimeColumn().isEmpty()
-                        || TimestampType.withZone().equals(schema.findType(spec.getEventTimeColumn())),
-                new ParquetLayout(schema, properties),
-                PropertyUtil.propertyAsLong(
-                        properties,
-                        TableProperties.WRITE_TARGET_FILE_SIZE_BYTES,
-                        TableProperties.WRITE_TARGET_FILE_SIZE_BYTES_DEFAULT));
+                parquetLayout,
+                FileSizeBounds.computeBounds(parquetLayout),
+                Math.min(targetFileBytes, MAX_DECODED_FILE_BYTES));
     }
 
-    private static @Nullable FieldAccessor findEventTime(Schema schema, Field root, String columnName) {
+    boolean hasEventTimeZone() {
+        return eventTime == null || eventTime.kind == FieldKind.TIMESTAMPTZ;
+    }
+
+    /** Returns a decoder for one thread's part of one request. */
+    RecordDecoder createDecoder(RecordEncoding encoding) {
+        return switch (encoding) {
+            case JSON -> new JsonDecoder(spec);
+            case ROW -> new RowDecoder();
+            case REJECTED -> throw new IllegalArgumentException("Cannot decode a record of encoding " + encoding);
+        };
+    }
+
+    private static @Nullable Field findEventTime(Schema schema, Field root, String columnName) {
         if (columnName.isEmpty()) {
             return null;
         }
@@ -55,6 +77,6 @@ record StagingPlan(
             throw new IllegalArgumentException(
                     "Cannot use event time column " + columnName + ": the table has no such timestamp column");
         }
-        return new FieldAccessor(root, column.fieldId());
+        return root.getDescendant(column.fieldId());
     }
 }

@@ -13,6 +13,10 @@ import java.util.List;
 public record StagingRequest(
         Align align, int memberIndex, long epoch, List<StagingInput> inputs, StagingLimits limits) {
 
+    long getPayloadBytes() {
+        return inputs.stream().mapToLong(StagingInput::payloadBytes).sum();
+    }
+
     /** Opens a cursor over the records of all inputs, in their order. It holds one input open at a time. */
     public RecordCursor openCursor() {
         return new ConcatenatedCursor(inputs);

@@ -1,5 +1,6 @@
 package io.epochsink.writer.staging;
 
+import io.epochsink.protocol.v1.StorageProperty;
 import io.epochsink.storage.ByteSink;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectUpload;
@@ -10,8 +11,10 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import org.apache.iceberg.exceptions.NotFoundException;
@@ -19,17 +22,27 @@ import org.apache.iceberg.exceptions.NotFoundException;
 /** Object storage in a map, with a switch that makes writes fail. */
 final class MemoryStorage implements ObjectStorage {
     final Map<String, byte[]> objects = new ConcurrentSkipListMap<>();
+    final Map<List<StorageProperty>, MemoryStorage> tableStorages = new ConcurrentHashMap<>();
     final Semaphore failedPuts = new Semaphore(0);
     volatile boolean isUnavailable;
+    volatile String unavailablePrefix = "";
+    volatile boolean discardsContent;
     int lastPartCount;
 
     @Override
+    public ObjectStorage withProperties(List<StorageProperty> tableProperties) {
+        return tableProperties.isEmpty()
+                ? this
+                : tableStorages.computeIfAbsent(tableProperties, key -> new MemoryStorage());
+    }
+
+    @Override
     public void putObject(String location, byte[] content) {
-        if (isUnavailable) {
+        if (isUnavailable && location.startsWith(unavailablePrefix)) {
             failedPuts.release();
             throw new UncheckedIOException(new IOException("unavailable"));
         }
-        objects.put(location, content);
+        objects.put(location, discardsContent ? new byte[0] : content);
     }
 
     @Override

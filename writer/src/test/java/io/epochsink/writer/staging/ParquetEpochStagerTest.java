@@ -13,15 +13,19 @@ import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.StagedFile;
+import io.epochsink.writer.record.RecordLimits;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.transforms.Transforms;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -55,6 +59,16 @@ class ParquetEpochStagerTest {
             assertThat(names.isValidName(file.getName())).isTrue();
         }
         assertThat(fixture.storage.objects).hasSize(2);
+    }
+
+    @Test
+    void uploadsWithTheTablesStorageProperties() {
+        Align.Builder align = ALIGN.toBuilder();
+        align.getLayoutBuilder().addStoragePropertiesBuilder().setValue("kms");
+        fixture.stageJson(align.build(), List.of("{\"id\":1}", "{}"));
+        assertThat(fixture.storage.objects).isEmpty();
+        assertThat(fixture.storage.tableStorages.get(align.getLayout().getStoragePropertiesList()).objects)
+                .hasSize(2);
     }
 
     @Test
@@ -145,6 +159,42 @@ class ParquetEpochStagerTest {
     }
 
     @Test
+    void omitsTheRecordsPastTheDescriptionLimit() {
+        Align align = StagingFixture.createAlign(
+                SCHEMA, PartitionSpec.builderFor(SCHEMA).identity("id").build(), Map.of());
+        StagedEpoch staged = stageSlices(align, 1, 100, new StagingLimits(100, 10_000));
+        assertThat(staged.files().stream()
+                        .mapToInt(StagedFile::getSerializedSize)
+                        .sum())
+                .isBetween(2_000, 10_000);
+        assertThat(staged.recordCounts())
+                .isEqualTo(Map.of(0, (long) staged.files().size()));
+        assertThat(stageSlices(align, 1, 100, new StagingLimits(0, 0)).files()).hasSize(1);
+    }
+
+    @Test
+    void mergesAllInputsIntoOneFilePerPartition() {
+        Align align = StagingFixture.createAlign(
+                SCHEMA, PartitionSpec.builderFor(SCHEMA).bucket("id", 7).build(), Map.of());
+        StagedEpoch staged = stageSlices(align, 20, 5_000, StagingFixture.LIMITS);
+
+        assertThat(staged.recordCounts().values()).hasSize(20).containsOnly(5_000L);
+        var bucket = Transforms.bucket(7).bind(Types.LongType.get());
+        assertThat(staged.files()).hasSize(7).allSatisfy(file -> {
+            int expectedBucket = file.getPartition(0).getValue().byteAt(0);
+            assertThat(fixture.readFile(StagingFixture.getLocation(file), SCHEMA))
+                    .allMatch(row -> bucket.apply(row.get(0)) == expectedBucket)
+                    .allMatch(row -> row.get(2).equals(createTags((Long) row.get(0))));
+        });
+        assertThat(fixture.readRows(staged, SCHEMA).stream()
+                        .mapToLong(row -> (Long) row.get(0))
+                        .sorted()
+                        .toArray())
+                .isEqualTo(LongStream.range(0, 100_000).toArray());
+        assertThat(fixture.stager.getLeasedBytes()).isZero();
+    }
+
+    @Test
     void startsANewFileAtTheTargetSize() {
         Align align = StagingFixture.createAlign(
                 SCHEMA,
@@ -187,6 +237,30 @@ class ParquetEpochStagerTest {
         fixture.stager.close();
         assertThat(staging).isCancelled();
         assertThat(fixture.startStaging(ALIGN, records)).isCancelled();
+    }
+
+    /** Stages one input per slice, with consecutive ids. */
+    private StagedEpoch stageSlices(Align align, int sliceCount, long recordsPerSlice, StagingLimits limits) {
+        List<StagingInput> inputs = IntStream.range(0, sliceCount)
+                .mapToObj(slice ->
+                        ListCursor.createInput(LongStream.range(slice * recordsPerSlice, (slice + 1) * recordsPerSlice)
+                                .mapToObj(id -> createJson(
+                                        slice,
+                                        id,
+                                        "{\"id\":" + id + ",\"tags\":"
+                                                + createTags(id).stream()
+                                                        .map(tag -> tag == null ? null : '"' + tag + '"')
+                                                        .toList()
+                                                + "}"))
+                                .toList()))
+                .toList();
+        return fixture.stager
+                .stageEpoch(new StagingRequest(align, 0, 1, inputs, limits))
+                .join();
+    }
+
+    private static List<String> createTags(long id) {
+        return Arrays.asList("tag-" + id, null, "").subList(0, (int) (id % 4));
     }
 
     private String stageFile(String... lines) {

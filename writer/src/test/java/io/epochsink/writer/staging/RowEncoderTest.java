@@ -5,6 +5,7 @@ import static org.apache.iceberg.types.Types.NestedField.required;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.epochsink.writer.record.RecordLimits;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Arrays;

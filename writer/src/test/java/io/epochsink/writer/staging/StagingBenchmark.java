@@ -95,17 +95,19 @@ public final class StagingBenchmark {
     }
 
     private static void measureEncoding(RecordEncoding encoding, int rowCount) {
-        StagingPlan plan = StagingPlan.compilePlan(ALIGN.getSpec(), ALIGN.getLayout());
+        StagingFixture fixture = new StagingFixture();
+        fixture.storage.discardsContent = true;
         StagingRequest request = createRequest(encoding, rowCount, 0);
         int fileCount = Math.max(1, 1_000_000 / rowCount);
         long bestNanos = Long.MAX_VALUE;
         long sizeBytes = 0;
         for (int round = 0; round < 5; round++) {
-            long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+            long startNanos = SYSTEM.getProcessCpuTime();
             for (int index = 0; index < fileCount; index++) {
-                sizeBytes = EpochEncoder.encodeEpoch(plan, request).getSizeBytes();
+                sizeBytes =
+                        fixture.stager.stageEpoch(request).join().files().get(0).getSizeBytes();
             }
-            bestNanos = Math.min(bestNanos, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos);
+            bestNanos = Math.min(bestNanos, SYSTEM.getProcessCpuTime() - startNanos);
         }
         System.out.printf(
                 "%s, %d rows: %d bytes and %.0f us per file, %.0f rows/s%n",

@@ -1,10 +1,10 @@
-package io.epochsink.writer.staging;
+package io.epochsink.writer.record;
 
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 
 /** An Iceberg type without its parameters. */
-enum FieldKind {
+public enum FieldKind {
     BOOLEAN(1),
     INT(2),
     LONG(3),
@@ -23,7 +23,7 @@ enum FieldKind {
     LIST(16),
     MAP(17);
 
-    /** Precedes a value of this kind in a {@link RecordEncoding#ROW} payload. Logs store it, so it never changes. */
+    /** Precedes a value of this kind in a typed row. Logs store it, so it never changes. */
     final int tag;
 
     FieldKind(int tag) {

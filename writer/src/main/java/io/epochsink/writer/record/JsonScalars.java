@@ -1,4 +1,4 @@
-package io.epochsink.writer.staging;
+package io.epochsink.writer.record;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -25,29 +25,29 @@ final class JsonScalars {
     }
 
     /** The token may also be the name of a member, which is a key of a map. */
-    Object convertToken(Field field, JsonToken token, JsonParser parser) throws IOException, InvalidValueException {
-        return switch (field.kind) {
-            case BOOLEAN -> convertBoolean(field, token, parser);
-            case INT -> ExactValues.convertToInt(field, convertInteger(field, token, parser));
-            case LONG -> convertInteger(field, token, parser);
-            case FLOAT -> (float) convertFloatingPoint(field, token, parser);
-            case DOUBLE -> convertFloatingPoint(field, token, parser);
+    void writeToken(Field field, JsonToken token, JsonParser parser, RowBuilder row)
+            throws IOException, InvalidValueException {
+        switch (field.kind) {
+            case BOOLEAN -> row.writeBoolean(field, convertBoolean(field, token, parser));
+            case INT -> row.writeInt(field, ExactValues.convertToInt(field, convertInteger(field, token, parser)));
+            case LONG -> row.writeLong(field, convertInteger(field, token, parser));
+            case FLOAT -> row.writeFloat(field, (float) convertFloatingPoint(field, token, parser));
+            case DOUBLE -> row.writeDouble(field, convertFloatingPoint(field, token, parser));
             case DECIMAL -> {
                 expectToken(token.isNumeric() || isText(token), field, "a number", parser);
-                yield ExactValues.convertToDecimal(field, parseNumber(field, parser));
+                row.writeDecimal(field, parseNumber(field, parser));
             }
-            case DATE -> (int) convertTemporal(field, token, parser);
-            case TIME, TIMESTAMP, TIMESTAMPTZ -> convertTemporal(field, token, parser);
-            case STRING -> convertString(field, token, parser);
+            case DATE -> row.writeInt(field, (int) convertTemporal(field, token, parser));
+            case TIME, TIMESTAMP, TIMESTAMPTZ -> row.writeLong(field, convertTemporal(field, token, parser));
+            case STRING -> row.writeBytes(field, convertString(field, token, parser));
             case UUID -> {
                 expectToken(
                         isText(token) && UUID_SYNTAX.matcher(parser.getText()).matches(), field, "a UUID", parser);
-                yield HexFormat.of().parseHex(parser.getText().replace("-", ""));
+                row.writeBytes(field, HexFormat.of().parseHex(parser.getText().replace("-", "")));
             }
-            case FIXED -> ExactValues.convertToFixed(field, convertBase64(field, token, parser));
-            case BINARY -> convertBase64(field, token, parser);
+            case FIXED, BINARY -> row.writeBytes(field, convertBase64(field, token, parser));
             case STRUCT, LIST, MAP -> throw createMismatch(field, "an array of {\"key\", \"value\"} objects", parser);
-        };
+        }
     }
 
     static InvalidValueException createMismatch(Field field, String expected, JsonParser parser) throws IOException {

@@ -1,4 +1,4 @@
-package io.epochsink.writer.staging;
+package io.epochsink.writer.record;
 
 import com.google.protobuf.CodedOutputStream;
 import io.epochsink.storage.ByteSink;
@@ -19,24 +19,24 @@ import org.apache.iceberg.util.UUIDUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Validates Java values and writes one payload in the format that {@link RowDecoder} defines. */
-final class RowValueWriter {
+public final class RowValueWriter {
     private static final int INITIAL_CAPACITY = 256;
 
     private final ByteSink output = new ByteSink(INITIAL_CAPACITY);
     private final boolean truncatesTimestamps;
 
-    RowValueWriter(boolean truncatesTimestamps) {
+    public RowValueWriter(boolean truncatesTimestamps) {
         this.truncatesTimestamps = truncatesTimestamps;
         output.write(RowDecoder.VERSION);
     }
 
-    byte[] toPayload() throws InvalidValueException {
+    public byte[] toPayload() throws InvalidValueException {
         RecordLimits.checkRecordSize(output.getSize());
         return output.toByteArray();
     }
 
     /** Writes a struct whose {@code fields} have {@code values}, by position. */
-    void writeFields(Field[] fields, @Nullable Object[] values) throws InvalidValueException {
+    public void writeFields(Field[] fields, @Nullable Object[] values) throws InvalidValueException {
         for (int index = 0; index < fields.length; index++) {
             Object value = values[index];
             if (value == null) {
@@ -49,7 +49,7 @@ final class RowValueWriter {
         output.write(RowDecoder.END_OF_STRUCT);
     }
 
-    void writeStruct(Field struct, Map<?, ?> valuesByName) throws InvalidValueException {
+    public void writeStruct(Field struct, Map<?, ?> valuesByName) throws InvalidValueException {
         @Nullable Object[] values = new Object[struct.children.length];
         for (Map.Entry<?, ?> entry : valuesByName.entrySet()) {
             values[struct.getChild(String.valueOf(entry.getKey())).index] = entry.getValue();
@@ -86,7 +86,11 @@ final class RowValueWriter {
                 writeBytes(ExactValues.convertToUtf8(
                         field, castValue(field, value, CharSequence.class).toString()));
             case UUID -> writeBytes(UUIDUtil.convert(castValue(field, value, UUID.class)));
-            case FIXED -> writeBytes(ExactValues.convertToFixed(field, convertBytes(field, value)));
+            case FIXED -> {
+                byte[] bytes = convertBytes(field, value);
+                ExactValues.checkFixedLength(field, bytes.length);
+                writeBytes(bytes);
+            }
             case BINARY -> writeBytes(convertBytes(field, value));
             case STRUCT -> writeStruct(field, castValue(field, value, Map.class));
             case LIST -> writeList(field.children[0], castValue(field, value, Collection.class));

@@ -1,17 +1,13 @@
-package io.epochsink.writer.staging;
+package io.epochsink.writer.record;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
-import java.util.Arrays;
-import java.util.HashSet;
-import java.util.Set;
 import org.apache.iceberg.types.Types;
-import org.jspecify.annotations.Nullable;
 
-/** The conversions that JSON and typed rows share. Each returns the same value in the column's form, or refuses. */
-final class ExactValues {
+/** The conversions that all formats share. Each returns the same value in the column's form, or refuses. */
+public final class ExactValues {
     static final long MICROS_PER_SECOND = 1_000_000;
     static final long SECONDS_PER_DAY = 86_400;
 
@@ -21,14 +17,14 @@ final class ExactValues {
 
     private ExactValues() {}
 
-    static int convertToInt(Field field, long value) throws InvalidValueException {
+    public static int convertToInt(Field field, long value) throws InvalidValueException {
         if ((int) value != value) {
             throw new InvalidValueException(field, value + " is out of range");
         }
         return (int) value;
     }
 
-    static BigDecimal convertToDecimal(Field field, BigDecimal value) throws InvalidValueException {
+    public static BigDecimal convertToDecimal(Field field, BigDecimal value) throws InvalidValueException {
         Types.DecimalType type = (Types.DecimalType) field.type;
         if (value.signum() == 0) {
             return BigDecimal.valueOf(0, type.scale());
@@ -44,7 +40,7 @@ final class ExactValues {
     }
 
     /** Refuses years beyond 0000 to 9999, which many readers cannot represent. */
-    static int convertToDate(Field field, long epochDay) throws InvalidValueException {
+    public static int convertToDate(Field field, long epochDay) throws InvalidValueException {
         if (epochDay < MIN_EPOCH_DAY || epochDay > MAX_EPOCH_DAY) {
             throw new InvalidValueException(field, "the year is outside 0000 to 9999");
         }
@@ -52,7 +48,7 @@ final class ExactValues {
     }
 
     /** Converts seconds since the epoch, or since midnight, and the nanoseconds of that second. */
-    static long convertToMicros(Field field, long seconds, int nanos, boolean truncatesTimestamps)
+    public static long convertToMicros(Field field, long seconds, int nanos, boolean truncatesTimestamps)
             throws InvalidValueException {
         convertToDate(field, Math.floorDiv(seconds, SECONDS_PER_DAY));
         if (nanos % NANOS_PER_MICRO != 0 && !truncatesTimestamps) {
@@ -64,49 +60,18 @@ final class ExactValues {
         return seconds * MICROS_PER_SECOND + nanos / NANOS_PER_MICRO;
     }
 
-    static byte[] convertToFixed(Field field, byte[] value) throws InvalidValueException {
-        int length = field.type instanceof Types.FixedType fixed ? fixed.length() : 2 * Long.BYTES;
-        if (value.length != length) {
-            throw new InvalidValueException(field, "expected " + length + " bytes, but found " + value.length);
+    static void checkFixedLength(Field field, int length) throws InvalidValueException {
+        int expectedLength = field.type instanceof Types.FixedType fixed ? fixed.length() : 2 * Long.BYTES;
+        if (length != expectedLength) {
+            throw new InvalidValueException(field, "expected " + expectedLength + " bytes, but found " + length);
         }
-        return value;
     }
 
-    static byte[] convertToUtf8(Field field, String text) throws InvalidValueException {
+    public static byte[] convertToUtf8(Field field, String text) throws InvalidValueException {
         byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
         if (!RecordLimits.isExactUtf8(text, bytes)) {
             throw new InvalidValueException(field, "the text has an unpaired UTF-16 surrogate");
         }
         return bytes;
-    }
-
-    static void checkUniqueKeys(Field map, @Nullable Object[] entries) throws InvalidValueException {
-        Set<MapKey> keys = new HashSet<>();
-        for (Object entry : entries) {
-            if (entry instanceof Object[] pair && !keys.add(new MapKey(pair[0]))) {
-                String key = pair[0] instanceof byte[] text && map.children[0].children[0].kind == FieldKind.STRING
-                        ? InvalidValueException.quoteText(new String(text, StandardCharsets.UTF_8))
-                        : "of entry " + keys.size();
-                throw new InvalidValueException(map, "duplicate key " + key);
-            }
-        }
-    }
-
-    private static final class MapKey {
-        private final Object[] wrapped;
-
-        MapKey(Object value) {
-            wrapped = new Object[] {value};
-        }
-
-        @Override
-        public boolean equals(@Nullable Object other) {
-            return other instanceof MapKey key && Arrays.deepEquals(wrapped, key.wrapped);
-        }
-
-        @Override
-        public int hashCode() {
-            return Arrays.deepHashCode(wrapped);
-        }
     }
 }

@@ -1,4 +1,4 @@
-package io.epochsink.writer.staging;
+package io.epochsink.writer.record;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonLocation;
@@ -9,18 +9,17 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.google.protobuf.UnsafeByteOperations;
+import io.epochsink.protocol.v1.JobSpec;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes one JSON object to a row, or refuses it as a whole. It is thread-safe. */
-final class JsonDecoder {
+/** Decodes one JSON object to a row, or refuses it as a whole. */
+public final class JsonDecoder implements RecordDecoder {
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
-    /** Marks a member that was present and null, so that a duplicate of it is detected. */
-    private static final Object EXPLICIT_NULL = new Object();
+    /** A factory's symbol table retains the keys that it has read, so it is replaced after this much input. */
+    private static final int MAX_BYTES_PER_FACTORY = 1 << 20;
 
-    private final JsonFactory factory = JsonFactory.builder()
+    private static final JsonFactory PROTOTYPE = JsonFactory.builder()
             .disable(JsonFactory.Feature.CHARSET_DETECTION)
             .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
             // Whether a record is valid must not depend on the names that earlier records put in the symbol table.
@@ -34,16 +33,23 @@ final class JsonDecoder {
                     .maxNameLength(RecordLimits.MAX_RECORD_BYTES)
                     .build())
             .build();
-    private final Field root;
-    private final JsonScalars scalars;
 
-    JsonDecoder(Field root, boolean truncatesTimestamps) {
-        this.root = root;
-        scalars = new JsonScalars(truncatesTimestamps);
+    private final JsonScalars scalars;
+    private JsonFactory factory = PROTOTYPE.copy();
+    private long factoryBytes;
+
+    public JsonDecoder(JobSpec spec) {
+        scalars = new JsonScalars(spec.getTruncateTimestamps());
     }
 
-    @Nullable
-    Object[] decodeRow(byte[] bytes, int offset, int length) throws InvalidValueException {
+    @Override
+    public void decodeRecord(byte[] bytes, int offset, int length, RowBuilder row) throws InvalidValueException {
+        JsonFactory currentFactory = factory;
+        factoryBytes += length;
+        if (factoryBytes > MAX_BYTES_PER_FACTORY) {
+            factory = PROTOTYPE.copy();
+            factoryBytes = 0;
+        }
         // Jackson accepts overlong sequences and encoded surrogates.
         if (!UnsafeByteOperations.unsafeWrap(bytes, offset, length).isValidUtf8()) {
             throw new InvalidValueException("the record is not valid UTF-8");
@@ -54,14 +60,13 @@ final class JsonDecoder {
                 && bytes[offset + 1] == BYTE_ORDER_MARK[1]
                 && bytes[offset + 2] == BYTE_ORDER_MARK[2];
         int skipped = hasMark ? BYTE_ORDER_MARK.length : 0;
-        try (JsonParser parser = factory.createParser(bytes, offset + skipped, length - skipped)) {
+        try (JsonParser parser = currentFactory.createParser(bytes, offset + skipped, length - skipped)) {
             if (parser.nextToken() == null) {
                 throw new InvalidValueException("the record is empty");
             }
-            @Nullable Object[] row = readStruct(root, parser);
+            readFields(row.getRoot(), parser, row);
             int end = offset + skipped + (int) parser.currentLocation().getByteOffset();
             checkOnlyWhitespace(bytes, end, offset + length);
-            return row;
         } catch (JsonProcessingException e) {
             JsonLocation location = e.getLocation();
             String position = location == null ? "" : " at byte " + (skipped + location.getByteOffset());
@@ -80,41 +85,32 @@ final class JsonDecoder {
         }
     }
 
-    private @Nullable Object readValue(Field field, JsonToken token, JsonParser parser)
+    private void readValue(Field field, JsonToken token, JsonParser parser, RowBuilder row)
             throws IOException, InvalidValueException {
         if (token == JsonToken.VALUE_NULL) {
-            field.checkNullAllowed();
-            return null;
+            row.writeNull(field);
+        } else if (field.kind == FieldKind.STRUCT) {
+            row.startStruct(field);
+            readFields(field, parser, row);
+            row.endStruct(field);
+        } else if (field.kind == FieldKind.MAP && token == JsonToken.START_OBJECT) {
+            readMembers(field, parser, row);
+        } else if (field.kind == FieldKind.MAP || field.kind == FieldKind.LIST) {
+            readArray(field, parser, row);
+        } else {
+            scalars.writeToken(field, token, parser, row);
         }
-        return switch (field.kind) {
-            case STRUCT -> readStruct(field, parser);
-            case LIST -> readArray(field, parser);
-            case MAP -> readMap(field, parser);
-            default -> scalars.convertToken(field, token, parser);
-        };
     }
 
-    private @Nullable Object[] readStruct(Field struct, JsonParser parser) throws IOException, InvalidValueException {
+    private void readFields(Field struct, JsonParser parser, RowBuilder row) throws IOException, InvalidValueException {
         if (!parser.isExpectedStartObjectToken()) {
             throw JsonScalars.createMismatch(struct, "an object", parser);
         }
-        @Nullable Object[] values = new Object[struct.children.length];
         for (Field field = readName(struct, 0, parser);
                 field != null;
                 field = readName(struct, field.index + 1, parser)) {
-            if (values[field.index] != null) {
-                throw new InvalidValueException(field, "the key appears twice");
-            }
-            Object value = readValue(field, parser.nextToken(), parser);
-            values[field.index] = value == null ? EXPLICIT_NULL : value;
+            readValue(field, parser.nextToken(), parser, row);
         }
-        for (int index = 0; index < values.length; index++) {
-            if (values[index] == EXPLICIT_NULL) {
-                values[index] = null;
-            }
-        }
-        struct.checkRequiredChildren(values);
-        return values;
     }
 
     /** Returns null at the end of the object. A name in the order of the schema is matched without being decoded. */
@@ -128,31 +124,28 @@ final class JsonDecoder {
         return parser.hasToken(JsonToken.FIELD_NAME) ? struct.getChild(parser.currentName()) : null;
     }
 
-    private @Nullable Object[] readArray(Field field, JsonParser parser) throws IOException, InvalidValueException {
+    private void readArray(Field list, JsonParser parser, RowBuilder row) throws IOException, InvalidValueException {
         if (!parser.isExpectedStartArrayToken()) {
-            throw JsonScalars.createMismatch(field, field.kind == FieldKind.MAP ? "an object" : "an array", parser);
+            throw JsonScalars.createMismatch(list, list.kind == FieldKind.MAP ? "an object" : "an array", parser);
         }
-        List<@Nullable Object> elements = new ArrayList<>();
+        row.startList(list);
         for (JsonToken token = parser.nextToken(); token != JsonToken.END_ARRAY; token = parser.nextToken()) {
-            elements.add(readValue(field.children[0], token, parser));
+            row.startElement(list);
+            readValue(list.children[0], token, parser, row);
         }
-        return elements.toArray();
+        row.endList(list);
     }
 
-    private @Nullable Object[] readMap(Field map, JsonParser parser) throws IOException, InvalidValueException {
-        @Nullable
-        Object[] entries = parser.isExpectedStartObjectToken() ? readMembers(map, parser) : readArray(map, parser);
-        ExactValues.checkUniqueKeys(map, entries);
-        return entries;
-    }
-
-    private @Nullable Object[] readMembers(Field map, JsonParser parser) throws IOException, InvalidValueException {
-        Field[] keyAndValue = map.children[0].children;
-        List<Object> entries = new ArrayList<>();
+    private void readMembers(Field map, JsonParser parser, RowBuilder row) throws IOException, InvalidValueException {
+        Field entry = map.children[0];
+        row.startList(map);
         while (parser.nextToken() == JsonToken.FIELD_NAME) {
-            Object key = scalars.convertToken(keyAndValue[0], JsonToken.FIELD_NAME, parser);
-            entries.add(new @Nullable Object[] {key, readValue(keyAndValue[1], parser.nextToken(), parser)});
+            row.startElement(map);
+            row.startStruct(entry);
+            scalars.writeToken(entry.children[0], JsonToken.FIELD_NAME, parser, row);
+            readValue(entry.children[1], parser.nextToken(), parser, row);
+            row.endStruct(entry);
         }
-        return entries.toArray();
+        row.endList(map);
     }
 }

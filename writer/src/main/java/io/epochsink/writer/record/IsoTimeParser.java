@@ -1,4 +1,4 @@
-package io.epochsink.writer.staging;
+package io.epochsink.writer.record;
 
 import java.time.DateTimeException;
 import java.time.LocalDate;

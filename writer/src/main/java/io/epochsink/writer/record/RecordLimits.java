@@ -1,4 +1,4 @@
-package io.epochsink.writer.staging;
+package io.epochsink.writer.record;
 
 import com.google.common.primitives.Bytes;
 import java.nio.ByteBuffer;
@@ -7,17 +7,19 @@ import java.nio.charset.StandardCharsets;
 /** The limits beyond which a record is a bad record. */
 public final class RecordLimits {
     public static final int MAX_RECORD_BYTES = 4 << 20;
+    /** The values and levels of one row. A list of empty structs has a null per element and column. */
+    public static final int MAX_DECODED_BYTES = 24 << 20;
     /** Objects and arrays, counting the record itself. */
     public static final int MAX_NESTING_DEPTH = 64;
     /** How much of a record that exceeds {@link #MAX_RECORD_BYTES} reaches the dead-letter table. */
     public static final int MAX_REJECTED_PREFIX_BYTES = 64 << 10;
 
     /** A string or binary partition value, after its transform. Each file's value travels in a report. */
-    static final int MAX_PARTITION_VALUE_BYTES = 2 << 10;
+    public static final int MAX_PARTITION_VALUE_BYTES = 2 << 10;
 
     private RecordLimits() {}
 
-    static void checkRecordSize(int sizeBytes) throws InvalidValueException {
+    public static void checkRecordSize(int sizeBytes) throws InvalidValueException {
         if (sizeBytes > MAX_RECORD_BYTES) {
             throw new InvalidValueException("the record has " + sizeBytes + " bytes; the limit is " + MAX_RECORD_BYTES);
         }
@@ -29,7 +31,7 @@ public final class RecordLimits {
                 || StandardCharsets.UTF_8.newEncoder().canEncode(text);
     }
 
-    /** Returns the {@link RecordEncoding#REJECTED} payload for the remaining bytes of {@code record}. */
+    /** Returns the payload of a rejected record for the remaining bytes of {@code record}. */
     public static byte[] encodeRejectedRecord(String reason, ByteBuffer record) {
         byte[] reasonBytes = reason.replace('\0', ' ').getBytes(StandardCharsets.UTF_8);
         int prefixLength = Math.min(record.remaining(), MAX_REJECTED_PREFIX_BYTES);

@@ -1,0 +1,177 @@
+package io.epochsink.parquet;
+
+import io.epochsink.storage.ByteSink;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Arrays;
+import org.apache.iceberg.types.Types.DecimalType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The levels and plain-encoded values of one column of a {@link ColumnBatch}. It has one definition level per entry
+ * even if the column is required, and one byte per boolean. The caller selects the method for the column's type.
+ */
+public final class ColumnBuffer {
+    final LeafColumn column;
+    final boolean isRepeated;
+    final ByteSink repetitionLevels = new ByteSink(0);
+    final ByteSink definitionLevels = new ByteSink(16);
+    final ByteSink values = new ByteSink(0);
+
+    private final int maxDefinitionLevel;
+    private int rowFirstEntry;
+    private int rowFirstByte;
+
+    ColumnBuffer(LeafColumn column) {
+        this.column = column;
+        isRepeated = column.maxRepetitionLevel() > 0;
+        maxDefinitionLevel = column.maxDefinitionLevel();
+    }
+
+    /** Writes an entry without a value: a null, or an empty list, of this column or of an ancestor. */
+    public void writeLevels(int repetitionLevel, int definitionLevel) {
+        if (isRepeated) {
+            repetitionLevels.write(repetitionLevel);
+        }
+        definitionLevels.write(definitionLevel);
+    }
+
+    public void writeBoolean(int repetitionLevel, boolean value) {
+        writeLevels(repetitionLevel, maxDefinitionLevel);
+        values.write(value ? 1 : 0);
+    }
+
+    /** Writes an int, a date, or the bits of a float. */
+    public void writeInt(int repetitionLevel, int value) {
+        writeLevels(repetitionLevel, maxDefinitionLevel);
+        values.writeInt(value);
+    }
+
+    /** Writes a long, a time, a timestamp, or the bits of a double. */
+    public void writeLong(int repetitionLevel, long value) {
+        writeLevels(repetitionLevel, maxDefinitionLevel);
+        values.writeLong(value);
+    }
+
+    /** {@code value} has the column's scale, and fits its precision. */
+    public void writeDecimal(int repetitionLevel, BigDecimal value) {
+        BigInteger unscaled = value.unscaledValue();
+        switch (column.physicalType()) {
+            case INT32 -> writeInt(repetitionLevel, unscaled.intValue());
+            case INT64 -> writeLong(repetitionLevel, unscaled.longValue());
+            default -> {
+                writeLevels(repetitionLevel, maxDefinitionLevel);
+                byte[] bytes = unscaled.toByteArray();
+                values.writeRepeated(bytes[0] < 0 ? -1 : 0, column.valueWidth() - bytes.length);
+                values.write(bytes);
+            }
+        }
+    }
+
+    /** Writes a string in UTF-8, or a binary, fixed or uuid value. */
+    public void writeBytes(int repetitionLevel, byte[] bytes, int offset, int length) {
+        writeLevels(repetitionLevel, maxDefinitionLevel);
+        if (column.valueWidth() == 0) {
+            values.writeInt(length);
+        }
+        values.write(bytes, offset, length);
+    }
+
+    public int getEntryCount() {
+        return definitionLevels.getSize();
+    }
+
+    public int getValueBytes() {
+        return values.getSize();
+    }
+
+    /** Appends the entries from a position on. The result is equal for equal values, wherever they are in a list. */
+    public void copyEntries(int firstEntry, int firstByte, ByteSink target) {
+        int entryCount = getEntryCount() - firstEntry;
+        target.writeInt(entryCount);
+        if (isRepeated) {
+            target.write(repetitionLevels.getArray(), firstEntry + 1, entryCount - 1);
+        }
+        target.write(definitionLevels.getArray(), firstEntry, entryCount);
+        target.write(values.getArray(), firstByte, values.getSize() - firstByte);
+    }
+
+    /** Returns the value of the uncommitted row, as {@link #getValueAt} does. The column must not be repeated. */
+    public @Nullable Object getRowValue() {
+        return values.getSize() == rowFirstByte ? null : getValueAt(rowFirstByte);
+    }
+
+    /** Returns the value at a byte offset as a Boolean, Integer, Long, Float, Double, BigDecimal or byte array. */
+    public Object getValueAt(int offset) {
+        int start = column.valueWidth() == 0 ? offset + Integer.BYTES : offset;
+        Object value = switch (column.physicalType()) {
+            case BOOLEAN -> values.getArray()[offset] != 0;
+            case INT32 -> values.getInt(offset);
+            case INT64 -> values.getLong(offset);
+            case FLOAT -> Float.intBitsToFloat(values.getInt(offset));
+            case DOUBLE -> Double.longBitsToDouble(values.getLong(offset));
+            case BYTE_ARRAY -> Arrays.copyOfRange(values.getArray(), start, start + values.getInt(offset));
+            case FIXED, SIGNED_FIXED -> Arrays.copyOfRange(values.getArray(), start, start + column.valueWidth());
+        };
+        if (!(column.icebergType() instanceof DecimalType type)) {
+            return value;
+        }
+        return value instanceof byte[] bytes
+                ? new BigDecimal(new BigInteger(bytes), type.scale())
+                : BigDecimal.valueOf(((Number) value).longValue(), type.scale());
+    }
+
+    /** Returns the entry after {@code rowCount} rows that start at {@code firstEntry}. */
+    int skipRows(int firstEntry, int rowCount) {
+        if (!isRepeated) {
+            return firstEntry + rowCount;
+        }
+        byte[] levels = repetitionLevels.getArray();
+        int entry = firstEntry;
+        for (int row = 0; row < rowCount; row++) {
+            do {
+                entry++;
+            } while (entry < getEntryCount() && levels[entry] != 0);
+        }
+        return entry;
+    }
+
+    /** Returns the offset after the values of a range of entries, whose first value is at {@code firstByte}. */
+    int skipValues(int firstEntry, int endEntry, int firstByte) {
+        if (endEntry == getEntryCount()) {
+            return values.getSize();
+        }
+        byte[] levels = definitionLevels.getArray();
+        int width = column.valueWidth();
+        int offset = firstByte;
+        for (int entry = firstEntry; entry < endEntry; entry++) {
+            if (levels[entry] == (byte) maxDefinitionLevel) {
+                offset += width == 0 ? Integer.BYTES + values.getInt(offset) : width;
+            }
+        }
+        return offset;
+    }
+
+    long getCapacityBytes() {
+        return (long) repetitionLevels.getArray().length
+                + definitionLevels.getArray().length
+                + values.getArray().length;
+    }
+
+    void commitRow() {
+        rowFirstEntry = definitionLevels.getSize();
+        rowFirstByte = values.getSize();
+    }
+
+    void rollBackRow() {
+        repetitionLevels.truncate(isRepeated ? rowFirstEntry : 0);
+        definitionLevels.truncate(rowFirstEntry);
+        values.truncate(rowFirstByte);
+    }
+
+    void clearRows() {
+        rowFirstEntry = 0;
+        rowFirstByte = 0;
+        rollBackRow();
+    }
+}

@@ -1,0 +1,90 @@
+package io.epochsink.parquet;
+
+import io.epochsink.storage.ByteSink;
+
+/** Uncompressed rows of one file, column by column in one array: repetition levels, definition levels and values. */
+public final class RowBlock {
+    /** The memory of a block per column, besides its entries. */
+    static final int INDEX_BYTES_PER_COLUMN = 2 * Integer.BYTES;
+
+    // Element 2c is where the levels of column c end, and element 2c + 1 where its values end.
+    private final int[] endOffsets;
+    private byte[] content = new byte[0];
+    private int rowCount;
+    // Where the next entries of the column that is being copied go.
+    private int levelPosition;
+    private int valuePosition;
+
+    RowBlock(int columnCount) {
+        endOffsets = new int[2 * columnCount];
+    }
+
+    public int getRowCount() {
+        return rowCount;
+    }
+
+    public int getSizeBytes() {
+        return content.length;
+    }
+
+    void addRows(int count) {
+        rowCount += count;
+    }
+
+    /** Before {@link #allocateContent}, {@link #endOffsets} holds sizes. */
+    void reserveEntries(int columnIndex, int levelBytes, int valueBytes) {
+        endOffsets[2 * columnIndex] += levelBytes;
+        endOffsets[2 * columnIndex + 1] += valueBytes;
+    }
+
+    void allocateContent() {
+        for (int index = 1; index < endOffsets.length; index++) {
+            endOffsets[index] += endOffsets[index - 1];
+        }
+        content = new byte[endOffsets[endOffsets.length - 1]];
+    }
+
+    void startColumn(int columnIndex) {
+        levelPosition = getStartOffset(columnIndex);
+        valuePosition = endOffsets[2 * columnIndex];
+    }
+
+    void copyLevelsFrom(ColumnBuffer source, int columnIndex, int firstEntry, int entryCount) {
+        int repetitionBytes = 0;
+        if (source.isRepeated) {
+            repetitionBytes = getLevelBytes(columnIndex) / 2;
+            System.arraycopy(source.repetitionLevels.getArray(), firstEntry, content, levelPosition, entryCount);
+        }
+        System.arraycopy(
+                source.definitionLevels.getArray(), firstEntry, content, levelPosition + repetitionBytes, entryCount);
+        levelPosition += entryCount;
+    }
+
+    void copyValuesFrom(ColumnBuffer source, int firstByte, int byteCount) {
+        System.arraycopy(source.values.getArray(), firstByte, content, valuePosition, byteCount);
+        valuePosition += byteCount;
+    }
+
+    /** Appends one column's entries to the buffers of a page. */
+    void copyColumnTo(
+            int columnIndex,
+            boolean isRepeated,
+            ByteSink repetitionLevels,
+            ByteSink definitionLevels,
+            ByteSink values) {
+        int start = getStartOffset(columnIndex);
+        int levelBytes = getLevelBytes(columnIndex);
+        int repetitionBytes = isRepeated ? levelBytes / 2 : 0;
+        repetitionLevels.write(content, start, repetitionBytes);
+        definitionLevels.write(content, start + repetitionBytes, levelBytes - repetitionBytes);
+        values.write(content, start + levelBytes, endOffsets[2 * columnIndex + 1] - start - levelBytes);
+    }
+
+    private int getStartOffset(int columnIndex) {
+        return columnIndex == 0 ? 0 : endOffsets[2 * columnIndex - 1];
+    }
+
+    private int getLevelBytes(int columnIndex) {
+        return endOffsets[2 * columnIndex] - getStartOffset(columnIndex);
+    }
+}

@@ -1,0 +1,12 @@
+package io.epochsink.writer.record;
+
+/** Decodes the records of one format. An instance is used by one thread at a time. */
+public interface RecordDecoder {
+    /**
+     * Writes the record's values to the children of {@link RowBuilder#getRoot}. The caller starts and ends the row, and
+     * discards it after an exception. Temporary memory must not exceed a small multiple of {@code length}.
+     *
+     * @throws InvalidValueException if the record is a bad record
+     */
+    void decodeRecord(byte[] bytes, int offset, int length, RowBuilder row) throws InvalidValueException;
+}

@@ -1,0 +1,53 @@
+package io.epochsink.writer.staging;
+
+import io.epochsink.storage.ThreadPools;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+
+/** The threads that decode and encode for all jobs of a process. Their number bounds the memory outside leases. */
+final class EncoderPool implements AutoCloseable {
+    /** Less work than this is not worth another thread's wake-up and buffers. */
+    private static final long MIN_BYTES_PER_THREAD = 512 << 10;
+
+    /** Unlike {@code runAsync}, a dependent stage reports a closed pool through its future. */
+    private static final CompletableFuture<Boolean> STARTED = CompletableFuture.completedFuture(true);
+
+    private final int threadCount;
+    private final ExecutorService threads;
+    private final Lock largeRecordLock = new ReentrantLock(true);
+
+    EncoderPool(int threadCount) {
+        this.threadCount = threadCount;
+        threads = ThreadPools.createElasticPool("encoder", threadCount);
+    }
+
+    /** Returns the lock that a thread holds while one record takes it beyond its own memory. */
+    Lock getLargeRecordLock() {
+        return largeRecordLock;
+    }
+
+    /** Returns how many threads should share {@code itemCount} items of {@code totalBytes}: at least 1. */
+    int selectThreadCount(int itemCount, long totalBytes) {
+        return (int) Math.max(1, Math.min(Math.min(threadCount, itemCount), totalBytes / MIN_BYTES_PER_THREAD));
+    }
+
+    /** Runs {@code task} {@code count} times. The future completes when all have ended, even if one fails. */
+    CompletableFuture<Void> runTasks(int count, Runnable task) {
+        CompletableFuture<?>[] tasks = new CompletableFuture<?>[count];
+        Arrays.setAll(tasks, index -> STARTED.thenRunAsync(task, threads));
+        return CompletableFuture.allOf(tasks);
+    }
+
+    <T> CompletableFuture<T> composeTask(Supplier<CompletableFuture<T>> task) {
+        return STARTED.thenComposeAsync(ignored -> task.get(), threads);
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+    }
+}

@@ -1,0 +1,175 @@
+package io.epochsink.writer.staging;
+
+import io.epochsink.protocol.v1.BadRecordPolicy;
+import io.epochsink.writer.record.Field;
+import io.epochsink.writer.record.InvalidValueException;
+import io.epochsink.writer.record.RecordDecoder;
+import io.epochsink.writer.record.RecordLimits;
+import io.epochsink.writer.record.RowBuilder;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.Lock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's part in decoding a request. It moves records from cursors to the draft's files. A record is validated
+ * completely before it is committed, so a bad record leaves no partial row.
+ */
+final class InputDecoder {
+    /** Above this, a decoder's temporary memory can exceed that of an encoder thread. */
+    private static final int LARGE_PAYLOAD_BYTES = 1 << 20;
+
+    private static final class SliceProgress {
+        long recordCount;
+        long deadLetterCount;
+        /** A record did not fit, so it and all later ones stay in the log. */
+        boolean isTruncated;
+    }
+
+    private final StagingPlan plan;
+    private final StagingRequest request;
+    private final Lock largeRecordLock;
+    private final PartitionedBatch batch;
+    private final RowBuilder row;
+    private final DeadLetterWriter deadLetters;
+    private final EventTimeTracker eventTimes;
+    private final Map<RecordEncoding, RecordDecoder> decoders = new EnumMap<>(RecordEncoding.class);
+    private final Map<Integer, SliceProgress> progressBySlice = new HashMap<>();
+    private SliceProgress progress = new SliceProgress();
+    private int progressSlice = -1;
+    private boolean holdsLargeRecordLock;
+
+    InputDecoder(StagingPlan plan, StagingRequest request, EpochDraft draft, Lock largeRecordLock) {
+        this.plan = plan;
+        this.request = request;
+        this.largeRecordLock = largeRecordLock;
+        batch = new PartitionedBatch(plan.parquetLayout(), plan.sizeBounds(), draft, draft::tryReserveDataFile);
+        row = new RowBuilder(plan.root(), batch.getColumns(), this::acquireLargeRecordLock);
+        deadLetters = new DeadLetterWriter(request, draft);
+        eventTimes = new EventTimeTracker(Instant.now(), plan.hasEventTimeZone());
+    }
+
+    /**
+     * Stages the cursor's current record as a row or a dead letter, and returns false if it is omitted.
+     *
+     * @throws BadRecordException if the job's policy is to fail
+     */
+    boolean tryAddRecord(RecordCursor cursor) {
+        if (cursor.getSlice() != progressSlice) {
+            progressSlice = cursor.getSlice();
+            progress = progressBySlice.computeIfAbsent(progressSlice, slice -> new SliceProgress());
+        }
+        if (progress.isTruncated) {
+            return false;
+        }
+        try {
+            progress.isTruncated = cursor.getEncoding() == RecordEncoding.REJECTED
+                    ? !tryAddRejectedRecord(cursor)
+                    : !tryAddRow(cursor);
+        } finally {
+            if (holdsLargeRecordLock) {
+                releaseLargeRecordLock();
+            }
+        }
+        progress.recordCount += progress.isTruncated ? 0 : 1;
+        return !progress.isTruncated;
+    }
+
+    /** Moves the remaining rows to the draft, and returns this thread's counts and times, without files. */
+    StagedEpoch finishDecoding() {
+        batch.flushRows();
+        deadLetters.flushRows();
+        Map<Integer, Long> recordCounts = new HashMap<>();
+        Map<Integer, Long> deadLetterCounts = new HashMap<>();
+        progressBySlice.forEach((slice, counts) -> {
+            if (counts.recordCount > 0) {
+                recordCounts.put(slice, counts.recordCount);
+            }
+            if (counts.deadLetterCount > 0) {
+                deadLetterCounts.put(slice, counts.deadLetterCount);
+            }
+        });
+        return new StagedEpoch(List.of(), List.of(), eventTimes.getMaxEventTimes(), recordCounts, deadLetterCounts);
+    }
+
+    private boolean tryAddRow(RecordCursor cursor) {
+        ByteBuffer payload = cursor.getPayload();
+        List<@Nullable Object> partition;
+        try {
+            decodeRow(cursor.getEncoding(), payload);
+            partition = plan.partitioner().computePartition(row);
+        } catch (InvalidValueException e) {
+            batch.getColumns().rollBackRow();
+            ByteBuffer rawBytes = payload.remaining() > RecordLimits.MAX_RECORD_BYTES
+                    ? payload.slice(payload.position(), RecordLimits.MAX_REJECTED_PREFIX_BYTES)
+                    : payload;
+            return tryAddBadRecord(cursor, rawBytes, e.getReason(), row.getRowBytes());
+        }
+        Field eventTimeField = plan.eventTime();
+        Object eventTime = eventTimeField == null ? null : row.getValue(eventTimeField);
+        if (!batch.tryCommitRow(partition, row.getRowBytes())) {
+            return false;
+        }
+        if (eventTime instanceof Long micros) {
+            eventTimes.addEventTime(progressSlice, micros);
+        }
+        return true;
+    }
+
+    private void decodeRow(RecordEncoding encoding, ByteBuffer payload) throws InvalidValueException {
+        int length = payload.remaining();
+        row.startRow();
+        RecordLimits.checkRecordSize(length);
+        if (length > LARGE_PAYLOAD_BYTES) {
+            acquireLargeRecordLock();
+        }
+        RecordDecoder decoder = decoders.get(encoding);
+        if (decoder == null) {
+            decoder = plan.createDecoder(encoding);
+            decoders.put(encoding, decoder);
+        }
+        decoder.decodeRecord(payload.array(), payload.arrayOffset() + payload.position(), length, row);
+        row.endRow();
+    }
+
+    private boolean tryAddRejectedRecord(RecordCursor cursor) {
+        ByteBuffer payload = cursor.getPayload().slice();
+        int separator = 0;
+        while (separator < payload.limit() && payload.get(separator) != 0) {
+            separator++;
+        }
+        String reason = new String(payload.array(), payload.arrayOffset(), separator, StandardCharsets.UTF_8);
+        return tryAddBadRecord(cursor, payload.position(Math.min(separator + 1, payload.limit())), reason, 0);
+    }
+
+    private boolean tryAddBadRecord(RecordCursor cursor, ByteBuffer rawBytes, String reason, long discardedBytes) {
+        if (request.align().getSpec().getBadRecordPolicy() != BadRecordPolicy.BAD_RECORD_POLICY_DEAD_LETTER) {
+            throw new BadRecordException(cursor.getSlice(), cursor.getOffset(), reason);
+        }
+        boolean isAdded = deadLetters.tryWriteRecord(cursor, rawBytes, reason, discardedBytes);
+        progress.deadLetterCount += isAdded ? 1 : 0;
+        return isAdded;
+    }
+
+    private void acquireLargeRecordLock() {
+        if (!holdsLargeRecordLock) {
+            largeRecordLock.lock();
+            holdsLargeRecordLock = true;
+        }
+    }
+
+    private void releaseLargeRecordLock() {
+        try {
+            // Frees the buffers that the record has grown.
+            batch.flushRows();
+        } finally {
+            holdsLargeRecordLock = false;
+            largeRecordLock.unlock();
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package io.epochsink.writer.staging;
+
+import io.epochsink.parquet.ColumnBatch;
+import io.epochsink.parquet.FileSizeBounds;
+import io.epochsink.parquet.ParquetLayout;
+import io.epochsink.parquet.RowBlock;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One thread's batch of rows. It reserves each row's file and memory, and moves a full batch to those files. */
+final class PartitionedBatch {
+    static final int MAX_BATCH_BYTES = 1 << 20;
+
+    /** Memory is reserved in steps of this size, so that threads rarely contend for the draft's lock. */
+    private static final int RESERVATION_STEP_BYTES = 32 << 10;
+
+    private static final int BLOCK_OBJECT_BYTES = 96;
+
+    interface FileAllocator {
+        @Nullable
+        FileDraft tryReserveFile(List<@Nullable Object> partition, long byteCount);
+    }
+
+    private static final class OpenBlock {
+        final int index;
+        final List<@Nullable Object> partition;
+        final FileDraft file;
+        long sizeBytes;
+
+        OpenBlock(int index, List<@Nullable Object> partition, FileDraft file) {
+            this.index = index;
+            this.partition = partition;
+            this.file = file;
+        }
+    }
+
+    private final ParquetLayout layout;
+    private final FileSizeBounds bounds;
+    private final EpochDraft draft;
+    private final FileAllocator allocator;
+    private final ColumnBatch columns;
+    private final List<OpenBlock> blocks = new ArrayList<>();
+    private final Map<List<@Nullable Object>, OpenBlock> blocksByPartition = new HashMap<>();
+    private @Nullable OpenBlock lastBlock;
+    private int rowCount;
+    private long sizeBytes;
+    private long unusedReservedBytes;
+
+    PartitionedBatch(ParquetLayout layout, FileSizeBounds bounds, EpochDraft draft, FileAllocator allocator) {
+        this.layout = layout;
+        this.bounds = bounds;
+        this.draft = draft;
+        this.allocator = allocator;
+        columns = new ColumnBatch(layout);
+    }
+
+    ColumnBatch getColumns() {
+        return columns;
+    }
+
+    /** Commits the row that was written to {@link #getColumns}, or rolls it back and returns false at a limit. */
+    boolean tryCommitRow(List<@Nullable Object> partition, long rowBytes) {
+        OpenBlock block = lastBlock != null && lastBlock.partition.equals(partition)
+                ? lastBlock
+                : blocksByPartition.get(partition);
+        // A row exists decoded and encoded. The first rows of a block can also be copied to the footer, as bounds.
+        long neededBytes = rowBytes * (block == null || block.sizeBytes < bounds.statisticsBytes() ? 3 : 2);
+        neededBytes = Math.min(neededBytes, 2 * rowBytes + bounds.statisticsBytes());
+        if (block == null) {
+            block = tryOpenBlock(partition, neededBytes);
+        } else if (!tryReserveBytes(neededBytes)) {
+            block = null;
+        }
+        if (block == null) {
+            columns.rollBackRow();
+            return false;
+        }
+        columns.commitRow(block.index);
+        lastBlock = block;
+        block.sizeBytes += rowBytes;
+        sizeBytes += rowBytes;
+        rowCount++;
+        if (sizeBytes >= MAX_BATCH_BYTES || layout.isPageFull(rowCount, sizeBytes)) {
+            flushRows();
+        }
+        return true;
+    }
+
+    void flushRows() {
+        List<RowBlock> drained = columns.drainBlocks();
+        for (OpenBlock block : blocks) {
+            block.file.addBlock(drained.get(block.index));
+        }
+        blocks.clear();
+        blocksByPartition.clear();
+        lastBlock = null;
+        rowCount = 0;
+        sizeBytes = 0;
+    }
+
+    private @Nullable OpenBlock tryOpenBlock(List<@Nullable Object> partition, long byteCount) {
+        FileDraft file = allocator.tryReserveFile(partition, byteCount + bounds.blockIndexBytes() + BLOCK_OBJECT_BYTES);
+        if (file == null) {
+            return null;
+        }
+        OpenBlock block = new OpenBlock(blocks.size(), partition, file);
+        blocks.add(block);
+        blocksByPartition.put(partition, block);
+        return block;
+    }
+
+    private boolean tryReserveBytes(long byteCount) {
+        if (byteCount > unusedReservedBytes) {
+            long stepBytes = Math.max(byteCount, RESERVATION_STEP_BYTES);
+            if (!draft.tryReserveBytes(stepBytes)) {
+                return false;
+            }
+            unusedReservedBytes += stepBytes;
+        }
+        unusedReservedBytes -= byteCount;
+        return true;
+    }
+}

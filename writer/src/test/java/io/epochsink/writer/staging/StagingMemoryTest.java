@@ -1,0 +1,60 @@
+package io.epochsink.writer.staging;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.writer.staging.StagingMemory.Lease;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StagingMemoryTest {
+    private final StagingMemory memory = new StagingMemory(3_200);
+    private final List<Lease> granted = new ArrayList<>();
+
+    @Test
+    void keepsTheLastQuarterForSmallLeases() {
+        Lease first = requestLease(1_600);
+        Lease second = requestLease(800);
+        Lease large = requestLease(101);
+        Lease small = requestLease(100);
+        assertThat(granted).containsExactly(first, second, small);
+        assertThat(small.tryGrow(101)).isFalse();
+
+        second.resizeTo(0);
+        assertThat(granted).endsWith(large);
+        assertThat(memory.getUsedBytes()).isEqualTo(1_801);
+    }
+
+    @Test
+    void grantsLargeLeasesInOrderOfArrival() {
+        Lease first = requestLease(1_000);
+        Lease blocked = requestLease(1_500);
+        Lease later = requestLease(200);
+        assertThat(granted).containsExactly(first);
+
+        blocked.cancelRequest();
+        assertThat(granted).containsExactly(first, later);
+    }
+
+    @Test
+    void growsALeaseToHalfOfThePool() {
+        Lease lease = requestLease(10);
+        assertThat(lease.tryGrow(1_600)).isTrue();
+        assertThat(lease.tryGrow(1_601)).isFalse();
+        assertThat(memory.getUsedBytes()).isEqualTo(1_600);
+    }
+
+    @Test
+    void grantsLeasesAboveTheCapacityOneAtATime() {
+        Lease first = requestLease(5_000);
+        Lease second = requestLease(5_000);
+        assertThat(granted).containsExactly(first);
+
+        first.resizeTo(0);
+        assertThat(granted).containsExactly(first, second);
+    }
+
+    private Lease requestLease(long sizeBytes) {
+        return memory.requestLease(sizeBytes, granted::add);
+    }
+}

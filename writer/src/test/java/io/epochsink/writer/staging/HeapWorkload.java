@@ -46,8 +46,9 @@ enum HeapWorkload {
                 case LONG_UNKNOWN_KEYS -> stageLongKeys(fixture);
                 case BACKLOGS_OF_60_JOBS_WITH_FAILING_STORAGE -> stageBacklogs(fixture);
             }
+        } finally {
+            Reference.reachabilityFence(fetchBuffers);
         }
-        Reference.reachabilityFence(fetchBuffers);
     }
 
     private static void stageOneRowPerHour(StagingFixture fixture, int columnCount, int hourCount) {

@@ -23,6 +23,8 @@ All of them ran out of memory before this design, and pass with it while the sou
 - **Lease before allocating.** A row reserves twice its size, and a file a bound of its footer. A row that cannot be
   reserved ends its slice's part of the epoch. A holder never waits for more, so leases cannot deadlock. If even the
   first record does not fit, the request gives its lease back and waits for one of the size that it has learned.
+- **Logs share a limit too.** Each had a frame buffer of up to 128 KiB, 2 MiB for a failing disk, and 32 KiB per unsaved
+  epoch, which 1,500 writers multiply. `LogMemory` divides one limit, and small epochs are no longer cached.
 - **One large record at a time.** Reserving 100 MB on each thread for the worst record would leave one thread.
 
 ## Keeping one job from starving the others

@@ -3,9 +3,11 @@ package io.epochsink.writer;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.Hello;
 import io.epochsink.runtime.EventLoop;
+import io.epochsink.writer.log.LogMemory;
 import io.epochsink.writer.log.WriterLog;
 import io.epochsink.writer.session.SessionHost;
 import io.epochsink.writer.session.WriterSession;
+import io.epochsink.writer.staging.MemoryBudget;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -30,6 +32,7 @@ final class DefaultWriterClient implements WriterClient {
     private final WriterEnvironment environment;
     private final EventLoop loop;
     private final long maxLogBytes;
+    private final LogMemory logMemory = new LogMemory(MemoryBudget.ofProcess().getLogBytes());
     private final SessionHost host;
     private final Map<String, DefaultWriter> writers = new LinkedHashMap<>();
     private boolean isClosed;
@@ -66,6 +69,7 @@ final class DefaultWriterClient implements WriterClient {
                 "Writer " + name,
                 environment.disks().apply(jobName, writerId),
                 maxLogBytes,
+                logMemory,
                 loop::getNanoTime,
                 environment.callbackExecutor());
         ListenerAdapter adapter = new ListenerAdapter(name, listener, environment.callbackExecutor());

@@ -16,9 +16,6 @@ import java.util.function.IntToLongFunction;
 
 /** Divides the replay of one round into consecutive epochs. It is used by one thread at a time. */
 public final class EpochCutter {
-    /** An epoch of at most this size is read once, and held in memory until it is saved. */
-    private static final long MAX_LOADED_BYTES = 32 << 10;
-
     /**
      * The log at the time of a cut.
      *
@@ -62,7 +59,7 @@ public final class EpochCutter {
                 idleIndexes.set(index, appenders.get(index).isIdle(idleTimeout));
             }
         }
-        Snapshot snapshot = new Snapshot(loadIfSmall(extents), nextOffsets, idleIndexes, statistics);
+        Snapshot snapshot = new Snapshot(extents, nextOffsets, idleIndexes, statistics);
         return scanEpoch(nextStart, snapshot, maxPayloadBytes, slice -> Long.MAX_VALUE);
     }
 
@@ -82,22 +79,6 @@ public final class EpochCutter {
         synchronized (log) {
             return store.getBytesAfter(nextStart);
         }
-    }
-
-    /** The scan and the encoder both read the frames, and for a small epoch most of that cost is system calls. */
-    private List<Extent> loadIfSmall(List<Extent> extents) throws IOException {
-        long sizeBytes = 0;
-        for (Extent extent : extents) {
-            sizeBytes += extent.getSize();
-        }
-        if (sizeBytes > MAX_LOADED_BYTES) {
-            return extents;
-        }
-        List<Extent> loaded = new ArrayList<>(extents.size());
-        for (Extent extent : extents) {
-            loaded.add(extent.loadContent(disk));
-        }
-        return loaded;
     }
 
     /** Finds the end of the epoch, and makes it the start of the next one. */

@@ -5,7 +5,7 @@ import io.epochsink.writer.staging.StagingInput;
 import java.util.List;
 import java.util.Set;
 
-/** The part of a log that belongs to one epoch. Its records stay on disk, unless they are few. */
+/** The part of a log that belongs to one epoch. Its records stay on disk. */
 public final class LogEpoch {
     /**
      * What a report says of the epoch.

@@ -20,6 +20,7 @@ final class SegmentStore {
     private final String writerName;
     private final LogDisk disk;
     private final long segmentBytes;
+    private final LogMemory memory;
     private final List<Segment> segments = new ArrayList<>();
     private final FrameBuilder frame;
     private @Nullable SegmentHeader header;
@@ -30,7 +31,8 @@ final class SegmentStore {
     private boolean isListed;
     private boolean isDiskFailing;
 
-    SegmentStore(String writerName, LogDisk disk, long segmentBytes) {
+    SegmentStore(String writerName, LogDisk disk, long segmentBytes, LogMemory memory) {
+        this.memory = memory;
         this.writerName = writerName;
         this.disk = disk;
         this.segmentBytes = segmentBytes;
@@ -101,7 +103,7 @@ final class SegmentStore {
         appender.fingerprint = fingerprint;
         appender.logBytes += size;
         totalBytes += size;
-        if (frame.isFull()) {
+        if (frame.isFull() || memory.isFrameFull(frame.getSize())) {
             flushFrame();
         }
     }
@@ -132,7 +134,7 @@ final class SegmentStore {
                 LOG.warn("{} cannot write its log, and continues with backpressure: {}", writerName, error.toString());
             }
             isDiskFailing = true;
-            memoryBytes += size;
+            addMemoryBytes(size);
         }
         frame.clear();
         if (isDiskFailing || segment.getSize() >= segmentBytes) {
@@ -175,7 +177,7 @@ final class SegmentStore {
         for (Segment segment : candidates) {
             if (segment != active && isGarbage.test(segment)) {
                 totalBytes -= segment.getSize();
-                memoryBytes -= segment.getMemoryBytes();
+                addMemoryBytes(-segment.getMemoryBytes());
                 deleteFile(segment.id);
             } else {
                 segments.add(segment);
@@ -195,6 +197,17 @@ final class SegmentStore {
     /** Returns the size of the frames that the disk refused. */
     long getMemoryBytes() {
         return memoryBytes;
+    }
+
+    /** Drops the frames that the disk refused. The store is not used afterwards. */
+    void releaseMemory() {
+        segments.removeIf(segment -> segment.getMemoryBytes() > 0);
+        addMemoryBytes(-memoryBytes);
+    }
+
+    private void addMemoryBytes(long byteCount) {
+        memoryBytes += byteCount;
+        memory.addUnwrittenBytes(byteCount);
     }
 
     private void deleteFile(long id) {

@@ -30,11 +30,16 @@ public final class WriterLog {
     private final String writerName;
     private final LogDisk disk;
     private final LogCapacity capacity;
+    private final LogMemory memory;
     private final LongSupplier nanoClock;
     private final Executor callbackExecutor;
     private final SegmentStore store;
     private final NavigableMap<Integer, SliceAppender> appenders = new TreeMap<>();
     private boolean isStopped;
+    private boolean isClosed;
+    /** Other logs free that memory without a signal, so each save and sync lets the sources retry. */
+    private boolean isWaitingForSharedMemory;
+
     private long appendedRecordCount;
     private long appendedBytes;
     private long fullCount;
@@ -45,13 +50,20 @@ public final class WriterLog {
      * @param callbackExecutor completes the appenders' futures; it must not run a task on the calling thread
      */
     public WriterLog(
-            String writerName, LogDisk disk, long maxBytes, LongSupplier nanoClock, Executor callbackExecutor) {
+            String writerName,
+            LogDisk disk,
+            long maxBytes,
+            LogMemory memory,
+            LongSupplier nanoClock,
+            Executor callbackExecutor) {
         this.writerName = writerName;
         this.disk = disk;
         this.capacity = new LogCapacity(maxBytes);
         this.nanoClock = nanoClock;
         this.callbackExecutor = callbackExecutor;
-        store = new SegmentStore(writerName, disk, capacity.getSegmentBytes());
+        store = new SegmentStore(writerName, disk, capacity.getSegmentBytes(), memory);
+        this.memory = memory;
+        memory.addLogs(1);
     }
 
     /** Loads what is readable of an earlier process's log. */
@@ -116,7 +128,8 @@ public final class WriterLog {
             epoch.appenders.get(index).markSaved(end.offsets().getOffset(index));
         }
         if (store.deleteSegments(segment -> segment.id < end.segmentId()
-                || (segment.id == end.segmentId() && segment.getSize() == end.position()))) {
+                        || (segment.id == end.segmentId() && segment.getSize() == end.position()))
+                || isWaitingForSharedMemory) {
             signalFreedSpace();
         }
     }
@@ -153,6 +166,9 @@ public final class WriterLog {
     public void sync() {
         synchronized (this) {
             store.flushFrame();
+            if (isWaitingForSharedMemory) {
+                signalFreedSpace();
+            }
         }
         try {
             disk.sync();
@@ -164,6 +180,11 @@ public final class WriterLog {
     /** Revokes and returns all appenders, and releases the disk. */
     public synchronized List<SliceAppender> close() {
         List<SliceAppender> revoked = revokeAppenders();
+        if (!isClosed) {
+            isClosed = true;
+            store.releaseMemory();
+            memory.addLogs(-1);
+        }
         disk.close();
         return revoked;
     }
@@ -189,7 +210,9 @@ public final class WriterLog {
             int start,
             int length) {
         checkArgument(fingerprint >= 0, "Cannot append the negative fingerprint %s", fingerprint);
-        if (!capacity.hasSpace(store, appender.logBytes, appenders.size(), length)) {
+        boolean hasSharedMemory = memory.hasSpace(store.getMemoryBytes() > 0, length);
+        isWaitingForSharedMemory |= !hasSharedMemory;
+        if (!hasSharedMemory || !capacity.hasSpace(store, appender.logBytes, appenders.size(), length)) {
             fullCount++;
             return false;
         }
@@ -228,6 +251,7 @@ public final class WriterLog {
     }
 
     private void signalFreedSpace() {
+        isWaitingForSharedMemory = false;
         for (SliceAppender appender : appenders.values()) {
             appender.logBytes = 0;
             appender.signalWritable();

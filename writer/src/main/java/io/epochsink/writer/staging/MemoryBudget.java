@@ -10,6 +10,8 @@ public record MemoryBudget(long heapBytes) {
     /** The upper bound of an encoder thread's log frame, column batch and page buffers. */
     private static final long ENCODER_THREAD_BYTES = 16 << 20;
 
+    private static final long MAX_LOG_BYTES = 32 << 20;
+
     static final int MAX_ENCODER_THREAD_COUNT = 8;
 
     /** Returns the budget for this JVM's maximum heap size. */
@@ -20,6 +22,11 @@ public record MemoryBudget(long heapBytes) {
     /** Returns the limit for records that sources have fetched or decompressed, and not appended yet. */
     public long getFetchBytes() {
         return heapBytes / 8;
+    }
+
+    /** Returns the limit for the buffers of all logs, and for frames that a failing disk refuses. */
+    public long getLogBytes() {
+        return Math.min(heapBytes / 16, MAX_LOG_BYTES);
     }
 
     /** Returns the limit for decoded rows, and for encoded files until they are stored. */

@@ -32,7 +32,11 @@ final class LogFixture {
     final WriterLog log;
 
     LogFixture(LogDisk disk, long maxBytes) {
-        log = new WriterLog("Writer", disk, maxBytes, loop::getNanoTime, loop);
+        this(disk, maxBytes, new LogMemory(32 << 20));
+    }
+
+    LogFixture(LogDisk disk, long maxBytes, LogMemory memory) {
+        log = new WriterLog("Writer", disk, maxBytes, memory, loop::getNanoTime, loop);
         log.recover();
     }
 

@@ -13,6 +13,8 @@ import io.epochsink.protocol.v1.Slice;
 import io.epochsink.writer.staging.RecordEncoding;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -147,6 +149,41 @@ class WriterLogTest {
             assertThat(readRecords(epoch)).isEqualTo(listRecords(0, startOffset, appender.getNextOffset()));
             large.log.markSaved(epoch);
         }
+    }
+
+    @Test
+    void logsOnAFullDiskShareOneMemoryLimit() throws IOException {
+        LogMemory memory = new LogMemory(4 << 20);
+        byte[] payload = new byte[100_000];
+        List<LogFixture> logs = new ArrayList<>();
+        List<Rewind> rewinds = new ArrayList<>();
+        for (int index = 0; index < 100; index++) {
+            MemoryLogDisk fullDisk = new MemoryLogDisk();
+            fullDisk.capacityBytes = 0;
+            logs.add(new LogFixture(fullDisk, 1 << 30, memory));
+            rewinds.add(logs.get(index).rewind(Map.of(0, 0L)));
+        }
+        for (Rewind rewind : rewinds) {
+            SliceAppender appender = rewind.appenders().get(0);
+            for (int attempt = 0; attempt < 30; attempt++) {
+                long offset = appender.getNextOffset();
+                appender.tryAppend(offset, offset + 1, RecordEncoding.JSON, payload, 0, payload.length);
+            }
+        }
+        assertThat(logs.stream()
+                        .mapToLong(each -> each.log.getStatistics().bytes())
+                        .sum())
+                .isBetween(1L << 20, 4L << 20);
+
+        SliceAppender refused = rewinds.get(99).appenders().get(0);
+        CompletableFuture<Void> writable = refused.whenWritable();
+        assertThat(writable).isNotDone();
+        logs.get(0).log.markSaved(cutAll(rewinds.get(0)));
+        logs.get(99).log.markSaved(cutAll(rewinds.get(99)));
+        logs.get(99).loop.runDueTasks();
+        assertThat(writable).isDone();
+        assertThat(refused.tryAppend(0, 1, RecordEncoding.JSON, payload, 0, payload.length))
+                .isEqualTo(AppendStatus.APPENDED);
     }
 
     @Test

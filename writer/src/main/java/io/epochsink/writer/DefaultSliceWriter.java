@@ -16,6 +16,10 @@ final class DefaultSliceWriter implements SliceWriter {
         this.identity = identity;
     }
 
+    boolean isViewOf(SliceAppender other) {
+        return appender == other;
+    }
+
     @Override
     public int getSlice() {
         return appender.getSlice();

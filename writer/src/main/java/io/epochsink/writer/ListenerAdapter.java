@@ -9,11 +9,11 @@ import io.epochsink.writer.log.Rewind;
 import io.epochsink.writer.log.SliceAppender;
 import io.epochsink.writer.session.SessionListener;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
@@ -29,8 +29,9 @@ final class ListenerAdapter implements SessionListener {
     private final String writerName;
     private final WriterListener listener;
     private final Executor callbackExecutor;
-    // Used only on the session's sequential log executor.
-    private final Map<Integer, SliceWriter> sliceWriters = new HashMap<>();
+    // The slice writers that the application has received and that are not revoked. Only the callback thread modifies
+    // it.
+    private final Map<Integer, DefaultSliceWriter> sliceWriters = new ConcurrentHashMap<>();
 
     ListenerAdapter(String writerName, WriterListener listener, Executor callbackExecutor) {
         this.writerName = writerName;
@@ -40,7 +41,15 @@ final class ListenerAdapter implements SessionListener {
 
     @Override
     public CompletableFuture<Void> onAssigned(Align align, WriterAssignment assignment, Rewind rewind) {
-        for (SliceAppender appender : rewind.created()) {
+        return CompletableFuture.runAsync(() -> announceAssignment(align, assignment, rewind), callbackExecutor);
+    }
+
+    /** The assignment of a round that ended early is never announced, so a kept appender can still be new here. */
+    private void announceAssignment(Align align, WriterAssignment assignment, Rewind rewind) {
+        List<SliceAppender> unannounced = rewind.appenders().stream()
+                .filter(appender -> !isAnnounced(appender))
+                .toList();
+        for (SliceAppender appender : unannounced) {
             int index = appender.getSlice();
             Slice slice = index < align.getSlicesCount()
                     ? align.getSlices(index)
@@ -58,15 +67,20 @@ final class ListenerAdapter implements SessionListener {
                 assignment.getMemberIndex(),
                 getSliceWriters(rewind.appenders()),
                 assignment.getResumeOffsetsList(),
-                getSliceWriters(rewind.created()));
-        return CompletableFuture.runAsync(() -> callListener(() -> listener.onAssigned(event)), callbackExecutor);
+                getSliceWriters(unannounced));
+        callListener(() -> listener.onAssigned(event));
     }
 
     @Override
     public void onRevoked(List<SliceAppender> appenders) {
-        List<SliceWriter> revoked = getSliceWriters(appenders);
-        appenders.forEach(appender -> sliceWriters.remove(appender.getSlice()));
-        enqueueCall(() -> listener.onRevoked(revoked));
+        enqueueCall(() -> {
+            List<SliceWriter> revoked =
+                    getSliceWriters(appenders.stream().filter(this::isAnnounced).toList());
+            revoked.forEach(slice -> sliceWriters.remove(slice.getSlice()));
+            if (!revoked.isEmpty()) {
+                listener.onRevoked(revoked);
+            }
+        });
     }
 
     @Override
@@ -113,9 +127,14 @@ final class ListenerAdapter implements SessionListener {
         callListener(() -> listener.beforeReport(report, scheduledCloseTime));
     }
 
+    private boolean isAnnounced(SliceAppender appender) {
+        DefaultSliceWriter sliceWriter = sliceWriters.get(appender.getSlice());
+        return sliceWriter != null && sliceWriter.isViewOf(appender);
+    }
+
     private List<SliceWriter> getSliceWriters(List<SliceAppender> appenders) {
         return appenders.stream()
-                .map(appender -> Objects.requireNonNull(sliceWriters.get(appender.getSlice())))
+                .<SliceWriter>map(appender -> Objects.requireNonNull(sliceWriters.get(appender.getSlice())))
                 .toList();
     }
 

@@ -55,6 +55,10 @@ final class ClientFixture implements WriterListener {
     boolean isListenerBlocked;
 
     final List<Runnable> blockedCallbacks = new ArrayList<>();
+    /** If it is set, the next task of the log executor is moved to {@link #blockedLogTask}, like one on a slow disk. */
+    boolean shouldBlockNextLogTask;
+
+    Runnable blockedLogTask;
 
     ClientFixture() {
         this(new MemoryLogDisk(), WriterClientConfig.DEFAULT_MAX_LOG_BYTES);
@@ -66,10 +70,14 @@ final class ClientFixture implements WriterListener {
                 new PausableLoop(),
                 (address, listener) -> getNode(address).acceptStream(listener),
                 request -> stager.stageEpoch(request),
-                loop,
+                this::runLogTask,
                 new Random(1));
-        WriterEnvironment environment =
-                new WriterEnvironment(context, (job, id) -> disk, this::runCallback, loop, () -> {});
+        WriterEnvironment environment = new WriterEnvironment(
+                context,
+                (job, id) -> id.equals(WRITER_ID) ? disk : new MemoryLogDisk(),
+                this::runCallback,
+                loop,
+                () -> {});
         client = WriterClient.create(environment, List.of(owner.address), maxLogBytes, "test");
         writer = client.startWriter(JOB_NAME, WRITER_ID, this);
         owner.sendWelcome();
@@ -184,6 +192,15 @@ final class ClientFixture implements WriterListener {
     @Override
     public void onRefused(Refusal refusal) {
         refusals.add(refusal);
+    }
+
+    private void runLogTask(Runnable task) {
+        if (shouldBlockNextLogTask) {
+            shouldBlockNextLogTask = false;
+            blockedLogTask = task;
+        } else {
+            loop.execute(task);
+        }
     }
 
     private void runCallback(Runnable callback) {

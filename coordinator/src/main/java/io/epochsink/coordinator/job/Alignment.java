@@ -52,7 +52,7 @@ final class Alignment implements Phase {
 
     @Override
     public void onJoin(WriterSession session) {
-        if (session.role == Role.JOINED) {
+        if (session.getRole() == Role.JOINED) {
             return;
         }
         if (decision != null) {
@@ -63,7 +63,7 @@ final class Alignment implements Phase {
                     JobCoordinator.STANDBY_RETRY_DELAY);
             return;
         }
-        session.role = Role.JOINED;
+        session.markJoined();
         hasUninvitedJoin |= !invitedSessions.contains(session);
         lastJoinNanos = context.loop.getNanoTime();
         summary.setLastJoinUnixMs(context.loop.getUnixMillis());
@@ -152,7 +152,8 @@ final class Alignment implements Phase {
     private boolean hasEveryExpectedWriterJoined(int joinedCount) {
         JobState job = context.job;
         if (context.sessions.getAll().stream()
-                .anyMatch(session -> session.role != Role.JOINED && !context.exclusions.isExcluded(session.writerId))) {
+                .anyMatch(session ->
+                        session.getRole() != Role.JOINED && !context.exclusions.isExcluded(session.writerId))) {
             return false;
         }
         if (job.getMembersCount() == 0) {
@@ -166,7 +167,7 @@ final class Alignment implements Phase {
     private RunningRound alignMembers(Decision decision) {
         RunningRound running = new RunningRound(context, round, decision.members());
         for (WriterSession surplus : context.sessions.listWithRole(Role.JOINED)) {
-            surplus.role = Role.STANDBY;
+            surplus.markStandby();
             Duration exclusion = context.exclusions.getRemainingTime(surplus.writerId);
             if (exclusion.isZero()) {
                 context.refuseJoin(
@@ -178,7 +179,7 @@ final class Alignment implements Phase {
                 context.refuseJoin(
                         surplus,
                         RefusalCode.REFUSAL_CODE_EXCLUDED,
-                        "The writer lagged or was lost repeatedly",
+                        "The writer lagged, was lost repeatedly, or reported more files than the coordinator can hold",
                         exclusion);
             }
         }

@@ -1,8 +1,9 @@
 package io.epochsink.coordinator.job;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.v1.Checkpoint;
-import io.epochsink.protocol.v1.CoordinatorMessage;
 import io.epochsink.protocol.v1.CoordinatorRecord;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
@@ -12,7 +13,9 @@ import io.epochsink.table.api.InvalidJobException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,18 +35,22 @@ final class EpochPipeline {
     /** The job as it was at the alignment. */
     private final JobState alignedJob;
 
-    private final List<WriterStream> streams;
+    /** One group of each stream: only a declared group gets a budget, and it is alone on its stream. */
+    private final Map<WriterStream, MemberGroup> groupsByStream = new LinkedHashMap<>();
+
     private final Deque<PendingEpoch> unsavedEpochs = new ArrayDeque<>();
     private final Progress.Builder progress;
     private Checkpoint lastPrepared;
     private boolean writing;
+    private boolean isAbandoned;
+    private boolean hasBacklog;
     private long nextWriteNanos;
     private @Nullable Throwable writeError;
 
-    EpochPipeline(JobContext context, RoundId round, List<WriterStream> streams) {
+    EpochPipeline(JobContext context, RoundId round, List<MemberGroup> groups) {
         this.context = context;
         this.round = round;
-        this.streams = streams;
+        groups.forEach(group -> groupsByStream.put(group.stream, group));
         alignedJob = context.job;
         lastPrepared = alignedJob.getCommitted();
         progress = Progress.newBuilder()
@@ -99,6 +106,10 @@ final class EpochPipeline {
     void abandonUnpreparedEpoch() {
         if (hasUnpreparedEpoch()) {
             context.schedule.expedite();
+            isAbandoned = true;
+            if (!writing) {
+                unsavedEpochs.getLast().releaseReports();
+            }
         }
     }
 
@@ -136,7 +147,8 @@ final class EpochPipeline {
         } else if (epoch.endsAt(Jobs.getLastPrepared(context.job))) {
             epoch.markPrepared();
             lastPrepared = written.getCheckpoint();
-            if (epoch.hasBacklog()) {
+            hasBacklog = epoch.hasBacklog();
+            if (hasBacklog) {
                 context.schedule.expedite();
             }
         } else {
@@ -153,6 +165,7 @@ final class EpochPipeline {
             return;
         }
         writing = true;
+        epoch.reservation.releaseUnusedBytes();
         context.loop.whenComplete(
                 context.environment.warehouse().writeEpoch(epoch.createCompletedEpoch(alignedJob, lastPrepared)),
                 written -> {
@@ -162,6 +175,9 @@ final class EpochPipeline {
                 error -> {
                     if (writeError == null) {
                         LOG.warn("Job {}: cannot write epoch {}: {}", context.name, epoch.number, error.toString());
+                    }
+                    if (isAbandoned) {
+                        epoch.releaseReports();
                     }
                     nextWriteNanos = context.loop.getNanoTime() + WRITE_RETRY_DELAY.toNanos();
                     finishWrite(error);
@@ -195,11 +211,16 @@ final class EpochPipeline {
         if (Jobs.getSliceCount(alignedJob) == 0
                 || hasUnpreparedEpoch()
                 || unsavedEpochs.size() >= getWindow()
+                || !context.overflowBackoff.checkElapsed()
                 || !context.alarm.checkDeadline(context.schedule.getDueNanos())) {
             return false;
         }
         PendingEpoch epoch = new PendingEpoch(
-                context.loop, getClosedEpoch() + 1, context.schedule.getDueNanos(), alignedJob.getMembersCount());
+                context.loop,
+                getClosedEpoch() + 1,
+                context.schedule.getDueNanos(),
+                alignedJob.getMembersCount(),
+                context.reportMemory.reserveEpoch(hasBacklog));
         context.schedule.recordClose();
         context.lagDetector.recordClose();
         unsavedEpochs.addLast(epoch);
@@ -220,7 +241,18 @@ final class EpochPipeline {
     }
 
     private void sendProgress() {
-        CoordinatorMessage message = context.newMessage().setProgress(progress).build();
-        streams.forEach(stream -> stream.send(message));
+        checkState(
+                progress.getSavedEpoch() <= context.job.getCommitted().getEpoch(),
+                "Epoch %s would be announced as saved, but the committed epoch is %s",
+                progress.getSavedEpoch(),
+                context.job.getCommitted().getEpoch());
+        PendingEpoch incomplete = findIncompleteEpoch();
+        groupsByStream.forEach((stream, group) -> {
+            Progress.Builder message = progress.clone();
+            if (incomplete != null && group.isDeclared) {
+                message.setBudget(group.computeBudget(incomplete.reservation));
+            }
+            stream.send(context.newMessage().setProgress(message).build());
+        });
     }
 }

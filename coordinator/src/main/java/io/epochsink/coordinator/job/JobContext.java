@@ -22,6 +22,8 @@ final class JobContext {
     final Sessions sessions = new Sessions();
     final Exclusions exclusions;
     final LagDetector lagDetector;
+    final ReportMemory.Account reportMemory;
+    final OverflowBackoff overflowBackoff;
     final CloseSchedule schedule;
     final JobHistory history;
     private final Proposer proposer;
@@ -39,6 +41,8 @@ final class JobContext {
         alarm = new Alarm(loop, advance);
         exclusions = new Exclusions(loop);
         lagDetector = new LagDetector(this);
+        reportMemory = environment.reportMemory().openAccount();
+        overflowBackoff = new OverflowBackoff(loop, alarm);
         schedule = new CloseSchedule(loop, job.getSpec());
         history = new JobHistory(name, loop, environment.observer());
         proposer = new Proposer(environment.log(), loop, alarm);

@@ -18,6 +18,7 @@ import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.Slice;
+import io.epochsink.protocol.v1.StagingStatus;
 import io.epochsink.protocol.v1.WriterMessage;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -82,6 +83,7 @@ public final class JobCoordinator {
         switch (message.getBodyCase()) {
             case JOIN -> onJoin(stream, message.getJoin());
             case REPORT -> onReport(stream, message.getReport());
+            case STAGING_STATUS -> onStagingStatus(stream, message.getStagingStatus());
             case LEAVE -> onLeave(stream, message.getLeave());
             case ADD_SLICES -> onAddSlices(stream, message.getAddSlices());
             case FAIL_JOB -> onFailJob(stream, message.getFailJob());
@@ -106,6 +108,7 @@ public final class JobCoordinator {
     /** Ends the term. The writers learn of that from the new owner's announcement. */
     public void close() {
         context.alarm.close();
+        context.reportMemory.close();
     }
 
     private void onJoin(WriterStream stream, Join join) {
@@ -120,6 +123,20 @@ public final class JobCoordinator {
         WriterSession member = findMember(stream, report.getWriterId(), report.getRound());
         if (member != null && phase instanceof RunningRound running) {
             running.onReport(member, report);
+            return;
+        }
+        // Each writer of the group gets its own refusal.
+        report.getPeerReportsList().stream()
+                .map(Report::getWriterId)
+                .filter(writerId -> context.sessions.findOnStream(writerId, stream) != null)
+                .distinct()
+                .forEach(writerId -> refuseWrongRound(stream, writerId, report.getRound()));
+    }
+
+    private void onStagingStatus(WriterStream stream, StagingStatus status) {
+        WriterSession session = context.sessions.findOnStream(status.getWriterId(), stream);
+        if (session != null && isMember(session, status.getRound()) && phase instanceof RunningRound running) {
+            running.onStagingStatus(session, status);
         }
     }
 
@@ -165,16 +182,24 @@ public final class JobCoordinator {
     /** Returns the sender's session if it is a member of the running round; refuses the message otherwise. */
     private @Nullable WriterSession findMember(WriterStream stream, String writerId, RoundId messageRound) {
         WriterSession session = context.sessions.findOnStream(writerId, stream);
-        if (session != null && session.role == Role.MEMBER && messageRound.equals(round)) {
+        if (session != null && isMember(session, messageRound)) {
             return session;
         }
+        refuseWrongRound(stream, writerId, messageRound);
+        return null;
+    }
+
+    private boolean isMember(WriterSession session, RoundId messageRound) {
+        return session.getRole() == Role.MEMBER && messageRound.equals(round);
+    }
+
+    private void refuseWrongRound(WriterStream stream, String writerId, RoundId messageRound) {
         String reason = "The writer is not a member of round %d of term %d now"
                 .formatted(messageRound.getNumber(), messageRound.getTerm());
         context.refuse(
                 stream,
                 JobContext.createRefusal(writerId, RefusalCode.REFUSAL_CODE_WRONG_ROUND, reason, Duration.ZERO)
                         .setRound(messageRound));
-        return null;
     }
 
     private void refuseMessage(WriterStream stream, String reason) {
@@ -243,8 +268,8 @@ public final class JobCoordinator {
         LOG.warn("Job {} stops: {}", context.name, stopped.getReason());
         phase = stopped;
         for (WriterSession session : context.sessions.getAll()) {
-            if (session.role != Role.STANDBY) {
-                session.role = Role.STANDBY;
+            if (session.getRole() != Role.STANDBY) {
+                session.markStandby();
                 stopped.onJoin(session);
             }
         }

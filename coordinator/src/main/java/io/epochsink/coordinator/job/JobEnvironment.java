@@ -6,4 +6,9 @@ import io.epochsink.table.api.Warehouse;
 
 /** Everything outside itself that a job coordinator uses. */
 public record JobEnvironment(
-        EventLoop loop, ReplicatedLog log, Warehouse warehouse, JobSettings settings, JobObserver observer) {}
+        EventLoop loop,
+        ReplicatedLog log,
+        Warehouse warehouse,
+        JobSettings settings,
+        JobObserver observer,
+        ReportMemory reportMemory) {}

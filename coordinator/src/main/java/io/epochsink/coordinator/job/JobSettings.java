@@ -3,13 +3,19 @@ package io.epochsink.coordinator.job;
 import java.time.Duration;
 
 /**
- * The timeouts of job coordinators. They affect how soon a job recovers, never what it commits.
+ * The timeouts and limits of job coordinators. They affect how soon a job recovers, never what it commits.
  *
  * @param joinQuietPeriod how long after the latest Join a round proceeds without writers that it expected
  * @param maxJoinPeriod how long after its first Join a round proceeds even though Joins keep arriving
  * @param reportTimeout how long after the others' last report a member is excluded, if the job has no backlog
+ * @param reportMemoryBytes the capacity of a node's {@link ReportMemory}
  */
-public record JobSettings(Duration joinQuietPeriod, Duration maxJoinPeriod, Duration reportTimeout) {
+public record JobSettings(
+        Duration joinQuietPeriod, Duration maxJoinPeriod, Duration reportTimeout, long reportMemoryBytes) {
     public static final JobSettings DEFAULTS =
-            new JobSettings(Duration.ofMillis(400), Duration.ofSeconds(5), Duration.ofSeconds(4));
+            new JobSettings(Duration.ofMillis(400), Duration.ofSeconds(5), Duration.ofSeconds(4), 384 << 20);
+
+    public JobSettings withReportMemoryBytes(long bytes) {
+        return new JobSettings(joinQuietPeriod, maxJoinPeriod, reportTimeout, bytes);
+    }
 }

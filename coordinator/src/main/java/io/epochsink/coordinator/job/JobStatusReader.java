@@ -40,7 +40,7 @@ public final class JobStatusReader {
         JobStatus.Builder status = readReplicatedStatus(context.job);
         int standbyCount = 0;
         for (WriterSession session : context.sessions.getAll()) {
-            boolean standby = session.role == Role.STANDBY;
+            boolean standby = session.getRole() == Role.STANDBY;
             standbyCount += standby ? 1 : 0;
             status.addWriters(WriterStatus.newBuilder()
                     .setWriterId(session.writerId)
@@ -48,7 +48,7 @@ public final class JobStatusReader {
                     .setState(
                             standby && context.exclusions.isExcluded(session.writerId)
                                     ? "excluded"
-                                    : session.role.name().toLowerCase(Locale.ROOT)));
+                                    : session.getRole().name().toLowerCase(Locale.ROOT)));
         }
         status.setStandbyCount(standbyCount).setSessionCount(status.getWritersCount() - standbyCount);
         context.history.describe(status);

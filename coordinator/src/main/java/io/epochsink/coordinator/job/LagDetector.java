@@ -10,7 +10,8 @@ import java.util.List;
  * <p>Members are to blame only if others could stage their files. Otherwise the object store may be down, or all
  * writers overloaded, and taking writers away would make that worse. Nor are they to blame while reports keep arriving,
  * or while they stage a backlog: an exclusion discards the epoch and adds to the others' load, so a job that is catching
- * up would lose writers in every round (journal/fleet.md).
+ * up would lose writers in every round (journal/fleet.md). A group that sends StagingStatus gets that allowance only
+ * while its staging advances.
  */
 final class LagDetector {
     /** How much longer an epoch is given when nothing shows that its missing members are at fault. */
@@ -22,6 +23,8 @@ final class LagDetector {
     /** A new coordinator does not know for how long the job has been stalled. */
     private static final Duration INITIAL_BACKLOG_ALLOWANCE = Duration.ofSeconds(12);
 
+    private static final int MAX_DOUBLING_COUNT = 4;
+
     private final JobContext context;
 
     /**
@@ -29,6 +32,9 @@ final class LagDetector {
      * empties the writers' logs. The staging time of a complete epoch is not added, so a slow writer cannot sustain it.
      */
     private Duration backlogAllowance = INITIAL_BACKLOG_ALLOWANCE;
+
+    /** Doubles the timeout of stalled groups, in case storage is too slow for any writer to meet it. */
+    private int consecutiveTimeoutCount;
 
     /** The latest close or accepted report. */
     private long lastProgressNanos;
@@ -57,31 +63,59 @@ final class LagDetector {
         lastProgressNanos = context.loop.getNanoTime();
         if (epoch.isComplete()) {
             accountedNanos = lastProgressNanos;
+            consecutiveTimeoutCount = 0;
             if (!epoch.hasBacklog()) {
                 backlogAllowance = backlogAllowance.dividedBy(2);
             }
         }
     }
 
-    /** Returns whether the incomplete epoch has received no report for the timeout. */
+    /** Returns whether the incomplete epoch has received no report for the shortest timeout. */
     boolean hasTimedOut() {
-        return context.alarm.checkTimeout(lastProgressNanos, getTimeout(1));
+        return context.alarm.checkTimeout(
+                lastProgressNanos, context.environment.settings().reportTimeout());
     }
 
     /** For an epoch that has timed out, returns whether to open a round, and excludes the members at fault. */
-    boolean shouldEndRound(PendingEpoch epoch, List<Member> missing, int memberCount) {
-        boolean replaceable = context.sessions.getAll().size() - missing.size()
-                >= context.job.getSpec().getMinWriterCount();
-        boolean isMinority = 2 * missing.size() <= memberCount;
-        boolean isExplained = replaceable && isMinority && epoch.countStagingMembers() >= missing.size();
-        if (!isExplained && !context.alarm.checkTimeout(epoch.closedNanos, getTimeout(UNEXPLAINED_TIMEOUT_FACTOR))) {
+    boolean shouldEndRound(PendingEpoch epoch, List<MemberGroup> missing, int memberCount) {
+        List<Member> overdue = listOverdueMembers(missing, lastProgressNanos, 1);
+        if (overdue.isEmpty()) {
             return false;
         }
+        boolean replaceable = context.sessions.getAll().size() - overdue.size()
+                >= context.job.getSpec().getMinWriterCount();
+        boolean isMinority = 2 * overdue.size() <= memberCount;
+        boolean isExplained = replaceable && isMinority && epoch.countStagingMembers() >= overdue.size();
         // The other members may be idle or too few to be evidence, so trying other writers is the only test left.
-        if (replaceable && (isMinority || epoch.countStagingMembers() > 0 || hasFullStandbySet(memberCount))) {
-            missing.forEach(member -> context.exclusions.recordLag(member.session.writerId));
+        boolean shouldExclude =
+                replaceable && (isMinority || epoch.countStagingMembers() > 0 || hasFullStandbySet(memberCount));
+        boolean isDue = isExplained
+                || (shouldExclude
+                        ? listOverdueMembers(missing, epoch.closedNanos, UNEXPLAINED_TIMEOUT_FACTOR)
+                                        .size()
+                                >= overdue.size()
+                        : context.alarm.checkTimeout(epoch.closedNanos, getTimeout(UNEXPLAINED_TIMEOUT_FACTOR)));
+        if (isDue) {
+            consecutiveTimeoutCount = Math.min(consecutiveTimeoutCount + 1, MAX_DOUBLING_COUNT);
+            if (shouldExclude) {
+                overdue.forEach(member -> context.exclusions.recordLag(member.session.writerId));
+            }
         }
-        return true;
+        return isDue;
+    }
+
+    /** Returns the members of {@code missing} that have stalled, or all of them once the allowance has passed too. */
+    private List<Member> listOverdueMembers(List<MemberGroup> missing, long startNanos, int factor) {
+        if (context.alarm.checkTimeout(startNanos, getTimeout(factor))) {
+            return MissingReports.listMembers(missing);
+        }
+        Duration stallTimeout =
+                context.environment.settings().reportTimeout().multipliedBy((long) factor << consecutiveTimeoutCount);
+        return MissingReports.listMembers(missing.stream()
+                .filter(group -> group.isDeclared
+                        && context.alarm.checkTimeout(startNanos, stallTimeout)
+                        && context.alarm.checkTimeout(group.getLastAdvanceNanos(), stallTimeout))
+                .toList());
     }
 
     private boolean hasFullStandbySet(int memberCount) {

@@ -1,19 +1,17 @@
 package io.epochsink.coordinator.job;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.base.Ascii;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.Limits;
-import io.epochsink.protocol.StagedFileNames;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.SliceRange;
-import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.protocol.v1.WriterStatus;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * One writer's part in one round: its slices, and the offset at which each must continue.
@@ -27,7 +25,6 @@ final class Member {
     private final int[] slices;
     private final long[] nextOffsets;
     private final List<Long> resumeFingerprints;
-    private final boolean hasDeadLetterTable;
     private long reportedEpoch;
     private long logBytes;
     private long maxLogBytes;
@@ -36,7 +33,6 @@ final class Member {
     Member(WriterSession session, int index, List<Integer> slices, JobState job) {
         this.session = session;
         this.index = index;
-        hasDeadLetterTable = !job.getLayout().getDeadLetterDataLocation().isEmpty();
         this.slices = slices.stream().mapToInt(Integer::intValue).toArray();
         nextOffsets = slices.stream()
                 .mapToLong(slice -> Jobs.getResumeOffset(job, slice))
@@ -65,13 +61,16 @@ final class Member {
         return assignment.build();
     }
 
-    /** Returns why {@code report} cannot be this member's report of its next epoch, or empty if it can. */
-    Optional<String> findDefect(Report report) {
+    /** Returns why {@code report} cannot be this member's part of the report of its next epoch, or empty if it can. */
+    Optional<String> findValidationError(Report report) {
+        if (!report.getWriterId().equals(session.writerId)) {
+            return Optional.of(
+                    "The report of writer " + session.writerId + " is not at its index in Align.assignments");
+        }
         if (report.getRangesCount() != slices.length) {
             return Optional.of("The report has %d ranges for %d assigned slices"
                     .formatted(report.getRangesCount(), slices.length));
         }
-        long recordCount = 0;
         for (int position = 0; position < slices.length; position++) {
             SliceRange range = report.getRanges(position);
             if (range.getSlice() != slices[position] || range.getStartOffset() != nextOffsets[position]) {
@@ -93,12 +92,17 @@ final class Member {
                                 range.getSlice(),
                                 range.getRecordCount()));
             }
-            recordCount += range.getRecordCount();
         }
-        return findFileDefect(report, recordCount);
+        return Optional.empty();
     }
 
     void acceptReport(Report report) {
+        checkState(
+                report.getEpoch() == reportedEpoch + 1,
+                "Writer %s reports epoch %s after epoch %s",
+                session.writerId,
+                report.getEpoch(),
+                reportedEpoch);
         for (int position = 0; position < slices.length; position++) {
             nextOffsets[position] = report.getRanges(position).getEndOffset();
         }
@@ -116,45 +120,15 @@ final class Member {
         return slices.clone();
     }
 
-    void describe(WriterStatus.Builder status) {
+    void populateStatus(WriterStatus.Builder status) {
         status.setSliceCount(slices.length)
                 .setReportedEpoch(reportedEpoch)
                 .setLogBytes(logBytes)
                 .setMaxLogBytes(maxLogBytes);
     }
 
-    private Optional<String> findFileDefect(Report report, long recordCount) {
-        int fileCount = report.getFilesCount() + report.getDeadLetterFilesCount();
-        if (fileCount > Limits.MAX_FILES_PER_REPORT) {
-            return Optional.of("The report has %d files, more than the limit of %d"
-                    .formatted(fileCount, Limits.MAX_FILES_PER_REPORT));
-        }
-        if (report.getDeadLetterFilesCount() > 0 && !hasDeadLetterTable) {
-            return Optional.of("The report has dead_letter_files, but the job has no dead-letter table");
-        }
-        StagedFileNames validNames = new StagedFileNames(report.getRound(), report.getEpoch(), index);
-        Set<String> names = new HashSet<>();
-        long rowCount = 0;
-        for (List<StagedFile> files : List.of(report.getFilesList(), report.getDeadLetterFilesList())) {
-            for (StagedFile file : files) {
-                if (!validNames.isValidName(file.getName()) || !names.add(file.getName())) {
-                    return Optional.of("A file name is repeated, or is not of the form " + validNames.createName(0));
-                }
-                if (file.getSizeBytes() <= 0 || !isValidCount(file.getRowCount())) {
-                    return Optional.of("File %s has size_bytes %d and row_count %d"
-                            .formatted(file.getName(), file.getSizeBytes(), file.getRowCount()));
-                }
-                rowCount += file.getRowCount();
-            }
-        }
-        return rowCount == recordCount
-                ? Optional.empty()
-                : Optional.of(
-                        "The files have %d rows, but the ranges have %d records".formatted(rowCount, recordCount));
-    }
-
     /** The upper bound keeps the sums of an epoch from overflowing. */
-    private static boolean isValidCount(long count) {
+    static boolean isValidCount(long count) {
         return count >= 0 && count <= Integer.MAX_VALUE;
     }
 }

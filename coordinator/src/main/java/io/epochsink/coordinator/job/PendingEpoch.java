@@ -1,5 +1,7 @@
 package io.epochsink.coordinator.job;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.EpochTimeline;
@@ -12,6 +14,7 @@ import io.epochsink.runtime.EventLoop;
 import io.epochsink.table.api.CompletedEpoch;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class PendingEpoch {
     final long number;
     final long closedNanos;
+    final ReportMemory.Reservation reservation;
     private final EventLoop loop;
     private final long scheduledNanos;
     private final long closedUnixMillis;
@@ -29,12 +33,15 @@ final class PendingEpoch {
     private final SortedMap<Integer, Report> reportsByMember = new TreeMap<>();
     private final EpochTimeline.Builder timeline = EpochTimeline.newBuilder();
     private int reportCount;
+    private int stagingMemberCount;
     private boolean hasBacklog;
     private boolean hasDeadLetters;
     private @Nullable PreparedEpoch written;
     private boolean prepared;
 
-    PendingEpoch(EventLoop loop, long number, long scheduledNanos, int memberCount) {
+    PendingEpoch(
+            EventLoop loop, long number, long scheduledNanos, int memberCount, ReportMemory.Reservation reservation) {
+        this.reservation = reservation;
         this.loop = loop;
         this.number = number;
         this.scheduledNanos = scheduledNanos;
@@ -51,10 +58,15 @@ final class PendingEpoch {
         return timeline.getScheduledCloseUnixMs();
     }
 
-    void addReport(Member member, Report report) {
-        reportsByMember.put(member.index, report);
-        reportCount++;
-        hasBacklog |= report.getHasBacklog();
+    /** {@code parts} has the report of each member of {@code group}; the first has the files. */
+    void addReports(MemberGroup group, List<Report> parts) {
+        for (int index = 0; index < parts.size(); index++) {
+            reportsByMember.put(group.members.get(index).index, parts.get(index));
+            hasBacklog |= parts.get(index).getHasBacklog();
+        }
+        reportCount += parts.size();
+        Report report = parts.get(0);
+        stagingMemberCount += report.getFilesCount() > 0 ? parts.size() : 0;
         hasDeadLetters |= report.getDeadLetterFilesCount() > 0;
         timeline.setReportedMicros(getElapsedMicros())
                 .setFileCount(timeline.getFileCount() + report.getFilesCount())
@@ -75,28 +87,41 @@ final class PendingEpoch {
 
     /** Returns how many members have shown, by staging a file for this epoch, that the object store works. */
     int countStagingMembers() {
-        return (int) reportsByMember.values().stream()
-                .filter(report -> report.getFilesCount() > 0)
-                .count();
+        return stagingMemberCount;
     }
 
     /** Sums up the reports of a complete epoch. */
     CompletedEpoch createCompletedEpoch(JobState job, Checkpoint previous) {
         long[] endOffsets = new long[Jobs.getSliceCount(job)];
         long[] endFingerprints = new long[endOffsets.length];
+        BitSet coveredSlices = new BitSet();
+        long rowCount = 0;
         long deadLetterCount = 0;
         for (Report report : reportsByMember.values()) {
             for (SliceRange range : report.getRangesList()) {
+                checkState(
+                        !coveredSlices.get(range.getSlice()),
+                        "Slice %s has two owners in epoch %s",
+                        range.getSlice(),
+                        number);
+                coveredSlices.set(range.getSlice());
                 endOffsets[range.getSlice()] = range.getEndOffset();
                 endFingerprints[range.getSlice()] = range.getEndOffset() == range.getStartOffset()
                         ? Jobs.getFingerprint(previous, range.getSlice())
                         : range.getEndFingerprint();
             }
+            rowCount += sumRows(report.getFilesList());
             deadLetterCount += sumRows(report.getDeadLetterFilesList());
         }
+        checkState(
+                coveredSlices.cardinality() == endOffsets.length,
+                "Epoch %s covers %s of %s slices",
+                number,
+                coveredSlices.cardinality(),
+                endOffsets.length);
         Checkpoint.Builder checkpoint = Checkpoint.newBuilder()
                 .setEpoch(number)
-                .setTotalRowCount(previous.getTotalRowCount() + timeline.getRowCount())
+                .setTotalRowCount(previous.getTotalRowCount() + rowCount)
                 .setTotalDeadLetterCount(previous.getTotalDeadLetterCount() + deadLetterCount);
         for (long endOffset : endOffsets) {
             checkpoint.addEndOffsets(endOffset);
@@ -127,8 +152,13 @@ final class PendingEpoch {
 
     void markWritten(PreparedEpoch epoch) {
         written = epoch;
-        reportsByMember.clear();
+        releaseReports();
         timeline.setWrittenMicros(getElapsedMicros());
+    }
+
+    void releaseReports() {
+        reportsByMember.clear();
+        reservation.release();
     }
 
     boolean isPrepared() {

@@ -47,8 +47,9 @@ final class Registration {
         }
         session.stream = stream;
         session.joinSequence = join.getSequence();
+        session.supportsGroups = join.getSupportsGroups();
         session.waiting = true;
-        if (join.hasRound() && !join.getRound().equals(round) && session.role == WriterSession.Role.STANDBY) {
+        if (join.hasRound() && !join.getRound().equals(round) && session.getRole() == WriterSession.Role.STANDBY) {
             String reason = "The Join answers round %d, but the latest is %d"
                     .formatted(join.getRound().getNumber(), round.getNumber());
             return refuseJoin(stream, join, RefusalCode.REFUSAL_CODE_WRONG_ROUND, reason);
@@ -58,8 +59,8 @@ final class Registration {
 
     private static boolean isLate(WriterSession session, Join join, RoundId round) {
         // A writer that did not act on its Align answers the next invitation with the same sequence.
-        boolean answersInvitation =
-                session.role != WriterSession.Role.MEMBER && join.getRound().equals(round);
+        boolean answersInvitation = session.getRole() != WriterSession.Role.MEMBER
+                && join.getRound().equals(round);
         return join.getSequence() < session.joinSequence
                 || (join.getSequence() == session.alignedSequence && !answersInvitation);
     }

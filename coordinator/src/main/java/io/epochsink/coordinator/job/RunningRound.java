@@ -1,5 +1,8 @@
 package io.epochsink.coordinator.job;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Lists;
 import io.epochsink.coordinator.job.WriterSession.Role;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.v1.Align;
@@ -9,16 +12,17 @@ import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.RoundStatus;
+import io.epochsink.protocol.v1.StagingStatus;
 import io.epochsink.protocol.v1.WriterStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The steady state: a fixed set of members reports epoch after epoch. It decides when that set must change. */
@@ -26,14 +30,14 @@ final class RunningRound implements Phase {
     /** Standbys wait for the round's first epoch, so that a stream of arrivals cannot starve the job; but no longer. */
     private static final Duration MAX_ADMISSION_DELAY = Duration.ofSeconds(3);
 
-    private static final int MAX_NAMED_WRITERS = 5;
-
     final EpochPipeline pipeline;
     final JobState alignedJob;
     private final JobContext context;
     private final RoundId round;
     private final long alignedNanos;
     private final Map<String, Member> membersByWriterId = new LinkedHashMap<>();
+    private final Map<String, MemberGroup> groupsByWriterId = new HashMap<>();
+    private final List<MemberGroup> groups = new ArrayList<>();
     private @Nullable String lossReason;
 
     /** Sends Align to {@code sessions}, which are the members that the replicated state names, in its order. */
@@ -42,6 +46,10 @@ final class RunningRound implements Phase {
         this.round = round;
         alignedJob = context.job;
         alignedNanos = context.loop.getNanoTime();
+        checkState(
+                alignedJob.getMembersList().equals(Lists.transform(sessions, session -> session.writerId)),
+                "The members of round %s differ from those that the replicated log has recorded",
+                round.getNumber());
         List<List<Integer>> slicesByMember = new ArrayList<>();
         sessions.forEach(session -> slicesByMember.add(new ArrayList<>()));
         for (int slice = 0; slice < alignedJob.getSliceOwnersCount(); slice++) {
@@ -50,12 +58,10 @@ final class RunningRound implements Phase {
         for (WriterSession session : sessions) {
             int index = membersByWriterId.size();
             membersByWriterId.put(session.writerId, new Member(session, index, slicesByMember.get(index), alignedJob));
-            session.role = Role.MEMBER;
-            session.alignedSequence = session.joinSequence;
+            session.markAligned();
         }
-        Map<WriterStream, List<WriterSession>> sessionsByStream = Sessions.groupByStream(sessions);
-        sessionsByStream.forEach(this::sendAlign);
-        pipeline = new EpochPipeline(context, round, List.copyOf(sessionsByStream.keySet()));
+        Sessions.groupByStream(sessions).forEach(this::alignProcess);
+        pipeline = new EpochPipeline(context, round, groups);
     }
 
     @Override
@@ -69,10 +75,10 @@ final class RunningRound implements Phase {
                 JobCoordinator.STANDBY_RETRY_DELAY);
     }
 
-    /** Takes a report of this round from a member. */
+    /** Takes a report of this round from a member, for all of its group. */
     void onReport(WriterSession session, Report report) {
-        Member member = getMember(session);
-        if (report.getEpoch() > 0 && report.getEpoch() <= member.getReportedEpoch()) {
+        MemberGroup group = getGroup(session);
+        if (report.getEpoch() > 0 && report.getEpoch() <= group.getReportedEpoch()) {
             return;
         }
         PendingEpoch epoch = pipeline.findIncompleteEpoch();
@@ -80,22 +86,33 @@ final class RunningRound implements Phase {
             refuseReport(session, "Epoch " + report.getEpoch() + " has not been closed");
             return;
         }
-        Optional<String> defect = member.findDefect(report);
-        if (defect.isPresent()) {
-            refuseReport(session, defect.get());
+        Optional<String> error = group.findValidationError(report);
+        if (error.isPresent()) {
+            refuseReport(session, error.get());
             return;
         }
-        member.acceptReport(report);
-        epoch.addReport(member, report);
+        if (!epoch.reservation.tryAllocate(ReportMemory.estimateHeapBytes(report))) {
+            excludeUnreportedMembers(epoch);
+            return;
+        }
+        epoch.addReports(group, group.acceptReport(report));
         context.lagDetector.recordReport(epoch);
         if (epoch.isComplete()) {
+            context.overflowBackoff.recordCompleteEpoch();
             context.alarm.wakeNow();
+        }
+    }
+
+    void onStagingStatus(WriterSession session, StagingStatus status) {
+        MemberGroup group = getGroup(session);
+        if (status.getEpoch() == group.getReportedEpoch() + 1) {
+            group.recordStatus(status, context.loop.getNanoTime());
         }
     }
 
     /** Ends the round if {@code session} is a member, and counts that against the writer. */
     void dropMember(WriterSession session, String cause) {
-        if (session.role == Role.MEMBER) {
+        if (session.getRole() == Role.MEMBER) {
             context.exclusions.recordLoss(session.writerId);
             releaseMember(session, cause);
         }
@@ -103,8 +120,8 @@ final class RunningRound implements Phase {
 
     /** Ends the round if {@code session} is a member. */
     void releaseMember(WriterSession session, String cause) {
-        if (session.role == Role.MEMBER) {
-            session.role = Role.STANDBY;
+        if (session.getRole() == Role.MEMBER) {
+            session.markStandby();
             if (lossReason == null) {
                 lossReason = "writer " + session.writerId + " " + cause;
             }
@@ -127,9 +144,10 @@ final class RunningRound implements Phase {
         pipeline.announceProgress();
         PendingEpoch incomplete = pipeline.findIncompleteEpoch();
         if (incomplete != null && context.lagDetector.hasTimedOut()) {
-            List<Member> missing = listMissingMembers(incomplete);
+            List<MemberGroup> missing = listMissingGroups(incomplete);
             if (context.lagDetector.shouldEndRound(incomplete, missing, membersByWriterId.size())) {
-                return new OpenNewRound("epoch " + incomplete.number + " lacks reports from " + joinWriterIds(missing));
+                return new OpenNewRound(
+                        "epoch " + incomplete.number + " lacks reports from " + MissingReports.joinWriterIds(missing));
             }
         }
         return new Stay();
@@ -141,7 +159,7 @@ final class RunningRound implements Phase {
         for (WriterStatus.Builder writer : status.getWritersBuilderList()) {
             Member member = membersByWriterId.get(writer.getWriterId());
             if (member != null) {
-                member.describe(writer);
+                member.populateStatus(writer);
                 if (status.getBlockedBy().isEmpty() && !member.getSourceError().isEmpty()) {
                     status.setBlockedBy("Writer %s cannot read its source: %s"
                             .formatted(writer.getWriterId(), member.getSourceError()));
@@ -150,13 +168,14 @@ final class RunningRound implements Phase {
         }
         PendingEpoch incomplete = pipeline.findIncompleteEpoch();
         if (incomplete != null && pipeline.isOverdue(incomplete)) {
-            List<Member> missing = listMissingMembers(incomplete);
-            status.setBlockedBy("Epoch " + incomplete.number + " lacks reports from " + joinWriterIds(missing));
-            missing.stream()
+            List<MemberGroup> missing = listMissingGroups(incomplete);
+            status.setBlockedBy(MissingReports.describeDelay(incomplete.number, missing));
+            MissingReports.listMembers(missing).stream()
                     .flatMapToInt(member -> Arrays.stream(member.getSlices()))
                     .sorted()
                     .forEach(status::addMissingSlices);
         }
+        context.overflowBackoff.describeDelay().ifPresent(status::setBlockedBy);
     }
 
     static String describeUncommittedEpoch(JobState job) {
@@ -164,20 +183,45 @@ final class RunningRound implements Phase {
                 .formatted(job.getCommitted().getEpoch() + 1, job.getSpec().getTable());
     }
 
-    private void sendAlign(WriterStream stream, List<WriterSession> sessions) {
+    /** Forms the groups of one process, and sends its Align. */
+    private void alignProcess(WriterStream stream, List<WriterSession> sessions) {
+        boolean isGroup = sessions.stream().allMatch(session -> session.supportsGroups);
+        List<Member> members = sessions.stream()
+                .map(session -> Objects.requireNonNull(membersByWriterId.get(session.writerId)))
+                .toList();
+        for (List<Member> groupMembers : Lists.partition(members, isGroup ? members.size() : 1)) {
+            MemberGroup group = new MemberGroup(stream, groupMembers, isGroup, alignedJob, alignedNanos);
+            groups.add(group);
+            groupMembers.forEach(member -> groupsByWriterId.put(member.session.writerId, group));
+        }
         Align.Builder align = Align.newBuilder()
                 .setRound(round)
+                .setIsGroup(isGroup)
                 .setJobUuid(alignedJob.getUuid())
                 .setResumeEpoch(alignedJob.getCommitted().getEpoch() + 1)
                 .setSpec(alignedJob.getSpec())
                 .setLayout(alignedJob.getLayout())
                 .addAllSlices(alignedJob.getSlicesList());
-        sessions.forEach(session -> align.addAssignments(getMember(session).createAssignment()));
+        members.forEach(member -> align.addAssignments(member.createAssignment()));
         stream.send(context.newMessage().setAlign(align).build());
     }
 
-    private Member getMember(WriterSession session) {
-        return Objects.requireNonNull(membersByWriterId.get(session.writerId), session.writerId);
+    private MemberGroup getGroup(WriterSession session) {
+        return Objects.requireNonNull(groupsByWriterId.get(session.writerId), session.writerId);
+    }
+
+    /**
+     * Ends a round whose reports exceed the node's memory. A writer that knows no budget cannot be made to shorten its
+     * epochs, but it reports a limited number of files. So the writers whose reports did fit continue with all slices.
+     */
+    private void excludeUnreportedMembers(PendingEpoch epoch) {
+        context.overflowBackoff.recordOverflow();
+        lossReason = "the reports of epoch " + epoch.number + " have more files than the coordinator can hold";
+        for (Member member : MissingReports.listMembers(listMissingGroups(epoch))) {
+            context.exclusions.recordLag(member.session.writerId);
+            member.session.markStandby();
+        }
+        context.alarm.wakeNow();
     }
 
     private void refuseReport(WriterSession session, String reason) {
@@ -203,9 +247,9 @@ final class RunningRound implements Phase {
                         && context.alarm.checkTimeout(nowNanos, context.exclusions.getRemainingTime(session.writerId)));
     }
 
-    private List<Member> listMissingMembers(PendingEpoch epoch) {
-        return membersByWriterId.values().stream()
-                .filter(member -> member.getReportedEpoch() < epoch.number)
+    private List<MemberGroup> listMissingGroups(PendingEpoch epoch) {
+        return groups.stream()
+                .filter(group -> group.getReportedEpoch() < epoch.number)
                 .toList();
     }
 
@@ -222,14 +266,5 @@ final class RunningRound implements Phase {
         return job.getLayout().equals(alignedJob.getLayout())
                 ? "the job continues from the table's watermark"
                 : "the table's schema, partition spec or properties changed";
-    }
-
-    private static String joinWriterIds(List<Member> members) {
-        String writerIds = members.stream()
-                .limit(MAX_NAMED_WRITERS)
-                .map(member -> member.session.writerId)
-                .collect(Collectors.joining(", "));
-        int omittedCount = members.size() - MAX_NAMED_WRITERS;
-        return omittedCount > 0 ? writerIds + " and " + omittedCount + " more writers" : writerIds;
     }
 }

@@ -48,14 +48,14 @@ final class Sessions {
     }
 
     List<WriterSession> listWithRole(WriterSession.Role role) {
-        return getAll().stream().filter(session -> session.role == role).toList();
+        return getAll().stream().filter(session -> session.getRole() == role).toList();
     }
 
     /** Makes every session a standby, and returns their streams. */
     Set<WriterStream> resetRoles() {
         Set<WriterStream> streams = new LinkedHashSet<>();
         for (WriterSession session : getAll()) {
-            session.role = WriterSession.Role.STANDBY;
+            session.markStandby();
             session.waiting = false;
             streams.add(session.stream);
         }

@@ -1,5 +1,7 @@
 package io.epochsink.coordinator.job;
 
+import static com.google.common.base.Preconditions.checkState;
+
 /** The coordinator's record of one writer id. It lasts until the writer leaves or its stream closes. */
 final class WriterSession {
     enum Role {
@@ -13,7 +15,8 @@ final class WriterSession {
 
     final String writerId;
     WriterStream stream;
-    Role role = Role.STANDBY;
+    private Role role = Role.STANDBY;
+    boolean supportsGroups;
     /** Whether the writer has sent a Join since the last invitation. One that has not cannot help the job. */
     boolean waiting;
     /** The highest sequence of any Join. */
@@ -24,5 +27,25 @@ final class WriterSession {
     WriterSession(String writerId, WriterStream stream) {
         this.writerId = writerId;
         this.stream = stream;
+    }
+
+    Role getRole() {
+        return role;
+    }
+
+    void markJoined() {
+        checkState(role == Role.STANDBY, "Writer %s joins a round while its role is %s", writerId, role);
+        role = Role.JOINED;
+    }
+
+    /** Only a writer that joined the open round is admitted (P8). */
+    void markAligned() {
+        checkState(role == Role.JOINED, "Writer %s is aligned while its role is %s", writerId, role);
+        role = Role.MEMBER;
+        alignedSequence = joinSequence;
+    }
+
+    void markStandby() {
+        role = Role.STANDBY;
     }
 }

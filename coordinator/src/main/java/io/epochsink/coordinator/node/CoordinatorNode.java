@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.epochsink.coordinator.job.JobCoordinator;
 import io.epochsink.coordinator.job.JobStatusReader;
+import io.epochsink.coordinator.job.ReportMemory;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.FormatVersions;
 import io.epochsink.coordinator.state.Jobs;
@@ -36,6 +37,7 @@ public final class CoordinatorNode {
     private final NodeEnvironment environment;
     private final Alarm heartbeatAlarm;
     private final StoreProbe storeProbe;
+    private final ReportMemory reportMemory;
     private final Set<NodeStream> streams = new LinkedHashSet<>();
     private final SortedMap<String, TermSupervisor<JobCoordinator>> coordinators = new TreeMap<>();
     private final SortedMap<String, TermSupervisor<TableCommitter>> committers = new TreeMap<>();
@@ -49,6 +51,7 @@ public final class CoordinatorNode {
         this.incarnation = incarnation;
         this.environment = environment;
         heartbeatAlarm = new Alarm(environment.loop(), this::tickStreams);
+        reportMemory = new ReportMemory(environment.settings().job().reportMemoryBytes());
         storeProbe = new StoreProbe(nodeId, incarnation, environment);
     }
 
@@ -184,7 +187,8 @@ public final class CoordinatorNode {
                 .onGrant(new TermSupervisor.Grant<>(
                         job.getOwner().getTerm(),
                         FormatVersions.isLatest(state),
-                        loop -> new JobCoordinator(environment.createJobEnvironment(loop), state.getClusterUuid(), job),
+                        loop -> new JobCoordinator(
+                                environment.createJobEnvironment(loop, reportMemory), state.getClusterUuid(), job),
                         coordinator -> coordinator.onJobState(job, tableShared)));
     }
 

@@ -1,6 +1,7 @@
 package io.epochsink.coordinator.node;
 
 import io.epochsink.coordinator.job.JobEnvironment;
+import io.epochsink.coordinator.job.ReportMemory;
 import io.epochsink.coordinator.state.ReplicatedLog;
 import io.epochsink.coordinator.table.CommitEnvironment;
 import io.epochsink.runtime.EventLoop;
@@ -9,8 +10,8 @@ import io.epochsink.table.api.Warehouse;
 /** Everything outside itself that a node uses. */
 public record NodeEnvironment(
         EventLoop loop, ReplicatedLog log, Warehouse warehouse, NodeSettings settings, NodeObserver observer) {
-    JobEnvironment createJobEnvironment(EventLoop jobLoop) {
-        return new JobEnvironment(jobLoop, log, warehouse, settings.job(), observer);
+    JobEnvironment createJobEnvironment(EventLoop jobLoop, ReportMemory reportMemory) {
+        return new JobEnvironment(jobLoop, log, warehouse, settings.job(), observer, reportMemory);
     }
 
     CommitEnvironment createCommitEnvironment(EventLoop tableLoop) {

@@ -170,7 +170,11 @@ final class CoordinatorOptions {
         JobSettings job = JobSettings.DEFAULTS;
         return new NodeSettings(
                 sessionTimeout,
-                new JobSettings(job.joinQuietPeriod(), job.maxJoinPeriod(), reportTimeout),
+                new JobSettings(
+                        job.joinQuietPeriod(),
+                        job.maxJoinPeriod(),
+                        reportTimeout,
+                        Runtime.getRuntime().maxMemory() / 4),
                 new CommitSettings(hedging, pollDuringCalls, CommitSettings.DEFAULTS.idleLoadInterval()));
     }
 

@@ -117,6 +117,7 @@ final class TestJob implements Warehouse {
 
     final ManualEventLoop loop = new ManualEventLoop();
     final CompletableFuture<Boolean> schemaCheck = new CompletableFuture<>();
+    final ReportMemory reportMemory = new ReportMemory(JobSettings.DEFAULTS.reportMemoryBytes());
     final WriterProcess first = new WriterProcess("a");
     final WriterProcess second = new WriterProcess("b");
     private ClusterState state = ClusterTransitions.INITIAL_STATE.toBuilder()
@@ -136,7 +137,8 @@ final class TestJob implements Warehouse {
                             .build())
             .build();
     final JobCoordinator coordinator = new JobCoordinator(
-            new JobEnvironment(loop, this::appendRecord, this, JobSettings.DEFAULTS, new JobObserver() {}),
+            new JobEnvironment(
+                    loop, this::appendRecord, this, JobSettings.DEFAULTS, new JobObserver() {}, reportMemory),
             "",
             getJob());
 

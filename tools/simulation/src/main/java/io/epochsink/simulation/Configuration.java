@@ -1,5 +1,6 @@
 package io.epochsink.simulation;
 
+import io.epochsink.coordinator.job.JobSettings;
 import io.epochsink.coordinator.node.NodeSettings;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.simulation.runtime.Scheduler;
@@ -13,6 +14,8 @@ import java.util.random.RandomGenerator;
  * The sizes, rates and latencies of one run. Every writer process hosts {@code writersPerProcess} writers of each job.
  *
  * @param sliceCount per job; a job whose spec has no fixed slice count discovers them
+ * @param partitionCount of each table
+ * @param ungroupedProcessCount how many writer processes do not support staging groups
  * @param recordsPerSecond per job
  */
 public record Configuration(
@@ -21,6 +24,8 @@ public record Configuration(
         int writersPerProcess,
         List<JobSpec> jobs,
         int sliceCount,
+        int partitionCount,
+        int ungroupedProcessCount,
         double recordsPerSecond,
         double skew,
         long maxLogBytes,
@@ -62,12 +67,20 @@ public record Configuration(
                 writersPerProcess,
                 jobs,
                 sliceCount,
+                scheduler.drawElement(List.of(1, 1, 6)),
+                scheduler.drawElement(List.of(0, 0, 1, processCount)),
                 scheduler.drawElement(List.of(1, 10, 10, 40)),
                 scheduler.drawElement(List.of(1, 3, 100)),
                 scheduler.drawElement(List.of(4 << 10, 16 << 10, 1 << 20)),
                 scheduler.drawDuration(0.5, 60),
                 drawStoreProfile(scheduler),
-                NodeSettings.DEFAULTS);
+                createSettings(scheduler.drawElement(List.of(256L << 10, JobSettings.DEFAULTS.reportMemoryBytes()))));
+    }
+
+    static NodeSettings createSettings(long reportMemoryBytes) {
+        NodeSettings defaults = NodeSettings.DEFAULTS;
+        return new NodeSettings(
+                defaults.sessionTimeout(), defaults.job().withReportMemoryBytes(reportMemoryBytes), defaults.commit());
     }
 
     static StoreProfile drawStoreProfile(Scheduler scheduler) {

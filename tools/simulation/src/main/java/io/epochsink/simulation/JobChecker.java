@@ -1,7 +1,10 @@
 package io.epochsink.simulation;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
+import io.epochsink.protocol.StagedFileNames;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobState;
@@ -9,6 +12,7 @@ import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.RoundStatus;
 import io.epochsink.protocol.v1.SliceRange;
+import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.simulation.store.ObjectStore;
@@ -19,8 +23,10 @@ import io.epochsink.writer.SliceWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -36,6 +42,9 @@ final class JobChecker {
     private final List<CompletedEpoch> tableEpochs = new ArrayList<>();
 
     private final Multimap<RoundId, String> recordedMembers = HashMultimap.create();
+    /** The writer ids of each staging group that an Align has formed. */
+    private final Multimap<RoundId, List<String>> alignedGroups = LinkedHashMultimap.create();
+
     private JobState job = JobState.getDefaultInstance();
     private long highestRecordedEpoch;
     private long tableRowCount;
@@ -118,6 +127,7 @@ final class JobChecker {
         check(
                 rows.equals(expectedRows),
                 () -> "P2, P3: epoch " + number + " adds " + rows + " instead of " + expectedRows);
+        checkGroups(epoch);
         tableEpochs.add(epoch);
         tableRowCount += rows.size();
     }
@@ -142,6 +152,10 @@ final class JobChecker {
     }
 
     void onAlignSent(Align align) {
+        List<String> writerIds = align.getAssignmentsList().stream()
+                .map(WriterAssignment::getWriterId)
+                .toList();
+        alignedGroups.putAll(align.getRound(), Lists.partition(writerIds, align.getIsGroup() ? writerIds.size() : 1));
         long previousEpoch = align.getResumeEpoch() - 1;
         // A deposed coordinator may be out of date, but can still resume only where a committed epoch ended.
         boolean isCurrent =
@@ -185,6 +199,41 @@ final class JobChecker {
         check(
                 slice.getSavedOffset() <= getEndOffset(highestRecordedEpoch, slice.getSlice()),
                 () -> "P1: slice " + slice.getSlice() + " counts as saved up to offset " + slice.getSavedOffset());
+    }
+
+    /** Returns the number of files of each epoch in the table. */
+    List<Integer> listFileCounts() {
+        return tableEpochs.stream()
+                .map(epoch -> ObjectStore.listFileLocations(epoch).size())
+                .toList();
+    }
+
+    /** The ledger names each slice's recorded owner, and a group's files hold rows of its own writers only. */
+    private void checkGroups(CompletedEpoch epoch) {
+        JobState aligned = epoch.job();
+        String directory =
+                StagedFileNames.getStagingLocation(aligned.getLayout().getDataLocation(), aligned.getUuid());
+        for (Report report : epoch.reports()) {
+            for (SliceRange range : report.getRangesList()) {
+                check(
+                        report.getWriterId().equals(aligned.getMembers(aligned.getSliceOwners(range.getSlice()))),
+                        () -> "P5: the ledger names " + report.getWriterId() + " for slice " + range.getSlice()
+                                + ", which it does not own");
+            }
+            List<String> group = alignedGroups.get(aligned.getRound()).stream()
+                    .filter(writerIds -> writerIds.get(0).equals(report.getWriterId()))
+                    .findAny()
+                    .orElse(List.of());
+            for (StagedFile file : report.getFilesList()) {
+                Set<String> owners = objects.findFile(directory + file.getName()).orElse(List.of()).stream()
+                        .map(row -> aligned.getMembers(aligned.getSliceOwners(row.slice())))
+                        .collect(Collectors.toSet());
+                check(group.containsAll(owners), () -> "P5: a file of group " + group + " has rows of " + owners);
+                if (owners.size() > 1) {
+                    scheduler.countBranch("file of several writers committed");
+                }
+            }
+        }
     }
 
     private List<ObjectStore.Row> readRows(CompletedEpoch epoch) {

@@ -154,6 +154,8 @@ final class LatencyModelCommand implements Callable<Integer> {
                 1,
                 jobs,
                 1,
+                1,
+                0,
                 TOTAL_RECORDS_PER_SECOND / jobCount,
                 1,
                 1 << 20,

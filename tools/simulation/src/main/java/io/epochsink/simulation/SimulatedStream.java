@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SimulatedStream implements Transport.Stream, WriterConnection {
     private final World world;
+    private final boolean supportsGroups;
     private final SimulatedProcess writerProcess;
     private final Transport.Listener listener;
     private final Network.Channel toNode;
@@ -29,6 +30,7 @@ final class SimulatedStream implements Transport.Stream, WriterConnection {
     SimulatedStream(World world, WriterMachine writer, CoordinatorMachine coordinator, Transport.Listener listener) {
         this.world = world;
         this.listener = listener;
+        supportsGroups = writer.supportsGroups;
         writerProcess = writer.getProcess();
         toNode = world.network.openChannel(writer.name, coordinator.name);
         toWriter = world.network.openChannel(coordinator.name, writer.name);
@@ -45,7 +47,8 @@ final class SimulatedStream implements Transport.Stream, WriterConnection {
     }
 
     @Override
-    public void send(WriterBatch batch) {
+    public void send(WriterBatch sent) {
+        WriterBatch batch = supportsGroups ? sent : clearGroupSupport(sent);
         deliverToNode(stream -> stream.onBatch(batch));
         for (WriterMessage message : batch.getMessagesList()) {
             world.scheduler.addToTrace(message.getSerializedSize());
@@ -94,6 +97,14 @@ final class SimulatedStream implements Transport.Stream, WriterConnection {
             closedAtWriter = true;
             listener.onClosed(reason);
         });
+    }
+
+    private static WriterBatch clearGroupSupport(WriterBatch batch) {
+        WriterBatch.Builder builder = batch.toBuilder();
+        builder.getMessagesBuilderList().stream()
+                .filter(WriterMessage.Builder::hasJoin)
+                .forEach(message -> message.getJoinBuilder().clearSupportsGroups());
+        return builder.build();
     }
 
     private void repeatLater(Runnable delivery) {

@@ -67,6 +67,7 @@ final class World {
         }
         for (int index = 0; index < configuration.processCount(); index++) {
             writers.add(new WriterMachine(this, "w" + index, "w" + index));
+            writers.get(index).supportsGroups = index >= configuration.ungroupedProcessCount();
         }
         listMachines().forEach(Machine::startIfStopped);
         configuration.jobs().forEach(this::submitJob);

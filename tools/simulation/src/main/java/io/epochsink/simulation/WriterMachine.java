@@ -8,6 +8,7 @@ import io.epochsink.simulation.writer.SimulatedStager;
 import io.epochsink.writer.WriterClient;
 import io.epochsink.writer.WriterEnvironment;
 import io.epochsink.writer.session.SessionContext;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -16,6 +17,11 @@ import java.util.TreeMap;
 
 /** Runs a production writer client, with writers of every job. */
 final class WriterMachine extends Machine {
+    /** For one record. */
+    Duration encodingTime = Duration.ZERO;
+    /** If false, its streams behave as if the writer or the coordinator were of a release without staging groups. */
+    boolean supportsGroups = true;
+
     private final String writerIdPrefix;
     private final Map<String, SimulatedDisk> disks = new TreeMap<>();
     private final List<SimulatedApplication> applications = new ArrayList<>();
@@ -38,7 +44,14 @@ final class WriterMachine extends Machine {
         SessionContext session = new SessionContext(
                 process,
                 (address, listener) -> new SimulatedStream(world, this, world.getCoordinator(address), listener),
-                new SimulatedStager(world.scheduler, world.network, name, world.objects),
+                new SimulatedStager(
+                        world.scheduler,
+                        world.network,
+                        process,
+                        name,
+                        world.objects,
+                        world.configuration.partitionCount(),
+                        () -> encodingTime),
                 process,
                 world.scheduler.splitRandom());
         WriterEnvironment environment = new WriterEnvironment(

@@ -96,10 +96,10 @@ class SafetyMechanismTest {
                 new Mutation(
                         "a repeated report is ignored",
                         "job/RunningRound.java",
-                        "if (report.getEpoch() > 0 && report.getEpoch() <= member.getReportedEpoch()) {",
-                        "if (report.getEpoch() <= member.getReportedEpoch()) {"
+                        "if (report.getEpoch() > 0 && report.getEpoch() <= group.getReportedEpoch()) {",
+                        "if (report.getEpoch() <= group.getReportedEpoch()) {"
                                 + " if (pipeline.findIncompleteEpoch() != null) {"
-                                + " pipeline.findIncompleteEpoch().addReport(member, report); }",
+                                + " pipeline.findIncompleteEpoch().addReports(group, List.of(report)); }",
                         "P2|P5"),
                 new Mutation(
                         "the watermark decides which epochs are sent",

@@ -27,6 +27,9 @@ final class Scenario {
         int processCount = 3;
         int writersPerProcess = 2;
         int sliceCount = 12;
+        int partitionCount = 1;
+        int ungroupedProcessCount;
+        long reportMemoryBytes = NodeSettings.DEFAULTS.job().reportMemoryBytes();
         double recordsPerSecond = 30;
         double skew = 1;
         long maxLogBytes = 1 << 20;
@@ -74,12 +77,14 @@ final class Scenario {
                     writersPerProcess,
                     jobs,
                     sliceCount,
+                    partitionCount,
+                    ungroupedProcessCount,
                     recordsPerSecond,
                     skew,
                     maxLogBytes,
                     Duration.ofMillis(5),
                     new StoreProfile(Duration.ofMillis(300), Duration.ofSeconds(2), false, false),
-                    NodeSettings.DEFAULTS);
+                    Configuration.createSettings(reportMemoryBytes));
         }
     }
 

@@ -23,6 +23,8 @@ class SimulationTest {
                         .distinct())
                 .contains(
                         "chain of snapshots applied",
+                        "epoch shortened by its file budget",
+                        "file of several writers committed",
                         "late record took effect",
                         "request applied after its committer died",
                         "request applied and answered with an error",

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.simulation.runtime.Network;
 import io.epochsink.simulation.writer.SimulatedDisk;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -192,11 +193,13 @@ class WriterFailureTest {
             long round = scenario.getJob().getRound().getNumber();
             scenario.getTable().setHolding(true);
             scenario.runSeconds(60);
-            scenario.world.network.block(slow, Network.STORE);
+            // The backlog of one process, 4,000 records, takes 40 s.
+            scenario.world.writers.get(0).encodingTime = Duration.ofMillis(10);
             scenario.getTable().setHolding(false);
             scenario.getTable().releaseHeldCalls();
             scenario.runSeconds(30);
-            scenario.world.network.unblock(slow, Network.STORE);
+            assertThat(scenario.getStatus().getBlockedBy()).contains(slow + "-0", "encoding files");
+            scenario.world.writers.get(0).encodingTime = Duration.ZERO;
             scenario.waitForSavedEpochs(10);
             assertThat(scenario.getJob().getRound().getNumber()).isEqualTo(round);
 
@@ -204,6 +207,43 @@ class WriterFailureTest {
             scenario.runSeconds(10);
             assertThat(scenario.getJob().getMembersList()).hasSize(4).noneMatch(member -> member.startsWith(slow));
             scenario.world.network.unblock(slow, Network.STORE);
+        });
+    }
+
+    @Test
+    void writerThatBreaksDuringACatchUpIsExcludedAfterTheReportTimeout() {
+        cluster.recordsPerSecond = 200;
+        cluster.run(scenario -> {
+            String broken = scenario.world.writers.get(0).name;
+            scenario.getTable().setHolding(true);
+            scenario.runSeconds(60);
+            scenario.world.network.block(broken, Network.STORE);
+            scenario.getTable().setHolding(false);
+            scenario.getTable().releaseHeldCalls();
+            scenario.waitForSavedEpochs(1);
+
+            scenario.runSeconds(3);
+            assertThat(scenario.getStatus().getBlockedBy()).contains(broken + "-0", "waiting for object storage");
+            scenario.runSeconds(2);
+
+            assertThat(scenario.getJob().getMembersList()).hasSize(4).noneMatch(member -> member.startsWith(broken));
+            scenario.waitForSavedEpochs(1);
+            scenario.world.network.unblock(broken, Network.STORE);
+        });
+    }
+
+    @Test
+    void writerThatAdvancesSlowlyWithoutABacklogIsExcluded() {
+        cluster.recordsPerSecond = 200;
+        cluster.run(scenario -> {
+            WriterMachine slow = scenario.world.writers.get(0);
+            scenario.waitForSavedEpochs(10);
+            slow.encodingTime = Duration.ofMillis(150);
+
+            scenario.runSeconds(10);
+
+            assertThat(scenario.getJob().getMembersList()).hasSize(4).noneMatch(member -> member.startsWith(slow.name));
+            slow.encodingTime = Duration.ZERO;
         });
     }
 

@@ -14,7 +14,7 @@ final class AlignValidator {
     private AlignValidator() {}
 
     /** Returns the first problem, if there is one. */
-    static Optional<String> findProblem(Align align, WriterAssignment assignment) {
+    static Optional<String> findValidationError(Align align, WriterAssignment assignment) {
         int jobUuidBytes = align.getJobUuid().getBytes(UTF_8).length;
         if (jobUuidBytes == 0 || jobUuidBytes > WriterLog.MAX_JOB_UUID_BYTES) {
             return Optional.of("job_uuid has " + jobUuidBytes + " bytes");

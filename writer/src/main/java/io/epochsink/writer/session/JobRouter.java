@@ -1,18 +1,23 @@
 package io.epochsink.writer.session;
 
+import com.google.common.collect.Iterables;
+import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.CoordinatorMessage;
 import io.epochsink.protocol.v1.JobOwner;
 import io.epochsink.protocol.v1.Refusal;
 import io.epochsink.protocol.v1.WatchJob;
 import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.protocol.v1.WriterMessage;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,16 +28,22 @@ final class JobRouter {
 
     private record Route(long term, NodeConnection connection) {}
 
+    private final SessionContext context;
     private final String jobName;
     private final Collection<NodeConnection> connections;
     private final Map<String, WriterSession> sessions = new LinkedHashMap<>();
     // By the address of the open stream on which each was received.
     private final Map<String, JobOwner> owners = new TreeMap<>();
     private @Nullable Route route;
+    // Of the last Align. They outlive their round, because their reported epochs can be saved until the next Align.
+    private final List<StagingGroup> groups = new ArrayList<>();
+    // Completes when the applications of the removed sessions have been told that their slices are revoked.
+    private CompletableFuture<Void> removedSessionRevocations = CompletableFuture.completedFuture(null);
     // A writer that is started again in this process must not accept an answer that was meant for its predecessor.
     private long firstSequence = 1;
 
-    JobRouter(String jobName, Collection<NodeConnection> connections) {
+    JobRouter(SessionContext context, String jobName, Collection<NodeConnection> connections) {
+        this.context = context;
         this.jobName = jobName;
         this.connections = connections;
     }
@@ -55,6 +66,8 @@ final class JobRouter {
     void removeSession(WriterSession session) {
         if (sessions.remove(session.getWriterId(), session)) {
             firstSequence = Math.max(firstSequence, session.leave() + 1);
+            removedSessionRevocations =
+                    CompletableFuture.allOf(removedSessionRevocations, session.revokeSlicesUnlessMember());
         }
     }
 
@@ -67,7 +80,7 @@ final class JobRouter {
         if (message.hasJobOwner()) {
             acceptJobOwner(connection, message.getJobOwner());
         } else if (isRoutedTo(connection)) {
-            dispatchOwnerMessage(message);
+            dispatchOwnerMessage(connection, message);
         } else if (message.hasRefusal() && message.getRefusal().getWriterId().isEmpty()) {
             notifyRefusal(message.getRefusal());
         }
@@ -89,21 +102,17 @@ final class JobRouter {
         }
     }
 
-    private void dispatchOwnerMessage(CoordinatorMessage message) {
+    private void dispatchOwnerMessage(NodeConnection connection, CoordinatorMessage message) {
         switch (message.getBodyCase()) {
             case ROUND_OPENED ->
                 sessions.values()
                         .forEach(session ->
                                 session.onRoundOpened(message.getRoundOpened().getRound()));
-            case PROGRESS -> sessions.values().forEach(session -> session.onProgress(message.getProgress()));
-            case ALIGN -> {
-                for (WriterAssignment assignment : message.getAlign().getAssignmentsList()) {
-                    WriterSession session = sessions.get(assignment.getWriterId());
-                    if (session != null) {
-                        session.onAlign(message.getAlign(), assignment);
-                    }
-                }
+            case PROGRESS -> {
+                groups.forEach(group -> group.onProgress(message.getProgress()));
+                sessions.values().forEach(WriterSession::checkListenerQueue);
             }
+            case ALIGN -> acceptAlign(connection, message.getAlign());
             case REFUSAL -> {
                 Refusal refusal = message.getRefusal();
                 WriterSession session = sessions.get(refusal.getWriterId());
@@ -115,6 +124,47 @@ final class JobRouter {
             }
             default -> LOG.debug("Ignoring {} for job {}", message.getBodyCase(), jobName);
         }
+    }
+
+    /**
+     * Forms the round's staging groups. No assignment is announced before all revocations of the job's writers in this
+     * process, so an application never sees a slice's old owner act after its new one, however slow a log is.
+     */
+    private void acceptAlign(NodeConnection connection, Align align) {
+        Map<GroupMember, WriterSession> members = new LinkedHashMap<>();
+        for (WriterAssignment assignment : align.getAssignmentsList()) {
+            WriterSession session = sessions.get(assignment.getWriterId());
+            if (session != null) {
+                session.acceptAlign(align, assignment).ifPresent(member -> members.put(member, session));
+            }
+        }
+        if (members.isEmpty()) {
+            return;
+        }
+        groups.stream().filter(group -> !group.isRunningIn(align.getRound())).forEach(StagingGroup::stop);
+        groups.removeIf(group -> !group.isRunningIn(align.getRound()));
+        CompletableFuture<Void> revocations = CompletableFuture.allOf(
+                removedSessionRevocations,
+                StagingGroup.combineFutures(sessions.values().stream().map(WriterSession::revokeSlicesUnlessMember)),
+                StagingGroup.combineFutures(members.keySet().stream().map(member -> member.rewind)));
+        int groupSize = align.getIsGroup() ? align.getAssignmentsCount() : 1;
+        for (List<GroupMember> groupMembers : Iterables.partition(members.keySet(), groupSize)) {
+            StagingGroup group = new StagingGroup(
+                    context,
+                    align,
+                    groupMembers,
+                    message -> connection.send(message.setJob(jobName).build()));
+            groupMembers.forEach(
+                    member -> Objects.requireNonNull(members.get(member)).setGroup(group));
+            groups.add(group);
+            // A missing writer has left or will send another Join, and either ends the round.
+            if (groupMembers.size() == groupSize) {
+                group.start(revocations);
+            } else {
+                group.stop();
+            }
+        }
+        context.stager().warmUp(align);
     }
 
     private boolean isRoutedTo(NodeConnection connection) {

@@ -5,17 +5,12 @@ import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.Refusal;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.WriterAssignment;
-import io.epochsink.writer.log.EpochCutter;
 import io.epochsink.writer.log.LogEpoch;
 import io.epochsink.writer.log.Rewind;
 import io.epochsink.writer.log.SliceAppender;
 import io.epochsink.writer.log.WriterLog;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -34,46 +29,27 @@ final class LogWorker {
         executor = MoreExecutors.newSequentialExecutor(sharedExecutor);
     }
 
-    void recover() {
-        executor.execute(log::recover);
+    void recover(Runnable onRecovered) {
+        executor.execute(() -> {
+            log.recover();
+            onRecovered.run();
+        });
     }
 
-    /** Rewinds the log. The future completes when the application has received the assignment. */
+    /** Rewinds the log. The future completes after the listener was told of the appenders that this revokes. */
     CompletableFuture<Rewind> rewind(Align align, WriterAssignment assignment) {
-        return CompletableFuture.completedFuture(align)
-                .thenComposeAsync(
-                        ignored -> {
-                            Rewind rewind = log.rewind(align, assignment);
-                            notifyRevoked(rewind.revoked());
-                            return listener.onAssigned(align, assignment, rewind)
-                                    .thenApply(delivered -> rewind);
-                        },
-                        executor);
-    }
-
-    CompletableFuture<LogEpoch> shortenEpoch(EpochCutter cutter, LogEpoch epoch, Map<Integer, Long> recordCounts) {
         return CompletableFuture.supplyAsync(
                 () -> {
-                    try {
-                        return cutter.shortenEpoch(epoch, recordCounts);
-                    } catch (IOException error) {
-                        throw new UncheckedIOException(error);
-                    }
+                    Rewind rewind = log.rewind(align, assignment);
+                    notifyRevoked(rewind.revoked());
+                    return rewind;
                 },
                 executor);
     }
 
-    CompletableFuture<LogEpoch> cutEpoch(EpochCutter cutter, long maxPayloadBytes, Duration idleTimeout) {
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    listener.beforeEpochClose();
-                    try {
-                        return cutter.cutEpoch(maxPayloadBytes, idleTimeout);
-                    } catch (IOException error) {
-                        throw new UncheckedIOException(error);
-                    }
-                },
-                executor);
+    /** Returns a future that completes after the operations that are queued now. */
+    CompletableFuture<Void> whenIdle() {
+        return CompletableFuture.runAsync(() -> {}, executor);
     }
 
     void markSaved(LogEpoch epoch, Report report, Instant scheduledCloseTime) {

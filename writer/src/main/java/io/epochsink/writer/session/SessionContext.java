@@ -3,6 +3,7 @@ package io.epochsink.writer.session;
 import io.epochsink.runtime.EventLoop;
 import io.epochsink.writer.staging.EpochStager;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 
 /**
@@ -10,6 +11,17 @@ import java.util.random.RandomGenerator;
  *
  * @param logExecutor runs log operations, which may block on the disk
  * @param random used only on {@code loop}
+ * @param workCount increases whenever any session of the process has read from its log or has staged an epoch
  */
 public record SessionContext(
-        EventLoop loop, Transport transport, EpochStager stager, Executor logExecutor, RandomGenerator random) {}
+        EventLoop loop,
+        Transport transport,
+        EpochStager stager,
+        Executor logExecutor,
+        RandomGenerator random,
+        AtomicLong workCount) {
+    public SessionContext(
+            EventLoop loop, Transport transport, EpochStager stager, Executor logExecutor, RandomGenerator random) {
+        this(loop, transport, stager, logExecutor, random, new AtomicLong());
+    }
+}

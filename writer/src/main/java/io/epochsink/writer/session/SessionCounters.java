@@ -1,7 +1,6 @@
 package io.epochsink.writer.session;
 
 import io.epochsink.protocol.v1.Report;
-import io.epochsink.protocol.v1.SliceRange;
 import io.epochsink.protocol.v1.StagedFile;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -33,12 +32,8 @@ public final class SessionCounters {
         }
     }
 
-    void countSaved(Report report) {
-        for (SliceRange range : report.getRangesList()) {
-            savedRecordCount.addAndGet(range.getRecordCount());
-        }
-        for (StagedFile file : report.getDeadLetterFilesList()) {
-            deadLetterCount.addAndGet(file.getRowCount());
-        }
+    void countSaved(long recordCount, long savedDeadLetterCount) {
+        savedRecordCount.addAndGet(recordCount);
+        deadLetterCount.addAndGet(savedDeadLetterCount);
     }
 }

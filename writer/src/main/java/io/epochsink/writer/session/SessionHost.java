@@ -39,7 +39,7 @@ public final class SessionHost {
     public void addSession(WriterSession session) {
         JobRouter router = routers.get(session.getJobName());
         if (router == null) {
-            router = new JobRouter(session.getJobName(), connections.values());
+            router = new JobRouter(context, session.getJobName(), connections.values());
             routers.put(session.getJobName(), router);
             connections.values().forEach(router::watchJob);
         }

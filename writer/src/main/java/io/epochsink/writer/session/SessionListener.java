@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * What a session tells its application. No method throws. {@link #onJoin} and {@link #onReport} run on the event loop,
- * and the others one at a time on the log executor, in the order of the log operations that cause them.
+ * What a session tells its application. No method throws. {@link #onAssigned}, {@link #onJoin} and {@link #onReport} run on
+ * the event loop, and the others one at a time on the log executor, in the order of the log operations that cause them.
  */
 public interface SessionListener {
     /** Returns a future that completes when the application has received the assignment. */

@@ -2,13 +2,17 @@ package io.epochsink.writer.session;
 
 import io.epochsink.protocol.v1.SliceRange;
 import io.epochsink.writer.log.LogEpoch;
+import io.epochsink.writer.staging.EventTimeTracker;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 
 /** The highest event time of each slice, up to some epoch. */
 final class SourceTimes {
+    private static final long MAX_SPIKE_MICROS = TimeUnit.MICROSECONDS.convert(EventTimeTracker.MAX_SPIKE);
+
     private final Map<Integer, Long> microsBySlice = new HashMap<>();
 
     /** Returns a copy that holds only {@code slices}. */
@@ -23,8 +27,13 @@ final class SourceTimes {
         return copy;
     }
 
-    void addEpoch(Map<Integer, Long> maxEventTimeMicros) {
-        maxEventTimeMicros.forEach((slice, micros) -> microsBySlice.merge(slice, micros, Math::max));
+    void addEpoch(List<Integer> slices, Map<Integer, Long> maxEventTimeMicros) {
+        for (Integer slice : slices) {
+            Long micros = maxEventTimeMicros.get(slice);
+            if (micros != null) {
+                microsBySlice.merge(slice, micros, SourceTimes::mergeTimes);
+            }
+        }
     }
 
     /** Returns the value of {@code Report.source_time_micros}. */
@@ -34,5 +43,10 @@ final class SourceTimes {
                 .filter(slice -> !epoch.idleSlices().contains(slice))
                 .mapToLong(slice -> microsBySlice.getOrDefault(slice, Long.MIN_VALUE))
                 .min();
+    }
+
+    /** A much lower time replaces the previous one, which may have been a spike at the end of its epoch. */
+    private static long mergeTimes(long previousMicros, long micros) {
+        return micros < previousMicros - MAX_SPIKE_MICROS ? micros : Math.max(previousMicros, micros);
     }
 }

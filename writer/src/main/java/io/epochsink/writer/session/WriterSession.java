@@ -1,5 +1,7 @@
 package io.epochsink.writer.session;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.base.Ascii;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.AddSlices;
@@ -7,7 +9,6 @@ import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.FailJob;
 import io.epochsink.protocol.v1.Join;
 import io.epochsink.protocol.v1.Leave;
-import io.epochsink.protocol.v1.Progress;
 import io.epochsink.protocol.v1.Refusal;
 import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.Report;
@@ -17,6 +18,7 @@ import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.protocol.v1.WriterMessage;
 import io.epochsink.runtime.EventLoop;
 import io.epochsink.writer.log.LogEpoch;
+import io.epochsink.writer.log.Rewind;
 import io.epochsink.writer.log.WriterLog;
 import io.epochsink.writer.staging.BadRecordException;
 import java.time.Duration;
@@ -43,7 +45,7 @@ public final class WriterSession {
         WAITING,
         /** A Join is unanswered. */
         JOINING,
-        /** The pipeline runs. */
+        /** The writer has accepted an Align. */
         MEMBER
     }
 
@@ -61,8 +63,11 @@ public final class WriterSession {
     private @Nullable NodeConnection owner;
     private EventLoop.@Nullable Timer joinTimer;
     private EventLoop.@Nullable Timer standbyTimer;
-    // Of the last Align. It outlives the membership, because its reported epochs can be saved until the next Align.
-    private @Nullable EpochPipeline pipeline;
+    // Of the last Align.
+    private RoundId round = RoundId.getDefaultInstance();
+    private SourceTimes savedTimes = new SourceTimes();
+    private @Nullable StagingGroup group;
+    private boolean hasAnnouncedAssignment;
     private String jobUuid = "";
     private long savedEpoch = -1;
     private @Nullable String jobFailure;
@@ -119,7 +124,7 @@ public final class WriterSession {
 
     void start(long firstSequence) {
         sequence = firstSequence;
-        logWorker.recover();
+        logWorker.recover(context.workCount()::incrementAndGet);
     }
 
     /** Leaves the job for good, and returns the last sequence. */
@@ -138,7 +143,7 @@ public final class WriterSession {
 
     void onOwnerLost() {
         if (state != State.DISCONNECTED) {
-            giveUpSequence();
+            invalidateJoinSequence();
             setState(State.DISCONNECTED);
             owner = null;
         }
@@ -156,27 +161,29 @@ public final class WriterSession {
             if (isCurrentRound(round)) {
                 return;
             }
-            giveUpSequence();
+            invalidateJoinSequence();
         }
         cancelStandbyTimer();
         startJoining(round);
     }
 
-    void onAlign(Align align, WriterAssignment assignment) {
+    /** Makes the writer a member and starts to rewind its log, unless the Align is obsolete or invalid. */
+    Optional<GroupMember> acceptAlign(Align align, WriterAssignment assignment) {
         if (state == State.MEMBER || assignment.getJoinSequence() != sequence) {
-            return;
+            return Optional.empty();
         }
-        Optional<String> problem = AlignValidator.findProblem(align, assignment).or(() -> findStaleness(align));
+        Optional<String> problem =
+                AlignValidator.findValidationError(align, assignment).or(() -> findStaleAlignError(align));
         if (problem.isPresent()) {
             LOG.error("Writer {} of job {} ignores an Align: {}", writerId, jobName, problem.get());
             rejoinAfter(failureBackoff.nextDelay());
-            return;
+            return Optional.empty();
         }
         boolean isSameJob = align.getJobUuid().equals(jobUuid);
         if (!isSameJob && !jobUuid.isEmpty()) {
             jobFailure = null;
         }
-        SourceTimes savedTimes = isSameJob && pipeline != null ? pipeline.getSavedTimes() : new SourceTimes();
+        round = align.getRound();
         jobUuid = align.getJobUuid();
         setSavedEpoch(align.getResumeEpoch() - 1);
         setState(State.MEMBER);
@@ -185,18 +192,35 @@ public final class WriterSession {
         sourceError = "";
         counters.roundCount.incrementAndGet();
         LOG.debug("Writer {} of job {} resumes at epoch {}", writerId, jobName, align.getResumeEpoch());
-        pipeline = new EpochPipeline(context, logWorker, align, assignment, savedTimes, new PipelineObserver());
-        pipeline.start();
-        context.stager().warmUp(align);
+        GroupMember member = new GroupMember(
+                align,
+                assignment,
+                logWorker.rewind(align, assignment),
+                isSameJob ? savedTimes : new SourceTimes(),
+                new MemberSession());
+        savedTimes = member.getSavedTimes();
         if (jobFailure != null) {
             sendFailJob(jobFailure);
         }
+        return Optional.of(member);
     }
 
-    void onProgress(Progress progress) {
-        if (pipeline != null && isCurrentRound(progress.getRound())) {
-            pipeline.onProgress(progress);
+    /** Sets the group that stops when this writer gives up its round. */
+    void setGroup(StagingGroup stagingGroup) {
+        group = stagingGroup;
+    }
+
+    /** Returns a future that completes when the listener has been told of the revocation of every announced slice. */
+    CompletableFuture<Void> revokeSlicesUnlessMember() {
+        if (state == State.MEMBER || !hasAnnouncedAssignment) {
+            return CompletableFuture.completedFuture(null);
         }
+        logWorker.revokeAppenders();
+        return logWorker.whenIdle();
+    }
+
+    /** Gives up the round if the listener is so far behind that further epochs would queue calls without bound. */
+    void checkListenerQueue() {
         if (state == State.MEMBER && listener.isQueueFull()) {
             LOG.error(
                     "Writer {} of job {} gives up its round until its listener, which is blocked, has caught up",
@@ -215,7 +239,7 @@ public final class WriterSession {
             jobFailure = null;
         }
         if (state == State.MEMBER) {
-            giveUpSequence();
+            invalidateJoinSequence();
         }
         scheduleJoin(Refusals.getRetryDelay(refusal, MIN_RETRY_DELAY));
         if (refusal.getCode() == RefusalCode.REFUSAL_CODE_NO_OPEN_ROUND) {
@@ -249,7 +273,7 @@ public final class WriterSession {
         return Refusals.isLossOfSlices(refusal) || refusal.getCode() == RefusalCode.REFUSAL_CODE_NOT_OWNER;
     }
 
-    private Optional<String> findStaleness(Align align) {
+    private Optional<String> findStaleAlignError(Align align) {
         if (align.getJobUuid().equals(jobUuid) && align.getResumeEpoch() <= savedEpoch) {
             return Optional.of("it resumes at epoch " + align.getResumeEpoch() + ", but epoch " + savedEpoch
                     + " is saved, so the coordinator is stale or the table was rolled back");
@@ -257,20 +281,20 @@ public final class WriterSession {
         return Optional.empty();
     }
 
-    private boolean isCurrentRound(RoundId round) {
-        return pipeline != null && pipeline.getRound().equals(round);
+    private boolean isCurrentRound(RoundId other) {
+        return round.equals(other);
     }
 
-    /** Makes every answer to the Joins so far obsolete, and stops the pipeline. */
-    private void giveUpSequence() {
+    /** Makes every answer to the Joins so far obsolete, and stops the writer's group. */
+    private void invalidateJoinSequence() {
         sequence++;
-        if (pipeline != null) {
-            pipeline.stop();
+        if (group != null) {
+            group.stop();
         }
     }
 
     private void rejoinAfter(Duration delay) {
-        giveUpSequence();
+        invalidateJoinSequence();
         scheduleJoin(delay);
     }
 
@@ -282,7 +306,8 @@ public final class WriterSession {
     private void startJoining(@Nullable RoundId round) {
         setState(State.JOINING);
         joinBackoff.reset();
-        Join.Builder join = Join.newBuilder().setWriterId(writerId).setSequence(sequence);
+        Join.Builder join =
+                Join.newBuilder().setWriterId(writerId).setSequence(sequence).setSupportsGroups(true);
         sendJoin(round == null ? join.build() : join.setRound(round).build());
     }
 
@@ -297,12 +322,12 @@ public final class WriterSession {
     }
 
     private void sendFailJob(String reason) {
-        if (state == State.MEMBER && pipeline != null) {
+        if (state == State.MEMBER) {
             LOG.error("Writer {} fails job {}: {}", writerId, jobName, reason);
             send(WriterMessage.newBuilder()
                     .setFailJob(FailJob.newBuilder()
                             .setWriterId(writerId)
-                            .setRound(pipeline.getRound())
+                            .setRound(round)
                             .setReason(reason.substring(0, Math.min(reason.length(), Limits.MAX_TEXT_LENGTH)))));
         }
     }
@@ -333,25 +358,42 @@ public final class WriterSession {
         counters.savedEpoch.set(Math.max(0, epoch));
     }
 
-    private final class PipelineObserver implements EpochPipeline.Observer {
+    private final class MemberSession implements GroupMember.Session {
         @Override
-        public void onReportReady(Report report, Instant scheduledCloseTime) {
-            counters.countReport(report);
-            listener.onReport(report, scheduledCloseTime);
-            send(WriterMessage.newBuilder()
-                    .setReport(
-                            sourceError.isEmpty()
-                                    ? report
-                                    : report.toBuilder()
-                                            .setSourceError(sourceError)
-                                            .build()));
+        public CompletableFuture<Void> announceAssignment(Align align, WriterAssignment assignment, Rewind rewind) {
+            checkMembership(align.getRound());
+            hasAnnouncedAssignment = true;
+            return listener.onAssigned(align, assignment, rewind);
         }
 
         @Override
-        public void onSaved(LogEpoch epoch, Report report, Instant scheduledCloseTime) {
+        public void beforeEpochClose() {
+            listener.beforeEpochClose();
+        }
+
+        @Override
+        public String getSourceError() {
+            return sourceError;
+        }
+
+        @Override
+        public void onReported(Report report, Instant scheduledCloseTime) {
+            checkMembership(report.getRound());
+            counters.countReport(report);
+            listener.onReport(report, scheduledCloseTime);
+        }
+
+        @Override
+        public void onSaved(LogEpoch epoch, Report report, long deadLetterCount, Instant scheduledCloseTime) {
+            checkState(
+                    report.getEpoch() == savedEpoch + 1,
+                    "Epoch %s of writer %s is saved after epoch %s",
+                    report.getEpoch(),
+                    writerId,
+                    savedEpoch);
             setSavedEpoch(report.getEpoch());
             failureBackoff.reset();
-            counters.countSaved(report);
+            counters.countSaved(epoch.getSummary().recordCount(), deadLetterCount);
             logWorker.markSaved(epoch, report, scheduledCloseTime);
         }
 
@@ -363,6 +405,15 @@ public final class WriterSession {
                 LOG.error("Writer {} of job {} cannot stage; it reads its source again", writerId, jobName, error);
                 rejoinWithEmptyLog();
             }
+        }
+
+        private void checkMembership(RoundId expectedRound) {
+            checkState(
+                    state == State.MEMBER && isCurrentRound(expectedRound),
+                    "Writer %s is %s, but its group of round %s is running",
+                    writerId,
+                    state,
+                    expectedRound.getNumber());
         }
 
         private void failJobOnBadRecord(BadRecordException error) {

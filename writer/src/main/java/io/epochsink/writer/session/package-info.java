@@ -3,6 +3,6 @@
  *
  * <p>{@link io.epochsink.writer.session.SessionHost} holds a process's connections. For each job a router follows the
  * job's owner. For each writer a {@link io.epochsink.writer.session.WriterSession} joins rounds, and for each round a
- * pipeline cuts, stages and reports epochs.
+ * staging group of those writers cuts, stages and reports epochs.
  */
 package io.epochsink.writer.session;

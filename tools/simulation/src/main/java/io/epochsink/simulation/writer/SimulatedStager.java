@@ -3,6 +3,7 @@ package io.epochsink.simulation.writer;
 import io.epochsink.protocol.StagedFileNames;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.StagedFile;
+import io.epochsink.runtime.EventLoop;
 import io.epochsink.simulation.runtime.Network;
 import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.simulation.store.ObjectStore;
@@ -10,55 +11,111 @@ import io.epochsink.writer.staging.EpochStager;
 import io.epochsink.writer.staging.RecordCursor;
 import io.epochsink.writer.staging.StagedEpoch;
 import io.epochsink.writer.staging.StagingRequest;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 
-/** Reads an epoch from the writer's log and uploads it as one file. In a partition the upload waits, like a retry. */
-public record SimulatedStager(Scheduler scheduler, Network network, String machine, ObjectStore objects)
+/**
+ * Reads an epoch from the group's logs, and uploads one file for each table partition, up to the request's limit. In a
+ * network partition the upload waits, like a retry.
+ *
+ * @param partitionCount of the table; a record's partition is its offset modulo this
+ * @param encodingTime returns the current time for one record
+ */
+public record SimulatedStager(
+        Scheduler scheduler,
+        Network network,
+        EventLoop process,
+        String machine,
+        ObjectStore objects,
+        int partitionCount,
+        Supplier<Duration> encodingTime)
         implements EpochStager {
     @Override
     public CompletableFuture<StagedEpoch> stageEpoch(StagingRequest request) {
-        List<ObjectStore.Row> rows = readRows(request);
-        Align align = request.align();
-        String name = new StagedFileNames(align.getRound(), request.epoch(), request.memberIndex())
-                .createName(scheduler.getRandom().nextLong());
-        String location =
-                StagedFileNames.getStagingLocation(align.getLayout().getDataLocation(), align.getJobUuid()) + name;
-        StagedFile file = StagedFile.newBuilder()
-                .setName(name)
-                .setRowCount(rows.size())
-                .setSizeBytes(1)
-                .build();
-        CompletableFuture<StagedEpoch> result = new CompletableFuture<>();
-        network.openChannel(machine, Network.STORE).send(() -> {
-            objects.putFile(location, rows);
-            network.openChannel(Network.STORE, machine)
-                    .send(() -> result.complete(new StagedEpoch(
-                            List.of(file),
-                            List.of(),
-                            Map.of(),
-                            rows.stream().collect(Collectors.groupingBy(ObjectStore.Row::slice, Collectors.counting())),
-                            Map.of())));
-        });
-        return result;
+        Staging staging = new Staging(request);
+        staging.readRecords();
+        return staging.result;
     }
 
-    private List<ObjectStore.Row> readRows(StagingRequest request) {
-        List<ObjectStore.Row> rows = new ArrayList<>();
-        try (RecordCursor cursor = request.openCursor()) {
-            while (cursor.next()) {
-                ObjectStore.Row row = new ObjectStore.Row(cursor.getSlice(), cursor.getOffset());
-                if (!cursor.getPayload()
-                        .equals(ByteBuffer.wrap(SimulatedApplication.encodePayload(row.slice(), row.offset())))) {
-                    scheduler.reportViolation("P2: the log of " + machine + " replayed other bytes for " + row);
+    private final class Staging {
+        final CompletableFuture<StagedEpoch> result = new CompletableFuture<>();
+        private final StagingRequest request;
+        private final RecordCursor cursor;
+        private final Map<Long, List<ObjectStore.Row>> rowsByPartition = new TreeMap<>();
+        private final Map<Integer, Long> recordCounts = new TreeMap<>();
+        private final BitSet truncatedSlices = new BitSet();
+
+        Staging(StagingRequest request) {
+            this.request = request;
+            cursor = request.openCursor();
+        }
+
+        void readRecords() {
+            try {
+                while (!result.isDone() && cursor.next()) {
+                    addRecord();
+                    if (!encodingTime.get().isZero()) {
+                        process.schedule(encodingTime.get(), this::readRecords);
+                        return;
+                    }
                 }
-                rows.add(row);
+                cursor.close();
+                uploadFiles();
+            } catch (UncheckedIOException error) {
+                result.completeExceptionally(error);
             }
         }
-        return rows;
+
+        private void addRecord() {
+            ObjectStore.Row row = new ObjectStore.Row(cursor.getSlice(), cursor.getOffset());
+            if (!cursor.getPayload()
+                    .equals(ByteBuffer.wrap(SimulatedApplication.encodePayload(row.slice(), row.offset())))) {
+                scheduler.reportViolation("P2: the log of " + machine + " replayed other bytes for " + row);
+            }
+            long partition = row.offset() % partitionCount;
+            if (!rowsByPartition.containsKey(partition)
+                    && rowsByPartition.size() == request.limits().maxFileCount()) {
+                truncatedSlices.set(row.slice());
+                scheduler.countBranch("epoch shortened by its file budget");
+            }
+            if (!truncatedSlices.get(row.slice())) {
+                rowsByPartition
+                        .computeIfAbsent(partition, key -> new ArrayList<>())
+                        .add(row);
+                recordCounts.merge(row.slice(), 1L, Long::sum);
+            }
+        }
+
+        private void uploadFiles() {
+            Align align = request.align();
+            StagedFileNames names = new StagedFileNames(align.getRound(), request.epoch(), request.memberIndex());
+            String directory =
+                    StagedFileNames.getStagingLocation(align.getLayout().getDataLocation(), align.getJobUuid());
+            List<StagedFile> files = new ArrayList<>();
+            Map<String, List<ObjectStore.Row>> rowsByLocation = new TreeMap<>();
+            for (List<ObjectStore.Row> rows : rowsByPartition.values()) {
+                String name = names.createName(scheduler.getRandom().nextLong());
+                files.add(StagedFile.newBuilder()
+                        .setName(name)
+                        .setRowCount(rows.size())
+                        .setSizeBytes(1)
+                        .build());
+                rowsByLocation.put(directory + name, rows);
+            }
+            network.openChannel(machine, Network.STORE).send(() -> {
+                rowsByLocation.forEach(objects::putFile);
+                network.openChannel(Network.STORE, machine)
+                        .send(() ->
+                                result.complete(new StagedEpoch(files, List.of(), Map.of(), recordCounts, Map.of())));
+            });
+        }
     }
 }

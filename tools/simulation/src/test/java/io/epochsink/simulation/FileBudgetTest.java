@@ -1,0 +1,62 @@
+package io.epochsink.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Backlogs that span far more partitions than the coordinators' report memory can describe at once. */
+class FileBudgetTest {
+    private static final int PARTITION_COUNT = 200;
+    private static final long REPORT_MEMORY_BYTES = 2 << 20;
+    /** A file's description takes more than 1,000 bytes of heap. */
+    private static final int MAX_FILES_IN_MEMORY = (int) (REPORT_MEMORY_BYTES / 1_000);
+
+    private final Scenario.Builder cluster = new Scenario.Builder();
+
+    @BeforeEach
+    void configureCluster() {
+        cluster.processCount = 4;
+        cluster.writersPerProcess = 10;
+        cluster.sliceCount = 40;
+        cluster.recordsPerSecond = 40;
+        cluster.partitionCount = PARTITION_COUNT;
+        cluster.reportMemoryBytes = REPORT_MEMORY_BYTES;
+    }
+
+    @Test
+    void backfillShortensEpochsAndMakesFilesPerProcessAndPartition() {
+        cluster.run(scenario -> {
+            long round = scenario.getJob().getRound().getNumber();
+
+            List<Integer> fileCounts = saveBacklog(scenario);
+
+            assertThat(fileCounts).allMatch(count -> count <= MAX_FILES_IN_MEMORY / 4);
+            assertThat(fileCounts.stream().mapToInt(Integer::intValue).sum())
+                    .isBetween(PARTITION_COUNT, 2 * cluster.processCount * PARTITION_COUNT);
+            assertThat(scenario.getJob().getRound().getNumber()).isEqualTo(round);
+        });
+    }
+
+    @Test
+    void backfillOfWritersThatKnowNoBudgetIsSavedByFewerWriters() {
+        cluster.ungroupedProcessCount = cluster.processCount;
+
+        Simulation.Result result = cluster.run(
+                scenario -> assertThat(saveBacklog(scenario)).allMatch(count -> count <= MAX_FILES_IN_MEMORY));
+
+        assertThat(result.branchCounts())
+                .containsKey("round: the reports of epoch N have more files than the coordinator can hold");
+    }
+
+    private static List<Integer> saveBacklog(Scenario scenario) {
+        JobChecker checker = scenario.world.getChecker(Scenario.JOB);
+        scenario.getTable().setHolding(true);
+        scenario.runSeconds(150);
+        scenario.getTable().setHolding(false);
+        scenario.getTable().releaseHeldCalls();
+        scenario.world.awaitConvergence();
+        return checker.listFileCounts();
+    }
+}

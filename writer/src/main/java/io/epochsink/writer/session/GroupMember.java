@@ -1,0 +1,83 @@
+package io.epochsink.writer.session;
+
+import com.google.common.base.Ascii;
+import io.epochsink.protocol.v1.Align;
+import io.epochsink.protocol.v1.Report;
+import io.epochsink.protocol.v1.WriterAssignment;
+import io.epochsink.writer.log.LogEpoch;
+import io.epochsink.writer.log.Rewind;
+import io.epochsink.writer.staging.StagedEpoch;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+
+/** One writer's part in a {@link StagingGroup}. */
+final class GroupMember {
+    /** The writer's session. Except for {@link #beforeEpochClose}, it is called on the event loop. */
+    interface Session {
+        /** Returns a future that completes when the application has received the assignment. */
+        CompletableFuture<Void> announceAssignment(Align align, WriterAssignment assignment, Rewind rewind);
+
+        void beforeEpochClose();
+
+        String getSourceError();
+
+        void onReported(Report report, Instant scheduledCloseTime);
+
+        void onSaved(LogEpoch epoch, Report report, long deadLetterCount, Instant scheduledCloseTime);
+
+        /** The writer's records cannot be read or staged. The group has stopped. */
+        void onFailure(Throwable error);
+    }
+
+    final WriterAssignment assignment;
+    final Session session;
+    final CompletableFuture<Rewind> rewind;
+    private final boolean hasEventTime;
+    private final SourceTimes reportedTimes;
+    private final SourceTimes savedTimes;
+
+    GroupMember(
+            Align align,
+            WriterAssignment assignment,
+            CompletableFuture<Rewind> rewind,
+            SourceTimes earlierSavedTimes,
+            Session session) {
+        this.assignment = assignment;
+        this.rewind = rewind;
+        this.session = session;
+        hasEventTime = !align.getSpec().getEventTimeColumn().isEmpty();
+        reportedTimes = earlierSavedTimes.copySlices(assignment.getSlicesList());
+        savedTimes = earlierSavedTimes.copySlices(assignment.getSlicesList());
+    }
+
+    /** Returns the event times of the saved epochs, which no rewind takes back. */
+    SourceTimes getSavedTimes() {
+        return savedTimes;
+    }
+
+    /** Advances the reported event times, and returns the fields that every writer of a group reports for itself. */
+    Report recordStagedEpoch(LogEpoch records, StagedEpoch staged, int maxSourceErrorChars) {
+        LogEpoch.Summary summary = records.getSummary();
+        Report.Builder report = Report.newBuilder()
+                .setWriterId(assignment.getWriterId())
+                .addAllRanges(summary.ranges())
+                .setHasBacklog(summary.hasBacklog())
+                .setLogBytes(summary.log().bytes())
+                .setMaxLogBytes(summary.log().maxBytes())
+                .setSourceError(Ascii.truncate(session.getSourceError(), maxSourceErrorChars, "..."));
+        if (hasEventTime) {
+            reportedTimes.addEpoch(assignment.getSlicesList(), staged.maxEventTimeMicros());
+            reportedTimes.getMinimum(summary).ifPresent(report::setSourceTimeMicros);
+        }
+        return report.build();
+    }
+
+    void recordSavedEpoch(LogEpoch records, Report report, StagedEpoch staged, Instant scheduledCloseTime) {
+        savedTimes.addEpoch(assignment.getSlicesList(), staged.maxEventTimeMicros());
+        long deadLetterCount = 0;
+        for (Integer slice : assignment.getSlicesList()) {
+            deadLetterCount += staged.deadLetterCounts().getOrDefault(slice, 0L);
+        }
+        session.onSaved(records, report, deadLetterCount, scheduledCloseTime);
+    }
+}

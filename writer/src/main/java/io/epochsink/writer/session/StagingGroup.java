@@ -1,0 +1,309 @@
+package io.epochsink.writer.session;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.epochsink.protocol.Limits;
+import io.epochsink.protocol.v1.Align;
+import io.epochsink.protocol.v1.FileBudget;
+import io.epochsink.protocol.v1.Progress;
+import io.epochsink.protocol.v1.Report;
+import io.epochsink.protocol.v1.RoundId;
+import io.epochsink.protocol.v1.WriterMessage;
+import io.epochsink.runtime.EventLoop;
+import io.epochsink.writer.log.LogEpoch;
+import io.epochsink.writer.log.Rewind;
+import io.epochsink.writer.log.SliceAppender;
+import io.epochsink.writer.staging.BadRecordException;
+import io.epochsink.writer.staging.StagedEpoch;
+import io.epochsink.writer.staging.StagingInput;
+import io.epochsink.writer.staging.StagingLimits;
+import io.epochsink.writer.staging.StagingRequest;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The writers of one job in this process that share their files in one round. It cuts, stages and reports one epoch at a
+ * time, because an epoch's end is known only once it is staged. If any member gives up the round, the group stops.
+ */
+final class StagingGroup {
+    /** How long the first epoch waits for new slices to be read. Without it, their first records miss one commit. */
+    private static final Duration NEW_SLICE_READ_TIMEOUT = Duration.ofMillis(50);
+
+    private static final Duration STATUS_INTERVAL = Duration.ofSeconds(1);
+    // Far above any window that a coordinator grants; it bounds memory if closed_epoch is invalid.
+    private static final int MAX_UNSAVED_EPOCH_COUNT = 1_024;
+    /** Of all members together, so that the report fits one message. */
+    private static final int MAX_SOURCE_ERROR_CHARS = 1 << 20;
+    /** What fits the report of one writer, if the coordinator sends no budget. One file is reserved for dead letters. */
+    private static final StagingLimits DEFAULT_LIMITS =
+            new StagingLimits(Limits.MAX_FILES_PER_REPORT - 1, Limits.MAX_MESSAGE_BYTES / 4);
+
+    /** The lists have one element for each member. */
+    private record ReportedEpoch(
+            long number,
+            List<LogEpoch> records,
+            List<Report> reports,
+            StagedEpoch staged,
+            Instant scheduledCloseTime) {}
+
+    private final SessionContext context;
+    private final EventLoop loop;
+    private final Align align;
+    private final List<GroupMember> members;
+    private final Consumer<WriterMessage.Builder> sender;
+    // For each closed_epoch that has not been reported yet, when it was due.
+    private final NavigableMap<Long, Instant> closeTimes = new TreeMap<>();
+    private final Deque<ReportedEpoch> unsaved = new ArrayDeque<>();
+    private StagingLimits limits = DEFAULT_LIMITS;
+    private @Nullable GroupCutter cutter;
+    /** Exists while {@link #nextEpoch} is closed. */
+    private @Nullable StagingMonitor monitor;
+
+    private EventLoop.@Nullable Timer statusTimer;
+    private @Nullable CompletableFuture<StagedEpoch> staging;
+    private Duration previousUploadTime = Duration.ZERO;
+    /** The first epoch that has not been reported. */
+    private long nextEpoch;
+
+    private boolean isEpochInProgress;
+    private volatile boolean isStopped;
+
+    StagingGroup(
+            SessionContext context, Align align, List<GroupMember> members, Consumer<WriterMessage.Builder> sender) {
+        this.context = context;
+        this.align = align;
+        this.members = members;
+        this.sender = sender;
+        loop = context.loop();
+        nextEpoch = align.getResumeEpoch();
+    }
+
+    /** Announces the members' assignments once {@code revocations} is complete, and then starts closing epochs. */
+    void start(CompletableFuture<?> revocations) {
+        continueAfter(
+                revocations,
+                ignored -> continueAfter(
+                        combineFutures(members.stream()
+                                .map(member -> member.session.announceAssignment(
+                                        align, member.assignment, member.rewind.join()))),
+                        announced -> awaitNewSlices()));
+    }
+
+    /** Stops closing and reporting epochs. Those that were reported can still be saved. */
+    void stop() {
+        isStopped = true;
+        stopMonitor();
+        if (staging != null) {
+            staging.cancel(false);
+        }
+    }
+
+    boolean isRunningIn(RoundId round) {
+        return !isStopped && round.equals(align.getRound());
+    }
+
+    void onProgress(Progress progress) {
+        if (!progress.getRound().equals(align.getRound())) {
+            return;
+        }
+        while (!unsaved.isEmpty() && unsaved.getFirst().number() <= progress.getSavedEpoch()) {
+            ReportedEpoch epoch = unsaved.removeFirst();
+            for (int index = 0; index < members.size(); index++) {
+                members.get(index)
+                        .recordSavedEpoch(
+                                epoch.records().get(index),
+                                epoch.reports().get(index),
+                                epoch.staged(),
+                                epoch.scheduledCloseTime());
+            }
+        }
+        if (progress.getClosedEpoch() >= nextEpoch) {
+            closeTimes.putIfAbsent(progress.getClosedEpoch(), Instant.ofEpochMilli(progress.getScheduledCloseUnixMs()));
+            if (closeTimes.size() > MAX_UNSAVED_EPOCH_COUNT) {
+                closeTimes.pollFirstEntry();
+            }
+            limits = progress.hasBudget() ? toLimits(progress.getBudget()) : DEFAULT_LIMITS;
+        }
+        startDueEpoch();
+    }
+
+    static CompletableFuture<Void> combineFutures(Stream<? extends CompletableFuture<?>> futures) {
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+    }
+
+    private void awaitNewSlices() {
+        List<Rewind> rewinds =
+                members.stream().map(member -> member.rewind.join()).toList();
+        GroupCutter created = new GroupCutter(
+                rewinds.stream().map(Rewind::cutter).toList(),
+                Duration.ofMillis(Integer.toUnsignedLong(align.getSpec().getIdleSliceTimeoutMs())));
+        Runnable startClosing = () -> {
+            cutter = created;
+            startDueEpoch();
+        };
+        CompletableFuture<Void> read = combineFutures(
+                rewinds.stream().flatMap(rewind -> rewind.created().stream()).map(SliceAppender::whenFirstCaughtUp));
+        if (read.isDone()) {
+            startClosing.run();
+        } else {
+            loop.schedule(NEW_SLICE_READ_TIMEOUT, startClosing);
+            continueAfter(read, ignored -> startClosing.run());
+        }
+    }
+
+    private void startDueEpoch() {
+        if (isStopped || closeTimes.ceilingKey(nextEpoch) == null || unsaved.size() >= MAX_UNSAVED_EPOCH_COUNT) {
+            return;
+        }
+        if (monitor == null) {
+            monitor = new StagingMonitor(loop, context.workCount(), previousUploadTime);
+            statusTimer = loop.schedule(STATUS_INTERVAL, this::sendStatus);
+        }
+        if (cutter != null && !isEpochInProgress) {
+            isEpochInProgress = true;
+            readLogs(this::cutEpoch, this::stageEpoch);
+        }
+    }
+
+    /** Runs on the log executor. */
+    private List<LogEpoch> cutEpoch() {
+        if (isStopped) {
+            return List.of();
+        }
+        members.forEach(member -> member.session.beforeEpochClose());
+        return getCutter().cutEpoch();
+    }
+
+    private void stageEpoch(List<LogEpoch> records) {
+        List<StagingInput> inputs =
+                Objects.requireNonNull(monitor).observeInputs(getCutter().listInputs(records));
+        if (inputs.isEmpty()) {
+            reportEpoch(records, records, StagedEpoch.EMPTY);
+            return;
+        }
+        staging = context.stager()
+                .stageEpoch(new StagingRequest(
+                        align, members.get(0).assignment.getMemberIndex(), nextEpoch, inputs, limits));
+        continueAfter(staging, staged -> {
+            checkState(!staged.recordCounts().isEmpty(), "The stager omitted every record of epoch %s", nextEpoch);
+            if (records.stream().allMatch(epoch -> GroupCutter.hasRecordCounts(epoch, staged.recordCounts()))) {
+                reportEpoch(records, records, staged);
+            } else {
+                readLogs(
+                        () -> getCutter().shortenEpoch(records, staged.recordCounts()),
+                        shortened -> reportEpoch(records, shortened, staged));
+            }
+        });
+    }
+
+    private void reportEpoch(List<LogEpoch> offered, List<LogEpoch> records, StagedEpoch staged) {
+        Instant scheduledCloseTime = closeTimes.ceilingEntry(nextEpoch).getValue();
+        List<Report> parts = new ArrayList<>();
+        List<Report> reports = new ArrayList<>();
+        for (int index = 0; index < members.size(); index++) {
+            GroupMember member = members.get(index);
+            parts.add(member.recordStagedEpoch(records.get(index), staged, MAX_SOURCE_ERROR_CHARS / members.size()));
+            Report.Builder report =
+                    parts.get(index).toBuilder().setRound(align.getRound()).setEpoch(nextEpoch);
+            if (index == 0) {
+                report.addAllFiles(staged.files()).addAllDeadLetterFiles(staged.deadLetterFiles());
+            }
+            reports.add(report.build());
+            member.session.onReported(reports.get(index), scheduledCloseTime);
+        }
+        sender.accept(WriterMessage.newBuilder()
+                .setReport(reports.get(0).toBuilder().addAllPeerReports(parts.subList(1, parts.size()))));
+        unsaved.addLast(new ReportedEpoch(nextEpoch, records, reports, staged, scheduledCloseTime));
+        getCutter().recordReportedEpoch(offered, records, staged.files().size());
+        finishEpoch();
+    }
+
+    private void finishEpoch() {
+        previousUploadTime = Objects.requireNonNull(monitor).getUploadTime();
+        stopMonitor();
+        closeTimes.remove(nextEpoch);
+        nextEpoch++;
+        staging = null;
+        isEpochInProgress = false;
+        startDueEpoch();
+    }
+
+    private void sendStatus() {
+        // A coordinator that forms no groups would refuse the message.
+        if (monitor != null && align.getIsGroup()) {
+            sender.accept(WriterMessage.newBuilder()
+                    .setStagingStatus(monitor.sampleStatus()
+                            .setWriterId(members.get(0).assignment.getWriterId())
+                            .setRound(align.getRound())
+                            .setEpoch(nextEpoch)));
+            statusTimer = loop.schedule(STATUS_INTERVAL, this::sendStatus);
+        }
+    }
+
+    private void stopMonitor() {
+        monitor = null;
+        if (statusTimer != null) {
+            statusTimer.cancel();
+        }
+    }
+
+    private GroupCutter getCutter() {
+        return Objects.requireNonNull(cutter);
+    }
+
+    private void readLogs(Supplier<List<LogEpoch>> operation, Consumer<List<LogEpoch>> nextStep) {
+        continueAfter(CompletableFuture.supplyAsync(operation, context.logExecutor()), nextStep);
+    }
+
+    /** Every asynchronous result passes through here, so none has an effect after the group has stopped. */
+    private <T> void continueAfter(CompletableFuture<T> future, Consumer<T> nextStep) {
+        loop.whenComplete(
+                future,
+                result -> {
+                    context.workCount().incrementAndGet();
+                    try {
+                        if (!isStopped) {
+                            nextStep.accept(result);
+                        }
+                    } catch (RuntimeException error) {
+                        failMembers(error);
+                    }
+                },
+                this::failMembers);
+    }
+
+    /** Stops the group. Only the member that caused {@code error}, if that is known, loses its log. */
+    private void failMembers(Throwable error) {
+        if (isStopped) {
+            return;
+        }
+        stop();
+        List<GroupMember> failed = members;
+        if (error instanceof GroupCutter.UnreadableLogException unreadable) {
+            failed = List.of(members.get(unreadable.indexInGroup));
+        } else if (error instanceof BadRecordException badRecord) {
+            failed = members.stream()
+                    .filter(member -> member.assignment.getSlicesList().contains(badRecord.getSlice()))
+                    .toList();
+        }
+        failed.forEach(member -> member.session.onFailure(error));
+    }
+
+    private static StagingLimits toLimits(FileBudget budget) {
+        return new StagingLimits(
+                Math.max(1, budget.getMaxFileCount()),
+                Math.max(1, Math.min(budget.getMaxDescriptionBytes(), DEFAULT_LIMITS.maxDescriptionBytes())));
+    }
+}

@@ -2,10 +2,11 @@
 
 from datetime import datetime, timedelta
 
+import pytest
 from pyiceberg.table import Table
-from pyiceberg.types import StringType
+from pyiceberg.types import DoubleType, StringType
 
-from cluster import JOB, Cluster, Row, get_watermark, wait_until
+from cluster import JOB, Cluster, LauncherError, Row, get_watermark, wait_until
 from feeder import COLUMNS, DEPOT_COUNT, ROWS_PER_HOUR, START_TIME, Feeder, assert_prefixes, create_row
 
 
@@ -92,3 +93,53 @@ def test_ignores_an_idle_slice_in_the_source_time(cluster: Cluster) -> None:
         source_time = get_source_time(table)
         rows = read_whole_epochs(table)
     assert source_time in {row["event_time"] for row in rows if row["depot"] < DEPOT_COUNT}
+
+
+def test_saves_a_record_under_the_schema_of_a_change_that_has_just_returned(cluster: Cluster) -> None:
+    cluster.append_rows("events.jsonl", [{"id": 0}])
+    cluster.start(cluster.write_job({"id": "long", "note": "string", "latitude": "float"}))
+
+    def save_row(row: Row) -> Row:
+        cluster.append_rows("events.jsonl", [row])
+        saved_rows: list[Row] = cluster.wait_for_rows(row["id"] + 1).scan(f"id = {row['id']}").to_arrow().to_pylist()
+        (saved_row,) = saved_rows
+        return saved_row
+
+    cluster.wait_for_rows(1).update_schema().delete_column("note").add_column("note", StringType()).commit()
+    assert save_row({"id": 1, "note": "added again"})["note"] == "added again"
+
+    cluster.load_table().update_schema().rename_column("note", "old_note").commit()
+    cluster.load_table().update_schema().add_column("note", StringType()).commit()
+    assert save_row({"id": 2, "note": "new"}) == {"id": 2, "old_note": None, "note": "new", "latitude": None}
+
+    cluster.load_table().update_schema().update_column("latitude", DoubleType()).commit()
+    assert save_row({"id": 3, "latitude": 53.800812345})["latitude"] == 53.800812345
+
+
+def test_table_source_time_follows_submission_retirement_and_reset(cluster: Cluster) -> None:
+    def get_table_source_time() -> str | None:
+        return cluster.load_table().properties.get("epochsink.table-source-time")
+
+    cluster.append_rows("events.jsonl", [create_row(0, 9 * ROWS_PER_HOUR)])
+    cluster.start(cluster.write_job(COLUMNS, event_time_column="event_time"))
+    cluster.wait_for_rows(1)
+    assert get_table_source_time() == "2027-01-07T09:00:00Z"
+
+    backfill_file = cluster.write_job(COLUMNS, event_time_column="event_time", name="backfill")
+    cluster.run_job_command("submit", backfill_file)
+    assert get_table_source_time() is None
+    with pytest.raises(LauncherError, match="job delete backfill --retire"):
+        cluster.run_job_command("retire", "backfill")
+    cluster.run_job_command("delete", "backfill", "--retire")
+    assert get_table_source_time() == "2027-01-07T09:00:00Z"
+    cluster.run_job_command("submit", backfill_file)
+    cluster.run_job_command("delete", "backfill")
+    assert get_table_source_time() is None
+    cluster.run_job_command("retire", "backfill", "--table=analytics.events")
+    assert get_table_source_time() == "2027-01-07T09:00:00Z"
+
+    cluster.run_job_command("reset-source-time", JOB, "--to=2027-01-07T01:00:00Z")
+    assert get_table_source_time() == "2027-01-07T01:00:00Z"
+    cluster.append_rows("events.jsonl", [create_row(0, 2 * ROWS_PER_HOUR)])
+    cluster.wait_for_rows(2)
+    assert get_table_source_time() == "2027-01-07T02:00:00Z"

@@ -15,12 +15,15 @@ import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobStatus;
 import io.epochsink.protocol.v1.ListJobsRequest;
 import io.epochsink.protocol.v1.RemoveNodeRequest;
+import io.epochsink.protocol.v1.SourceTimeEdit;
 import io.epochsink.sources.options.GeneratorOptions;
 import io.epochsink.sources.options.SourceSpecs;
 import io.grpc.Status;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -136,6 +139,23 @@ public final class AdminClient implements AutoCloseable {
         alterJob(AlterJob.newBuilder().setJob(job).setDelete(getJobStatus(job).getJobUuid()));
     }
 
+    /** Leaves a deleted job out of the source time of {@code table}, until it is submitted again. */
+    public void retireJob(String job, String table) {
+        editSourceTime(job, table, SourceTimeEdit.newBuilder().setRetire(SourceTimeEdit.Retire.getDefaultInstance()));
+    }
+
+    /**
+     * Lowers the job's source time to {@code time}, or removes it.
+     *
+     * @param table may be empty unless the job is deleted
+     */
+    public void resetSourceTime(String job, String table, Optional<Instant> time) {
+        SourceTimeEdit.Reset.Builder reset = SourceTimeEdit.Reset.newBuilder();
+        time.ifPresent(value ->
+                reset.setSourceTimeMicros(TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, value))));
+        editSourceTime(job, table, SourceTimeEdit.newBuilder().setReset(reset));
+    }
+
     /** Returns the view of a node that has a quorum, or if no seed has one, the last known state of another. */
     public ClusterStatus getClusterStatus() {
         for (int attempt = 1; ; attempt++) {
@@ -172,6 +192,11 @@ public final class AdminClient implements AutoCloseable {
     @Override
     public void close() {
         caller.close();
+    }
+
+    private void editSourceTime(String job, String table, SourceTimeEdit.Builder edit) {
+        SourceTimeEdit request = edit.setJob(job).setTable(table).build();
+        caller.call(timeout, SLOW_ATTEMPT_TIMEOUT, stub -> stub.editSourceTime(request));
     }
 
     private void alterJob(AlterJob.Builder request) {

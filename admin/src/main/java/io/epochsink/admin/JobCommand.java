@@ -6,6 +6,7 @@ import io.epochsink.protocol.v1.JobStatus;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -105,11 +106,59 @@ public final class JobCommand {
     }
 
     @Command(name = "delete", description = "Remove a job from the cluster. Its rows and position stay in the table.")
-    void deleteJob(@Parameters(paramLabel = "NAME") String job, @Mixin ConnectionOptions connection) {
+    void deleteJob(
+            @Parameters(paramLabel = "NAME") String job,
+            @Option(names = "--retire", description = "Also leave it out of the table's source time.") boolean retires,
+            @Mixin ConnectionOptions connection) {
         try (AdminClient client = connection.openForChange()) {
+            String table = client.getJobStatus(job).getTable();
             client.deleteJob(job);
             getOut().printf("Job %s is deleted. If it is submitted again, it continues from the table.%n", job);
+            if (retires) {
+                client.retireJob(job, table);
+                printRetirement(job, table);
+            } else {
+                getOut().printf(
+                                "It limits the table's source time until you run: epochsink job retire %s --table %s%n",
+                                job, table);
+            }
         }
+    }
+
+    @Command(name = "retire", description = "Leave a deleted job out of its table's source time.")
+    void retireJob(
+            @Parameters(paramLabel = "NAME") String job,
+            @Option(names = "--table", defaultValue = "", paramLabel = "TABLE", description = "The job's table.")
+                    String table,
+            @Mixin ConnectionOptions connection) {
+        try (AdminClient client = connection.openForChange()) {
+            client.retireJob(job, table);
+            printRetirement(job, table);
+        }
+    }
+
+    @Command(name = "reset-source-time", description = "Remove or lower a job's source time, after wrong event times.")
+    void resetSourceTime(
+            @Parameters(paramLabel = "NAME") String job,
+            @Option(names = "--to", paramLabel = "TIME", description = "An earlier time, such as 2027-01-07T09:00:00Z.")
+                    Optional<Instant> time,
+            @Option(
+                            names = "--table",
+                            defaultValue = "",
+                            paramLabel = "TABLE",
+                            description = "The table of a deleted job.")
+                    String table,
+            @Mixin ConnectionOptions connection) {
+        try (AdminClient client = connection.openForChange()) {
+            client.resetSourceTime(job, table, time);
+            getOut().printf(
+                            "The source time of job %s is %s. Events that are saved from now on raise it.%n",
+                            job, time.map(Instant::toString).orElse("removed"));
+        }
+    }
+
+    private void printRetirement(String job, String table) {
+        getOut().printf("Job %s is retired: the source time of table %s ignores it.%n", job, table);
     }
 
     private PrintWriter getOut() {

@@ -3,13 +3,16 @@ package io.epochsink.table;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.protocol.v1.SourceTimeEdit;
 import io.epochsink.protocol.v1.StorageProperty;
+import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.CompletedEpoch;
 import io.epochsink.table.api.TableStore;
 import io.epochsink.table.api.Warehouse;
 import io.epochsink.table.catalog.CatalogClient;
 import io.epochsink.table.commit.LoadedTable;
+import io.epochsink.table.commit.SourceTimeEditor;
 import io.epochsink.table.commit.TableClient;
 import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.ledger.EpochWriter;
@@ -19,6 +22,7 @@ import io.epochsink.table.rewrite.LocalRewriteExecutor;
 import io.epochsink.table.rewrite.RewriteExecutor;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -82,21 +86,28 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
 
     @Override
     public CompletableFuture<PreparedEpoch> writeEpoch(CompletedEpoch epoch) {
-        return calls.submitCall(() -> {
-            // The load starts after the records were read, so it shows every column that was added before them.
-            if (epoch.reports().stream().anyMatch(report -> report.getDeadLetterFilesCount() > 0)
-                    && isSchemaOutdated(epoch.job())) {
-                throw new IllegalStateException(
-                        "It has dead letters, and the schema of table %s has changed; the next round stages it again"
-                                .formatted(epoch.job().getSpec().getTable()));
-            }
-            return epochWriter.writeEpoch(epoch);
-        });
+        return calls.submitCall(() -> epochWriter.writeEpoch(epoch));
     }
 
     @Override
     public CompletableFuture<Boolean> hasSchemaChanged(JobState job) {
         return calls.submitCall(() -> isSchemaOutdated(job));
+    }
+
+    @Override
+    public CompletableFuture<OptionalLong> readFileSize(TableLayout layout, String location) {
+        return calls.submitCall(
+                () -> storage.withProperties(layout::getStoragePropertiesList).getObjectSize(location));
+    }
+
+    /** Applies {@code edit} to its table. Fails with {@link io.epochsink.table.api.InvalidJobException} if it is not valid. */
+    public CompletableFuture<Void> editSourceTime(SourceTimeEdit edit) {
+        return calls.submitCall(() -> {
+            SharedResources table = getTableResources(edit.getTable());
+            new SourceTimeEditor(new TableClient(catalog, table.storage(), edit.getTable()), table.uploader())
+                    .applyEdit(edit);
+            return null;
+        });
     }
 
     @Override

@@ -145,14 +145,13 @@ class CommitTest extends SimulatedTableTest {
         TestJob job = startJob();
         committer.commitEpoch(job);
         fixture.appendExternalRow(1);
-
-        CommitRequest request = committer.buildRequest(job.toBatch(job.prepareEpoch()));
-        PreparedEpoch inOldLayout = job.prepareEpoch();
-
         fixture.loadTable()
                 .updateSchema()
                 .addColumn("note", Types.StringType.get())
                 .commit();
+
+        CommitRequest request = committer.buildRequest(job.toBatch(job.prepareEpoch()));
+        PreparedEpoch inOldLayout = job.prepareEpoch();
         fixture.loadTable().updateSpec().removeField("parity").commit();
         fixture.loadTable().updateProperties().set("owner", "billing").commit();
         assertThat(committer.sendRequest(request)).isEqualTo(new CallOutcome.Acknowledged());

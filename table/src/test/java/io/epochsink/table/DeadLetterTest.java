@@ -1,7 +1,6 @@
 package io.epochsink.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.Checkpoint;
@@ -22,7 +21,6 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.expressions.Expressions;
-import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 
 class DeadLetterTest extends SimulatedTableTest {
@@ -39,24 +37,6 @@ class DeadLetterTest extends SimulatedTableTest {
         job.prepareEpochWithDeadLetters();
 
         waitForDeadLetters(1, 4);
-    }
-
-    @Test
-    void deadLettersOfAnOutdatedSchemaAreNotPrepared() {
-        TestJob job = startJob();
-        fixture.loadTable()
-                .updateSchema()
-                .addColumn("depot", Types.StringType.get())
-                .commit();
-        committer.commitEpoch(job);
-        Checkpoint committed = job.getCheckpoint();
-
-        assertThatThrownBy(job::prepareEpochWithDeadLetters).hasMessageContainingAll("schema of table", "has changed");
-
-        job.rewindTo(committed);
-        job.updateLayout(committer.loadTable());
-        committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
-        waitForDeadLetters(2);
     }
 
     @Test

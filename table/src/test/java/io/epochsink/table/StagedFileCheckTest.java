@@ -8,10 +8,12 @@ import io.epochsink.table.api.CommitBatch;
 import io.epochsink.table.api.CommitBatch.JobEpochs;
 import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.Target;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The check of old epochs' files, on a table that two jobs share. */
@@ -42,15 +44,21 @@ class StagedFileCheckTest extends SimulatedTableTest {
         assertTableHolds(stalledJob, otherJob.ids.toArray(Long[]::new));
     }
 
-    @Test
-    void rebuiltRequestDoesNotRepeatTheCheck() {
+    @ParameterizedTest
+    @CsvSource({".parquet, true", ".parquet, false", ".avro, true", ".avro, false", ".pb.gz, true", ".pb.gz, false"})
+    void fileThatIsTruncatedAfterAnEarlierCheckIsStagedAgain(String extension, boolean isEmptied) {
         CommitBatch batch = createBatch(prepareOldEpoch(stalledJob));
         committer.buildRequest(batch);
-        fixture.simulator.addFault(Fault.error(Target.HEAD, 403));
+        String tableLocation = fixture.loadTable().location();
+        String location = fixture.listObjects(tableLocation.substring(0, tableLocation.lastIndexOf('/') + 1)).stream()
+                .filter(object -> object.contains(stalledJob.getState().getUuid()) && object.endsWith(extension))
+                .findFirst()
+                .orElseThrow();
+        byte[] content = fixture.storage.getObject(location);
 
-        committer.commitBatch(batch);
+        fixture.storage.putObject(location, Arrays.copyOf(content, isEmptied ? 0 : content.length - 1));
 
-        assertThat(fixture.readIds()).containsExactlyInAnyOrderElementsOf(stalledJob.ids);
+        assertThat(committer.buildResult(batch)).isEqualTo(new BuildResult.MissingFile(stalledJob.getName(), location));
     }
 
     @Test

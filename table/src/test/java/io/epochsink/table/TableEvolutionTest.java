@@ -11,6 +11,7 @@ import io.epochsink.table.api.CommitRequest;
 import io.epochsink.table.definition.TableDefinition;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 
 /** Tables that other clients created, or changed in ways that the table format permits. */
@@ -37,6 +38,20 @@ class TableEvolutionTest extends SimulatedTableTest {
                 .filteredOn(file -> file.dataSequenceNumber() == 0)
                 .hasSize(2);
         assertTableHolds(job, 1L, 3L);
+    }
+
+    @Test
+    void requestWithEpochsIsRefusedAfterASchemaChange() {
+        TestJob job = startJob();
+        CommitRequest inFlight = committer.buildRequest(job.toBatch(job.prepareEpoch()));
+
+        fixture.loadTable()
+                .updateSchema()
+                .addColumn("note", Types.StringType.get())
+                .commit();
+
+        assertThat(committer.sendRequest(inFlight)).isInstanceOf(CallOutcome.Conflict.class);
+        assertThat(fixture.readIds()).isEmpty();
     }
 
     @Test

@@ -131,8 +131,7 @@ final class EpochPipeline {
         if (writeError != null) {
             return "Epoch " + oldest.number + " cannot be prepared: " + writeError.getMessage();
         }
-        return "Object storage has not stored the manifest of epoch " + oldest.number
-                + (oldest.hasDeadLetters() ? ", or the catalog has not returned the table's schema" : "");
+        return "Object storage has not stored the manifest of epoch " + oldest.number;
     }
 
     boolean isOverdue(PendingEpoch epoch) {
@@ -151,7 +150,7 @@ final class EpochPipeline {
             if (hasBacklog) {
                 context.schedule.expedite();
             }
-        } else {
+        } else if (!context.storageChecker.hasPendingCheck()) {
             context.propose(round, CoordinatorRecord.newBuilder().setPrepareEpoch(written));
         }
     }

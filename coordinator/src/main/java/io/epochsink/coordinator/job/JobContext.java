@@ -12,6 +12,7 @@ import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.runtime.Alarm;
 import io.epochsink.runtime.EventLoop;
 import java.time.Duration;
+import java.util.function.Consumer;
 
 /** What the phases of one job coordinator share, and what outlives a round. */
 final class JobContext {
@@ -26,6 +27,7 @@ final class JobContext {
     final OverflowBackoff overflowBackoff;
     final CloseSchedule schedule;
     final JobHistory history;
+    final StorageChecker storageChecker;
     private final Proposer proposer;
 
     /** The latest replicated state. */
@@ -33,7 +35,7 @@ final class JobContext {
 
     boolean tableShared;
 
-    JobContext(JobEnvironment environment, JobState job, Runnable advance) {
+    JobContext(JobEnvironment environment, JobState job, Runnable advance, Consumer<WriterStream> onStorageMismatch) {
         this.environment = environment;
         this.job = job;
         name = job.getSpec().getName();
@@ -43,6 +45,7 @@ final class JobContext {
         lagDetector = new LagDetector(this);
         reportMemory = environment.reportMemory().openAccount();
         overflowBackoff = new OverflowBackoff(loop, alarm);
+        storageChecker = new StorageChecker(this, onStorageMismatch);
         schedule = new CloseSchedule(loop, job.getSpec());
         history = new JobHistory(name, loop, environment.observer());
         proposer = new Proposer(environment.log(), loop, alarm);

@@ -54,7 +54,7 @@ public final class JobCoordinator {
     private @Nullable FailureRequest requestedFailure;
 
     public JobCoordinator(JobEnvironment environment, String clusterUuid, JobState job) {
-        context = new JobContext(environment, job, this::advance);
+        context = new JobContext(environment, job, this::advance, this::removeRefusedSessions);
         registration = new Registration(context);
         round = RoundId.newBuilder()
                 .setClusterUuid(clusterUuid)
@@ -92,6 +92,7 @@ public final class JobCoordinator {
     }
 
     public void onStreamClosed(WriterStream stream) {
+        context.storageChecker.removeStream(stream);
         for (WriterSession session : context.sessions.listOnStream(stream)) {
             if (phase instanceof RunningRound running) {
                 running.dropMember(session, "disconnected");
@@ -109,9 +110,32 @@ public final class JobCoordinator {
     public void close() {
         context.alarm.close();
         context.reportMemory.close();
+        context.storageChecker.close();
+    }
+
+    private void removeRefusedSessions(WriterStream stream) {
+        for (WriterSession session : context.sessions.listOnStream(stream)) {
+            context.refuse(
+                    stream,
+                    context.storageChecker
+                            .createRefusal(stream, session.writerId)
+                            .setRound(round));
+            if (phase instanceof RunningRound running) {
+                running.releaseMember(session, "staged a file that object storage does not have");
+            }
+            context.sessions.remove(session);
+        }
     }
 
     private void onJoin(WriterStream stream, Join join) {
+        if (context.storageChecker.isRefused(stream)) {
+            context.refuse(
+                    stream,
+                    context.storageChecker
+                            .createRefusal(stream, join.getWriterId())
+                            .setJoinSequence(join.getSequence()));
+            return;
+        }
         WriterSession session = registration.registerJoin(stream, join, round);
         if (session != null) {
             phase.onJoin(session);

@@ -53,6 +53,12 @@ public final class JobStatusReader {
         status.setStandbyCount(standbyCount).setSessionCount(status.getWritersCount() - standbyCount);
         context.history.describe(status);
         phase.describe(status);
+        if (Jobs.isRunnable(context.job)) {
+            context.storageChecker
+                    .findError()
+                    .ifPresent(error -> status.setBlockedBy(
+                            status.getBlockedBy().isEmpty() ? error : error + ". " + status.getBlockedBy()));
+        }
         return status.build();
     }
 

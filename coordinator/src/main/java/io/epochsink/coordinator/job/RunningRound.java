@@ -96,6 +96,7 @@ final class RunningRound implements Phase {
             return;
         }
         epoch.addReports(group, group.acceptReport(report));
+        context.storageChecker.checkReport(session.stream, alignedJob, report);
         context.lagDetector.recordReport(epoch);
         if (epoch.isComplete()) {
             context.overflowBackoff.recordCompleteEpoch();

@@ -27,7 +27,9 @@ import io.epochsink.protocol.v1.LocalStatus;
 import io.epochsink.protocol.v1.LocalStatusRequest;
 import io.epochsink.protocol.v1.LogRecord;
 import io.epochsink.protocol.v1.RemoveNodeRequest;
+import io.epochsink.protocol.v1.SourceTimeEdit;
 import io.epochsink.runtime.Futures;
+import io.epochsink.table.api.InvalidJobException;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
@@ -40,6 +42,7 @@ final class AdminService extends AdminGrpc.AdminImplBase {
     private final StatusReader status;
     private final NodeStatusClient nodes;
     private final JobSubmitter submitter;
+    private final SourceTimeHandler sourceTimes;
     private final TransportSecurity security;
 
     AdminService(
@@ -47,11 +50,13 @@ final class AdminService extends AdminGrpc.AdminImplBase {
             StatusReader status,
             NodeStatusClient nodes,
             JobSubmitter submitter,
+            SourceTimeHandler sourceTimes,
             TransportSecurity security) {
         this.member = member;
         this.status = status;
         this.nodes = nodes;
         this.submitter = submitter;
+        this.sourceTimes = sourceTimes;
         this.security = security;
     }
 
@@ -72,6 +77,12 @@ final class AdminService extends AdminGrpc.AdminImplBase {
                         .thenCompose(state -> appendRecord(ClusterTransitions.newRecord()
                                 .setAlterJob(request)
                                 .build())));
+    }
+
+    @Override
+    public void editSourceTime(SourceTimeEdit request, StreamObserver<Acknowledgement> response) {
+        acknowledgeChange(
+                response, () -> member.readState().thenCompose(state -> sourceTimes.applyEdit(state, request)));
     }
 
     @Override
@@ -165,7 +176,7 @@ final class AdminService extends AdminGrpc.AdminImplBase {
         if (error instanceof IllegalArgumentException) {
             return Status.INVALID_ARGUMENT.withDescription(error.getMessage());
         }
-        if (error instanceof RequestRefusedException) {
+        if (error instanceof RequestRefusedException || error instanceof InvalidJobException) {
             return Status.FAILED_PRECONDITION.withDescription(error.getMessage());
         }
         return Status.UNAVAILABLE.withDescription("the outcome is unknown: " + ErrorMessages.describeError(error));

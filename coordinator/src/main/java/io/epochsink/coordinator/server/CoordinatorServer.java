@@ -9,7 +9,7 @@ import io.epochsink.monitoring.MonitoringServer;
 import io.epochsink.protocol.security.TransportSecurity;
 import io.epochsink.protocol.v1.NodeState;
 import io.epochsink.runtime.Futures;
-import io.epochsink.table.api.Warehouse;
+import io.epochsink.table.IcebergWarehouse;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,7 +34,7 @@ final class CoordinatorServer implements AutoCloseable {
     }
 
     /** Opens every port, and returns without waiting for a quorum. */
-    static CoordinatorServer start(ServerConfig config, Warehouse warehouse, CompactionService compaction)
+    static CoordinatorServer start(ServerConfig config, IcebergWarehouse warehouse, CompactionService compaction)
             throws IOException {
         Closer resources = Closer.create();
         NodeHost host = new NodeHost();
@@ -81,7 +81,7 @@ final class CoordinatorServer implements AutoCloseable {
                 .toList();
     }
 
-    private void startServices(ServerConfig config, Warehouse warehouse, CompactionService compaction)
+    private void startServices(ServerConfig config, IcebergWarehouse warehouse, CompactionService compaction)
             throws IOException {
         String nodeId = config.cluster().nodeId();
         TransportSecurity security = config.cluster().security();
@@ -100,7 +100,8 @@ final class CoordinatorServer implements AutoCloseable {
         RejectionLog rejections = new RejectionLog(metrics);
         SessionService sessions = new SessionService(host, config.limits(), rejections);
         resources.register(sessions::close);
-        AdminService admin = new AdminService(member, status, nodes, new JobSubmitter(warehouse), security);
+        AdminService admin = new AdminService(
+                member, status, nodes, new JobSubmitter(warehouse), new SourceTimeHandler(warehouse), security);
         GrpcPort port = GrpcPort.start(
                 config.listenAddress(),
                 security,

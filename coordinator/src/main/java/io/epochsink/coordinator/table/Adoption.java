@@ -1,10 +1,12 @@
 package io.epochsink.coordinator.table;
 
 import io.epochsink.protocol.v1.AdoptWatermark;
+import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobUpdate;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobPosition;
+import io.epochsink.table.api.JobSourceTime;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
 import java.time.Duration;
@@ -59,12 +61,20 @@ final class Adoption {
     boolean isFinished(JobState job) {
         // If the watermark is at the committed epoch, the adoption shows only in the discarded prepared epoch.
         return job.getAdopted() != initialJob.getAdopted()
+                || isLayoutRecorded(job)
                 || !job.getCommitted().equals(initialJob.getCommitted())
                 || (initialJob.getPreparedCount() > 0 && !job.getPreparedList().contains(initialJob.getPrepared(0)));
     }
 
     boolean needsFence() {
         return step == Step.MOVE_BRANCH;
+    }
+
+    /** Returns whether the fence must create the job's watermark, or end the retirement of a resubmitted job. */
+    boolean needsRegistration(TableView view) {
+        String name = initialJob.getSpec().getName();
+        return view.findWatermark(name).isEmpty()
+                || view.findSourceTime(name).filter(JobSourceTime::retired).isPresent();
     }
 
     String getError() {
@@ -93,7 +103,7 @@ final class Adoption {
         }
         Optional<Watermark> watermark = view.findWatermark(job.getSpec().getName());
         boolean branchMoved = context.loader.hasLoaded(laterLoadNumber) && view.getHeadSnapshotId() != baseSnapshotId;
-        if ((step == Step.MOVE_BRANCH || step == Step.READ_POSITION) && branchMoved && watermark.isPresent()) {
+        if ((step == Step.MOVE_BRANCH || step == Step.READ_POSITION) && branchMoved && !needsRegistration(view)) {
             step = Step.READ_POSITION;
             startCall(
                     () -> context.store.readPosition(watermark.get(), job.getCommitted()),
@@ -104,6 +114,19 @@ final class Adoption {
                     .setExpectedRoundNumber(job.getRound().getNumber());
         }
         return Optional.ofNullable(update);
+    }
+
+    /** It is also true if the table has returned to the initial layout, so that the record changes nothing. */
+    private boolean isLayoutRecorded(JobState job) {
+        if (update == null || !update.hasAdoptWatermark()) {
+            return false;
+        }
+        AdoptWatermark adoption = update.getAdoptWatermark();
+        return job.getAdopted()
+                && job.getUuid().equals(adoption.getJobUuid())
+                && job.getPreparedCount() == 0
+                && job.getCommitted().equals(adoption.getCheckpoint())
+                && job.getLayout().equals(adoption.getLayout());
     }
 
     private void recordPosition(JobState job, TableView view, Watermark watermark, JobPosition position) {
@@ -119,11 +142,15 @@ final class Adoption {
                             + " differ from those of this job's source. Delete the job, and submit it with the earlier source or under another name")
                     .formatted(context.table, savedSliceCount));
         }
+        // The ledger is immutable, so only the table has the result of a reset.
+        Checkpoint checkpoint = view.findSourceTime(job.getSpec().getName())
+                .map(sourceTime -> sourceTime.applyTo(position.checkpoint()))
+                .orElse(position.checkpoint());
         update = JobUpdate.newBuilder()
                 .setAdoptWatermark(AdoptWatermark.newBuilder()
                         .setExpectedDigest(job.getCommitted().getDigest())
                         .setJobUuid(watermark.jobUuid())
-                        .setCheckpoint(position.checkpoint())
+                        .setCheckpoint(checkpoint)
                         .addAllSlices(position.slices())
                         .setLayout(view.getLayout(job.getSpec())));
         step = Step.RECORD;

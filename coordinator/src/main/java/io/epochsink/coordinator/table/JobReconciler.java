@@ -136,7 +136,7 @@ final class JobReconciler {
         adoption.advance(job, view).ifPresent(update -> addUpdate(plan, update));
         if (adoption.needsFence()) {
             plan.requireFence();
-            if (view.findWatermark(getName()).isEmpty()) {
+            if (adoption.needsRegistration(view)) {
                 plan.addNewJob(getName(), job.getUuid());
             }
         }
@@ -150,6 +150,11 @@ final class JobReconciler {
 
     private void planEpochs(TableView view, List<PreparedEpoch> remaining, CommitPlan plan) {
         TableLayout layout = view.getLayout(job.getSpec());
+        if (invalidatesStagedEpochs(layout)) {
+            adoption = new Adoption(context, job);
+            context.alarm.wakeNow();
+            return;
+        }
         if (!layout.equals(job.getLayout())) {
             ChangeLayout.Builder change =
                     ChangeLayout.newBuilder().setExpected(job.getLayout()).setLayout(layout);
@@ -159,6 +164,16 @@ final class JobReconciler {
             int epochCount = Math.min(remaining.size(), job.getSpec().getMaxSnapshotsPerRequest());
             plan.addEpochs(new CommitBatch.JobEpochs(getName(), job.getUuid(), remaining.subList(0, epochCount)));
         }
+    }
+
+    /**
+     * An unsaved epoch may hold records that were sent after a schema change, or a source time from before a reset.
+     * Only an adoption records either change, and it discards those epochs. So every prepared epoch has the schema of
+     * the job's layout, and its request asserts that this is still the table's.
+     */
+    private boolean invalidatesStagedEpochs(TableLayout layout) {
+        return !layout.getSchemaJson().equals(job.getLayout().getSchemaJson())
+                || layout.getSourceTimeGeneration() != job.getLayout().getSourceTimeGeneration();
     }
 
     private void addUpdate(CommitPlan plan, JobUpdate.Builder update) {

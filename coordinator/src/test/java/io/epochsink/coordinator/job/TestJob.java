@@ -20,6 +20,7 @@ import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.RoundStatus;
 import io.epochsink.protocol.v1.SliceRange;
 import io.epochsink.protocol.v1.StagedFile;
+import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.protocol.v1.WriterMessage;
 import io.epochsink.table.api.CompletedEpoch;
@@ -28,7 +29,9 @@ import io.epochsink.table.api.Warehouse;
 import io.epochsink.testing.ManualEventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** A job of four slices whose writers "a" and "b" are aligned, with epoch 1 closed. Nothing commits its epochs. */
 final class TestJob implements Warehouse {
@@ -118,6 +121,8 @@ final class TestJob implements Warehouse {
     final ManualEventLoop loop = new ManualEventLoop();
     final CompletableFuture<Boolean> schemaCheck = new CompletableFuture<>();
     final ReportMemory reportMemory = new ReportMemory(JobSettings.DEFAULTS.reportMemoryBytes());
+    Function<String, CompletableFuture<OptionalLong>> fileSizeReader =
+            location -> CompletableFuture.completedFuture(OptionalLong.of(100));
     final WriterProcess first = new WriterProcess("a");
     final WriterProcess second = new WriterProcess("b");
     private ClusterState state = ClusterTransitions.INITIAL_STATE.toBuilder()
@@ -157,6 +162,11 @@ final class TestJob implements Warehouse {
                 .setCheckpoint(epoch.checkpoint().toBuilder().setDigest(ByteString.copyFromUtf8("digest")))
                 .setPreviousDigest(epoch.previous().getDigest())
                 .build());
+    }
+
+    @Override
+    public CompletableFuture<OptionalLong> readFileSize(TableLayout layout, String location) {
+        return fileSizeReader.apply(location);
     }
 
     @Override

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,6 +110,11 @@ class AdoptionTest {
         @Override
         public CompletableFuture<PreparedEpoch> writeEpoch(CompletedEpoch epoch) {
             throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public CompletableFuture<OptionalLong> readFileSize(TableLayout layout, String location) {
+            throw new AssertionError("A committer does not read file sizes");
         }
 
         @Override

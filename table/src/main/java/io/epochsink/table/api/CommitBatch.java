@@ -6,7 +6,10 @@ import java.util.Map;
 
 /** The content of one catalog call. Every kind adds a snapshot to {@code main}. */
 public sealed interface CommitBatch {
-    /** Snapshot i holds the i-th epoch of each job that has one, and the request advances each job's watermark. */
+    /**
+     * Snapshot i holds the i-th epoch of each job that has one, and the request advances each job's watermark.
+     * It is applied only while the table has the schema of the base.
+     */
     record Epochs(List<JobEpochs> jobs) implements CommitBatch {}
 
     /** Consecutive epochs, of which the first follows the job's watermark in the base. */

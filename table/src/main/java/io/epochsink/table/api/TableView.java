@@ -23,4 +23,9 @@ public interface TableView {
      * @throws InvalidJobException if the table does not exist or the job cannot write to it correctly
      */
     TableLayout getLayout(JobSpec spec);
+
+    /** Returns the job's source time, or empty if the table records none for this job name. */
+    default Optional<JobSourceTime> findSourceTime(String job) {
+        return Optional.empty();
+    }
 }

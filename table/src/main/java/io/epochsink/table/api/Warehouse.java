@@ -3,6 +3,8 @@ package io.epochsink.table.api;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.protocol.v1.TableLayout;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -19,13 +21,15 @@ public interface Warehouse {
     CompletableFuture<Void> createOrValidateTable(JobSpec spec);
 
     /**
-     * Stores the epoch's manifest and ledger entry, and returns the epoch with its digest and store state set. Fails
-     * if the epoch has dead letters and {@link #hasSchemaChanged}, because they may fit the new schema.
+     * Stores the epoch's manifest and ledger entry, and returns the epoch with its digest and store state set.
      */
     CompletableFuture<PreparedEpoch> writeEpoch(CompletedEpoch epoch);
 
     /** Loads the job's table, and returns whether it exists and has a schema other than that of the job's layout. */
     CompletableFuture<Boolean> hasSchemaChanged(JobState job);
+
+    /** Returns the size in bytes of the object at {@code location}, or empty if there is none. */
+    CompletableFuture<OptionalLong> readFileSize(TableLayout layout, String location);
 
     /** Reads {@code table} from the catalog, and a file of it from object storage. A missing table is no failure. */
     CompletableFuture<Void> probeTable(String table);

@@ -44,6 +44,7 @@ public final class EpochAppender {
 
     /** Requires that no job has an obstacle. */
     public static void appendEpochs(RequestBuilder request, List<JobEpochs> jobs) {
+        request.requireBaseSchema();
         int snapshotCount =
                 jobs.stream().mapToInt(job -> job.epochs().size()).max().orElse(0);
         for (int index = 0; index < snapshotCount; index++) {
@@ -52,6 +53,7 @@ public final class EpochAppender {
     }
 
     public static void appendFence(RequestBuilder request, Map<String, String> newJobUuids) {
+        newJobUuids.keySet().forEach(request.getSourceTime()::registerJob);
         Snapshot snapshot = request.addSnapshot(SnapshotChange.createAppend(List.of(), Map.of()));
         Set<String> existingJobs = request.getBase().getJobNames();
         newJobUuids.forEach((job, uuid) -> {
@@ -83,8 +85,9 @@ public final class EpochAppender {
             summary.put(
                     Summaries.EPOCH_PREFIX + job.job(),
                     Long.toString(epoch.getCheckpoint().getEpoch()));
-            formatSourceTime(epoch.getCheckpoint())
-                    .ifPresent(time -> summary.put(Summaries.SOURCE_TIME_PREFIX + job.job(), time));
+            Optional<Instant> sourceTime = findSourceTime(epoch.getCheckpoint());
+            sourceTime.ifPresent(time -> summary.put(Summaries.SOURCE_TIME_PREFIX + job.job(), time.toString()));
+            request.getSourceTime().setJobTime(job.job(), sourceTime);
         }
         Snapshot snapshot = request.addSnapshot(SnapshotChange.createAppend(manifests, summary));
         for (JobEpochs job : included) {
@@ -102,15 +105,13 @@ public final class EpochAppender {
                             Ledger.getEntryLocation(checkpoint),
                             checkpoint.getTotalRowCount(),
                             checkpoint.getTotalDeadLetterCount(),
-                            formatSourceTime(checkpoint).orElse(null)));
+                            findSourceTime(checkpoint).map(Instant::toString).orElse(null)));
         }
     }
 
-    private static Optional<String> formatSourceTime(Checkpoint checkpoint) {
+    private static Optional<Instant> findSourceTime(Checkpoint checkpoint) {
         return checkpoint.hasSourceTimeMicros() && checkpoint.getSourceTimeMicros() != Long.MIN_VALUE
-                ? Optional.of(Instant.EPOCH
-                        .plus(checkpoint.getSourceTimeMicros(), ChronoUnit.MICROS)
-                        .toString())
+                ? Optional.of(Instant.EPOCH.plus(checkpoint.getSourceTimeMicros(), ChronoUnit.MICROS))
                 : Optional.empty();
     }
 

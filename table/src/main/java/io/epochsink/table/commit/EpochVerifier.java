@@ -3,6 +3,7 @@ package io.epochsink.table.commit;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.CommitBatch.JobEpochs;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,12 +19,14 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs the {@link StagedFileVerifier} for the jobs of one table in the background. Thread-safe.
  *
- * <p>After an outage every job needs the check. Each is committed as soon as its own has ended, so no job waits for
- * another's files, and no result expires while other checks run.
+ * <p>After an outage every job needs the check. Each is committed soon after its own has ended, so no job waits long
+ * for another's files. A result serves one request, so the request that ends an outage has a check of its own.
  */
 public final class EpochVerifier implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(EpochVerifier.class);
     private static final int MAX_CONCURRENT_CHECKS = 8;
+    /** How long a request waits for all its checks, before it goes without the jobs whose checks are slow. */
+    private static final Duration BATCH_TIMEOUT = Duration.ofMillis(500);
 
     /** The end of one job's check. Its epochs can be committed unless there is a {@code missingFile}. */
     public record Result(JobEpochs job, Optional<String> missingFile) {}
@@ -56,13 +60,19 @@ public final class EpochVerifier implements AutoCloseable {
      */
     public List<Result> awaitResults(LoadedTable base, List<JobEpochs> jobs) {
         List<CompletableFuture<TimedResult>> checks = startChecks(base, jobs);
+        CompletableFuture.allOf(checks.toArray(CompletableFuture[]::new))
+                .exceptionally(failure -> null)
+                .completeOnTimeout(null, BATCH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
         if (checks.stream().noneMatch(EpochVerifier::hasSucceeded)) {
             CompletableFuture.anyOf(checks.toArray(CompletableFuture[]::new)).join();
         }
-        return checks.stream()
+        List<Result> results = checks.stream()
                 .filter(EpochVerifier::hasSucceeded)
                 .map(check -> check.join().result())
                 .toList();
+        removeChecks(results);
+        return results;
     }
 
     /** Cancels the checks that have not started. */
@@ -91,6 +101,10 @@ public final class EpochVerifier implements AutoCloseable {
         }
         previousChecks.values().forEach(obsolete -> obsolete.future().cancel(false));
         return futures;
+    }
+
+    private synchronized void removeChecks(List<Result> results) {
+        results.forEach(result -> checksByJob.remove(result.job().job()));
     }
 
     private Check startCheck(LoadedTable base, JobEpochs job) {

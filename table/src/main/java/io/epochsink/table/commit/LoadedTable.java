@@ -6,12 +6,14 @@ import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.api.JobSourceTime;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
 import io.epochsink.table.catalog.StorageConfig;
 import io.epochsink.table.definition.TableChecks;
 import io.epochsink.table.metadata.JobWatermark;
 import io.epochsink.table.metadata.Lineage;
+import io.epochsink.table.metadata.SourceTimeEdits;
 import io.epochsink.table.metadata.Summaries;
 import io.epochsink.table.metadata.TableLocations;
 import java.util.Collections;
@@ -90,9 +92,21 @@ public final class LoadedTable implements TableView {
     @Override
     public TableLayout getLayout(JobSpec spec) {
         TableChecks.checkEventTimeColumn(spec, metadata.schema());
-        return spec.getBadRecordPolicy() == BadRecordPolicy.BAD_RECORD_POLICY_DEAD_LETTER
+        TableLayout shared = spec.getBadRecordPolicy() == BadRecordPolicy.BAD_RECORD_POLICY_DEAD_LETTER
                 ? layoutWithDeadLetters.get()
                 : layout.get();
+        long generation = SourceTimeEdits.readFrom(metadata, spec.getName()).generation();
+        return generation == 0
+                ? shared
+                : shared.toBuilder().setSourceTimeGeneration(generation).build();
+    }
+
+    @Override
+    public Optional<JobSourceTime> findSourceTime(String job) {
+        return Optional.ofNullable(watermarks.get(job))
+                .map(watermark -> new JobSourceTime(
+                        watermark.parseSourceTime(),
+                        SourceTimeEdits.readFrom(metadata, job).isRetiredAt(watermark.epoch())));
     }
 
     /** Returns the layout without the dead-letter table. Throws {@link InvalidJobException} if it is not writable. */

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Builds a chain of snapshots on a base, as one request that asserts the table's UUID and the head of {@code main}.
  * The request holds changes and not the resulting metadata, so other clients' changes of schema, partition spec and
- * properties survive it.
+ * properties are never undone by it.
  */
 public final class RequestBuilder {
     /** A catalog scans all snapshots for each removal, so one request for a long history would time out at every attempt. */
@@ -50,6 +50,7 @@ public final class RequestBuilder {
     private final long timestampMillis;
     private final String operationId = UUID.randomUUID().toString();
     private final List<ManifestInfo> baseManifests;
+    private final TableSourceTime sourceTime;
     private final Map<Snapshot, List<ManifestInfo>> snapshots = new LinkedHashMap<>();
     private final Map<String, JobWatermark> watermarks = new TreeMap<>();
     private final Map<String, SnapshotRef> restoredReferences = new TreeMap<>();
@@ -59,10 +60,12 @@ public final class RequestBuilder {
     private @Nullable Snapshot head;
     private List<ManifestInfo> headManifests;
     private long dataSequenceNumber;
+    private boolean requiresBaseSchema;
 
     RequestBuilder(LoadedTable base, ManifestLists manifestLists, long nowMillis) {
         this.base = base;
         this.manifestLists = manifestLists;
+        sourceTime = new TableSourceTime(base);
         head = base.getMetadata().currentSnapshot();
         baseManifests = manifestLists.readList(head);
         headManifests = baseManifests;
@@ -114,10 +117,21 @@ public final class RequestBuilder {
         }
         Map<String, String> summary = change.computeSummary(head, manifests);
         summary.put(Summaries.OPERATION_ID, operationId);
+        sourceTime.addToSummary(summary);
         Snapshot snapshot = appendSnapshot(snapshotId, head, summary, manifests);
         head = snapshot;
         headManifests = manifests;
         return snapshot;
+    }
+
+    /** Makes the catalog refuse the request if the table's current schema is no longer that of the base. */
+    void requireBaseSchema() {
+        requiresBaseSchema = true;
+    }
+
+    /** Changes to the result apply to the snapshots that are added afterwards. */
+    TableSourceTime getSourceTime() {
+        return sourceTime;
     }
 
     public void setWatermark(String job, JobWatermark watermark) {
@@ -189,12 +203,17 @@ public final class RequestBuilder {
                     headTag, last.snapshotId(), SnapshotRefType.TAG, null, null, Long.MAX_VALUE));
         }
         updates.add(new MetadataUpdate.SetProperties(createProperties(last)));
+        sourceTime.findPropertyRemoval().ifPresent(updates::add);
         // One id in each update, because older catalogs accept no more.
         expiredSnapshots.forEach(snapshot -> updates.add(new MetadataUpdate.RemoveSnapshots(snapshot.snapshotId())));
         List<UpdateRequirement> requirements = Lists.newArrayList(
                 new UpdateRequirement.AssertTableUUID(base.getMetadata().uuid()),
                 new UpdateRequirement.AssertRefSnapshotID(
                         SnapshotRef.MAIN_BRANCH, main == null ? null : main.snapshotId()));
+        if (requiresBaseSchema) {
+            requirements.add(new UpdateRequirement.AssertCurrentSchemaID(
+                    base.getMetadata().currentSchemaId()));
+        }
         restoredReferences
                 .keySet()
                 .forEach(name -> requirements.add(new UpdateRequirement.AssertRefSnapshotID(name, null)));
@@ -249,6 +268,7 @@ public final class RequestBuilder {
         Map<String, String> properties = new TreeMap<>(TableDefinition.RETRY_PROPERTIES);
         properties.keySet().removeAll(base.getMetadata().properties().keySet());
         watermarks.forEach((job, watermark) -> properties.put(JobWatermark.PROPERTY_PREFIX + job, watermark.toJson()));
+        sourceTime.addToProperties(properties);
         properties.put(Lineage.PROPERTY, createLineage(last).toJson());
         return properties;
     }

@@ -1,42 +1,41 @@
 package io.epochsink.table.commit;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
+import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.metadata.DamagedFileException;
 import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.v1.LedgerEntry;
 import io.epochsink.table.v1.ManifestInfo;
-import io.epochsink.table.v1.StoreState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.exceptions.NotFoundException;
 
 /**
- * Checks that the files of an old epoch still exist. Until it is committed, another client's orphan removal sees them
- * as orphans.
+ * Checks that the files of an old epoch still exist with their recorded sizes. Until the epoch is committed, another
+ * client's orphan removal sees them as orphans. A file with another size counts as missing.
  */
 public final class StagedFileVerifier {
-    /** How long an uncommitted file is assumed to exist without a check. */
-    public static final Duration MAX_UNVERIFIED_AGE = Duration.ofSeconds(30);
+    /** How long an uncommitted file is assumed to be intact without a check. */
+    public static final Duration MAX_UNVERIFIED_AGE = Duration.ofSeconds(5);
 
     private static final int PARALLELISM = 48;
 
+    private record ExpectedFile(String location, long sizeBytes) {}
+
     private final ObjectStorage storage;
     private final Executor executor;
-    private final Cache<String, Boolean> verifiedManifests =
-            CacheBuilder.newBuilder().expireAfterWrite(MAX_UNVERIFIED_AGE).build();
 
     public StagedFileVerifier(ObjectStorage storage, Executor executor) {
         this.storage = storage;
@@ -48,51 +47,52 @@ public final class StagedFileVerifier {
         return Math.abs(System.currentTimeMillis() - closedAtUnixMillis) < MAX_UNVERIFIED_AGE.toMillis();
     }
 
-    /** Returns the location of a file that {@code epoch} needs and that does not exist. */
+    /** Returns the location of a missing file that {@code epoch} needs: its ledger entry, a manifest or a data file. */
     Optional<String> findMissingFile(LoadedTable base, PreparedEpoch epoch) {
-        if (isRecent(epoch.getClosedAtUnixMs())) {
-            return Optional.empty();
-        }
         Checkpoint checkpoint = epoch.getCheckpoint();
-        StoreState state = Ledger.parseState(checkpoint);
-        Optional<String> missing = EpochAppender.parseManifest(epoch)
-                .flatMap(manifest -> findMissingFile(
-                        manifest.getManifest(), base.getMetadata().specsById()));
-        if (missing.isPresent() || state.getLastDeadLetters().getEpoch() != checkpoint.getEpoch()) {
-            return missing;
+        String entryLocation = Ledger.getEntryLocation(checkpoint);
+        LedgerEntry entry;
+        try {
+            entry = Ledger.openAt(storage, entryLocation)
+                    .readEntry(Ledger.createReference(checkpoint.getEpoch(), checkpoint.getDigest()));
+        } catch (InvalidJobException missingOrDamaged) {
+            return Optional.of(entryLocation);
         }
-        LedgerEntry entry = new Ledger(storage, state.getDirectory()).readEntry(state.getLastDeadLetters());
-        return findMissingFile(entry.getDeadLetters().getManifest(), Map.of(0, PartitionSpec.unpartitioned()));
+        Optional<String> missing = entry.hasData()
+                ? findMissingFile(
+                        entry.getData().getManifest(), base.getMetadata().specsById())
+                : Optional.empty();
+        return missing.isPresent() || !entry.hasDeadLetters()
+                ? missing
+                : findMissingFile(entry.getDeadLetters().getManifest(), Map.of(0, PartitionSpec.unpartitioned()));
     }
 
-    /** Returns the location of the manifest, or of a file in it, if that does not exist. */
+    /** Returns the location of the manifest, or of a file in it, if that is missing. */
     public Optional<String> findMissingFile(ManifestInfo manifest, Map<Integer, PartitionSpec> specs) {
-        if (verifiedManifests.getIfPresent(manifest.getLocation()) != null) {
-            return Optional.empty();
-        }
-        List<String> locations = new ArrayList<>();
+
+        List<ExpectedFile> files = new ArrayList<>();
         try {
             Manifests.forEachDataFile(
-                    manifest, new ObjectStorageFileIO(storage), specs, file -> locations.add(file.location()));
+                    manifest,
+                    new ObjectStorageFileIO(storage),
+                    specs,
+                    file -> files.add(new ExpectedFile(file.location(), file.fileSizeInBytes())));
         } catch (NotFoundException | DamagedFileException e) {
             return Optional.of(manifest.getLocation());
         }
-        List<CompletableFuture<Optional<String>>> checks =
-                Lists.partition(locations, locations.size() / PARALLELISM + 1).stream()
+        List<CompletableFuture<Optional<ExpectedFile>>> checks =
+                Lists.partition(files, files.size() / PARALLELISM + 1).stream()
                         .map(part -> CompletableFuture.supplyAsync(
-                                () -> part.stream()
-                                        .filter(location ->
-                                                storage.getObjectSize(location).isEmpty())
-                                        .findFirst(),
-                                executor))
+                                () -> part.stream().filter(this::isMissing).findFirst(), executor))
                         .toList();
-        Optional<String> missing = checks.stream()
+        return checks.stream()
                 .map(CompletableFuture::join)
                 .flatMap(Optional::stream)
+                .map(ExpectedFile::location)
                 .findFirst();
-        if (missing.isEmpty()) {
-            verifiedManifests.put(manifest.getLocation(), true);
-        }
-        return missing;
+    }
+
+    private boolean isMissing(ExpectedFile file) {
+        return !storage.getObjectSize(file.location()).equals(OptionalLong.of(file.sizeBytes()));
     }
 }

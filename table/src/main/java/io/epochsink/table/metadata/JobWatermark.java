@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.epochsink.table.api.InvalidJobException;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.Optional;
 import org.apache.iceberg.Snapshot;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +62,29 @@ public record JobWatermark(
 
     public String toJson() {
         return JsonProperties.formatValue(this);
+    }
+
+    /** Returns empty if the job has no source time, or another client has replaced it with text that is no time. */
+    public Optional<Instant> parseSourceTime() {
+        try {
+            return Optional.ofNullable(sourceTime).map(Instant::parse);
+        } catch (DateTimeParseException e) {
+            return Optional.empty();
+        }
+    }
+
+    public JobWatermark withSourceTime(Optional<Instant> time) {
+        return new JobWatermark(
+                jobUuid,
+                epoch,
+                digest,
+                snapshotId,
+                sequenceNumber,
+                firstSequenceNumber,
+                ledger,
+                rowCount,
+                deadLetterCount,
+                time.map(Instant::toString).orElse(null));
     }
 
     public ByteString decodeDigest() {

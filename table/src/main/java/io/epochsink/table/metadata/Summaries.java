@@ -16,6 +16,9 @@ public final class Summaries {
     public static final String EPOCH_PREFIX = "epochsink.epoch.";
     public static final String SOURCE_TIME_PREFIX = "epochsink.source-time.";
 
+    /** The minimum source time over the table's jobs. The table property of this name has the latest value. */
+    public static final String TABLE_SOURCE_TIME = "epochsink.table-source-time";
+
     private Summaries() {}
 
     public static boolean isOwnSnapshot(Snapshot snapshot) {

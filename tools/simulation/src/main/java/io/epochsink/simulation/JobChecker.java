@@ -16,6 +16,7 @@ import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.simulation.store.ObjectStore;
+import io.epochsink.simulation.store.SimulatedTable;
 import io.epochsink.simulation.writer.SimulatedSource;
 import io.epochsink.table.api.CompletedEpoch;
 import io.epochsink.writer.SavedEpoch;
@@ -23,6 +24,7 @@ import io.epochsink.writer.SliceWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -93,7 +95,7 @@ final class JobChecker {
                         job.getSpec().getWriterCount());
     }
 
-    void onEpochAdded(Checkpoint checkpoint) {
+    void onEpochAdded(Checkpoint checkpoint, SimulatedTable table) {
         CompletedEpoch epoch = objects.getLedgerEntry(checkpoint.getDigest());
         long number = checkpoint.getEpoch();
         check(!failureExpected, () -> "P4: epoch " + number + " was added to a table that lacks an earlier one");
@@ -128,6 +130,7 @@ final class JobChecker {
                 rows.equals(expectedRows),
                 () -> "P2, P3: epoch " + number + " adds " + rows + " instead of " + expectedRows);
         checkGroups(epoch);
+        checkSchema(epoch, expectedRows, table);
         tableEpochs.add(epoch);
         tableRowCount += rows.size();
     }
@@ -233,6 +236,19 @@ final class JobChecker {
                     scheduler.countBranch("file of several writers committed");
                 }
             }
+        }
+    }
+
+    /** A record that arrives after a schema change has returned must be saved under that schema or a later one. */
+    private void checkSchema(CompletedEpoch epoch, List<ObjectStore.Row> rows, SimulatedTable table) {
+        int stagedSchemaId = Integer.parseInt(epoch.job().getLayout().getSchemaJson());
+        for (ObjectStore.Row row : rows) {
+            int arrivalSchemaId = table.getSchemaIdAt(
+                    Objects.requireNonNull(source.getRecords(row.slice()).get(row.offset())));
+            check(
+                    stagedSchemaId >= arrivalSchemaId,
+                    () -> "%s arrived under schema %d, and is saved under schema %d"
+                            .formatted(row, arrivalSchemaId, stagedSchemaId));
         }
     }
 

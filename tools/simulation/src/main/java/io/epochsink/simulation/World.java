@@ -56,7 +56,7 @@ final class World {
                             scheduler,
                             table,
                             configuration.store(),
-                            (name, epoch) -> getChecker(name).onEpochAdded(epoch)));
+                            (name, epoch) -> getChecker(name).onEpochAdded(epoch, getTable(table))));
             SimulatedSource source =
                     new SimulatedSource(scheduler, configuration.sliceCount(), job.getFixedSliceCount() == 0);
             source.startProducing(configuration.recordsPerSecond(), configuration.skew());

@@ -38,7 +38,7 @@ class SafetyMechanismTest {
                         "state/JobTransitions.java",
                         "require(Jobs.isInRound(job, round, RoundStatus.ROUND_STATUS_ASSIGNED), \"The round has ended\");",
                         "",
-                        "P6|No progress"),
+                        "P6|No progress|saved under schema"),
                 new Mutation(
                         "PREPARED follows its predecessor",
                         "state/JobTransitions.java",
@@ -120,9 +120,15 @@ class SafetyMechanismTest {
                         "false",
                         "P4|No progress"),
                 new Mutation(
+                        "a schema change discards prepared epochs",
+                        "table/JobReconciler.java",
+                        "if (invalidatesStagedEpochs(layout)) {",
+                        "if (false) {",
+                        "saved under schema"),
+                new Mutation(
                         "a new job adopts the watermark",
                         "table/Adoption.java",
-                        ".setCheckpoint(position.checkpoint())",
+                        ".setCheckpoint(checkpoint)",
                         "",
                         "P6|No progress"),
                 new Mutation(

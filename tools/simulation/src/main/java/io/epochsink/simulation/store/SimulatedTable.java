@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -27,7 +28,12 @@ import java.util.random.RandomGenerator;
  */
 public final class SimulatedTable {
     /** A request, with the process that built it. */
-    record Request(long baseSnapshotId, long baseBranchCommitCount, CommitBatch batch, SimulatedProcess sender)
+    record Request(
+            long baseSnapshotId,
+            long baseBranchCommitCount,
+            int baseSchemaId,
+            CommitBatch batch,
+            SimulatedProcess sender)
             implements CommitRequest {}
 
     private static final List<CallOutcome> ERRORS = List.of(
@@ -39,6 +45,7 @@ public final class SimulatedTable {
     private final RandomGenerator latencyRandom;
     private final BiConsumer<String, Checkpoint> onEpochAdded;
     private final List<Runnable> heldCalls = new ArrayList<>();
+    private final NavigableMap<Long, Integer> schemaIdsByChangeNanos = new TreeMap<>(Map.of(Long.MIN_VALUE, 0));
     private final Multiset<String> callsByMachine = HashMultiset.create();
     private final TreeMap<Long, TableState> versionsByNanos = new TreeMap<>();
     private Duration replicaLag = Duration.ZERO;
@@ -128,7 +135,13 @@ public final class SimulatedTable {
         pauseEndNanos = scheduler.getNowNanos() + duration.toNanos();
     }
 
+    /** Returns the id of the schema of the last change that returned before {@code nanos}. */
+    public int getSchemaIdAt(long nanos) {
+        return schemaIdsByChangeNanos.lowerEntry(nanos).getValue();
+    }
+
     public void changeSchema() {
+        schemaIdsByChangeNanos.put(scheduler.getNowNanos(), state.schemaId() + 1);
         state = new TableState(
                 state.name(),
                 state.headSnapshotId(),
@@ -223,6 +236,10 @@ public final class SimulatedTable {
         if (request.baseSnapshotId() != state.headSnapshotId()
                 || request.baseBranchCommitCount() != state.branchCommitCount()) {
             scheduler.countBranch("request lost the compare-and-swap");
+            return false;
+        }
+        if (request.batch() instanceof CommitBatch.Epochs && request.baseSchemaId() != state.schemaId()) {
+            scheduler.countBranch("request asserted an outdated schema");
             return false;
         }
         if (!request.sender().isAlive()) {

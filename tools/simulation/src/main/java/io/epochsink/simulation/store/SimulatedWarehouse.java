@@ -4,6 +4,7 @@ import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.simulation.runtime.Network;
 import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.simulation.runtime.SimulatedProcess;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -51,6 +53,12 @@ public record SimulatedWarehouse(
     public CompletableFuture<Boolean> hasSchemaChanged(JobState job) {
         // Simulated layouts have no schema.
         return callStore(() -> false);
+    }
+
+    @Override
+    public CompletableFuture<OptionalLong> readFileSize(TableLayout layout, String location) {
+        // Writers report every simulated file with size_bytes 1.
+        return callStore(() -> objects.findFile(location).isPresent() ? OptionalLong.of(1) : OptionalLong.empty());
     }
 
     @Override
@@ -112,7 +120,11 @@ public record SimulatedWarehouse(
                 }
                 jobs.forEach(job -> listFileLocations(job).forEach(objects::markRequested));
                 return new BuildResult.Built(new SimulatedTable.Request(
-                        base.getHeadSnapshotId(), ((TableState) base).branchCommitCount(), batch, process));
+                        base.getHeadSnapshotId(),
+                        ((TableState) base).branchCommitCount(),
+                        ((TableState) base).schemaId(),
+                        batch,
+                        process));
             });
         }
 

@@ -1,0 +1,30 @@
+package io.epochsink.table.metadata;
+
+import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The value of the table property {@code epochsink.source-time-edits.JOB}: what operators did to a job's source time.
+ *
+ * @param generation the number of resets
+ * @param retiredEpoch the job is retired while its watermark is at this epoch
+ */
+public record SourceTimeEdits(long generation, @Nullable Long retiredEpoch) {
+    public static final String PROPERTY_PREFIX = "epochsink.source-time-edits.";
+
+    /** Throws {@link io.epochsink.table.api.InvalidJobException} if the property is unreadable. */
+    public static SourceTimeEdits readFrom(TableMetadata table, String job) {
+        String json = table.properties().get(PROPERTY_PREFIX + job);
+        return json == null
+                ? new SourceTimeEdits(0, null)
+                : JsonProperties.parseValue(PROPERTY_PREFIX + job, json, SourceTimeEdits.class);
+    }
+
+    public boolean isRetiredAt(long epoch) {
+        return retiredEpoch != null && retiredEpoch == epoch;
+    }
+
+    public String toJson() {
+        return JsonProperties.formatValue(this);
+    }
+}

@@ -1,0 +1,144 @@
+package io.epochsink.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochsink.protocol.v1.SourceTimeEdit;
+import io.epochsink.table.api.CallOutcome;
+import io.epochsink.table.api.CommitRequest;
+import java.time.Instant;
+import org.apache.iceberg.Table;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The table-wide source time. Epoch N of a {@link TestJob} has the source time N seconds. */
+class TableSourceTimeTest extends SimulatedTableTest {
+    private static final String KEY = "epochsink.table-source-time";
+
+    private TestJob runningJob;
+    private TestJob stoppedJob;
+
+    @BeforeEach
+    void startJobs() {
+        runningJob = startJob();
+        stoppedJob = fixture.startJob(committer, TestJob.createSpec("stopped"));
+        committer.commitEpochs(stoppedJob, 2);
+        committer.commitEpochs(runningJob, 4);
+    }
+
+    @Test
+    void stoppedJobCountsAfterItsSnapshotsHaveExpired() {
+        fixture.loadTable().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+        committer.commitEpoch(runningJob);
+        assertSourceTime(2);
+
+        committer.commitFence();
+        assertSourceTime(2);
+    }
+
+    @Test
+    void newJobRemovesTheValueAndThenLowersIt() {
+        TestJob backfill = fixture.startJob(committer, TestJob.createSpec("backfill"));
+        assertNoSourceTime();
+        committer.commitEpoch(runningJob);
+        assertNoSourceTime();
+
+        committer.commitEpoch(backfill);
+        assertSourceTime(1);
+    }
+
+    @Test
+    void eachSnapshotOfAChainHasItsOwnValue() {
+        committer.commitBatch(stoppedJob.toBatch(stoppedJob.prepareEpoch(), stoppedJob.prepareEpoch()));
+
+        assertSourceTime(4);
+        Table table = fixture.loadTable();
+        assertThat(table.snapshot(table.currentSnapshot().parentId()).summary())
+                .containsEntry(KEY, "1970-01-01T00:00:03Z");
+    }
+
+    @Test
+    void retiredJobIsIgnoredUntilItIsSubmittedAgain() {
+        retireStoppedJob();
+        assertSourceTime(4);
+        committer.commitEpoch(runningJob);
+        assertSourceTime(5);
+
+        fixture.startJob(committer, TestJob.createSpec("stopped"));
+        assertSourceTime(2);
+        committer.commitEpoch(runningJob);
+        assertSourceTime(2);
+        assertThat(fixture.auditTable()).isEmpty();
+    }
+
+    @Test
+    void retiredJobThatCommitsAnEpochCountsAgain() {
+        retireStoppedJob();
+
+        committer.commitEpoch(stoppedJob);
+        committer.commitEpoch(runningJob);
+
+        assertSourceTime(3);
+    }
+
+    @Test
+    void rolledBackJobHasNoSourceTime() {
+        Table table = fixture.loadTable();
+        table.manageSnapshots().rollbackTo(table.currentSnapshot().parentId()).commit();
+
+        committer.commitEpoch(stoppedJob);
+
+        assertNoSourceTime();
+    }
+
+    @Test
+    void resetLowersOrRemovesTheTimeAndInvalidatesRequestsInFlight() {
+        CommitRequest inFlight = committer.buildRequest(runningJob.toBatch(runningJob.prepareEpoch()));
+
+        resetRunningJob(SourceTimeEdit.Reset.newBuilder().setSourceTimeMicros(1_000_000));
+
+        assertThat(committer.sendRequest(inFlight)).isInstanceOf(CallOutcome.Conflict.class);
+        assertSourceTime(1);
+        assertThatThrownBy(
+                        () -> resetRunningJob(SourceTimeEdit.Reset.newBuilder().setSourceTimeMicros(2_000_000)))
+                .hasMessageContaining("from 1970-01-01T00:00:01Z to 1970-01-01T00:00:02Z");
+
+        resetRunningJob(SourceTimeEdit.Reset.newBuilder());
+
+        assertNoSourceTime();
+        assertThat(committer
+                        .loadTable()
+                        .getLayout(runningJob.getState().getSpec())
+                        .getSourceTimeGeneration())
+                .isEqualTo(2);
+        assertThat(fixture.auditTable()).isEmpty();
+    }
+
+    private void retireStoppedJob() {
+        applyEdit(stoppedJob, SourceTimeEdit.newBuilder().setRetire(SourceTimeEdit.Retire.getDefaultInstance()));
+    }
+
+    private void resetRunningJob(SourceTimeEdit.Reset.Builder reset) {
+        applyEdit(runningJob, SourceTimeEdit.newBuilder().setReset(reset));
+    }
+
+    private void applyEdit(TestJob job, SourceTimeEdit.Builder edit) {
+        fixture.warehouse
+                .editSourceTime(
+                        edit.setJob(job.getName()).setTable(TableFixture.TABLE).build())
+                .join();
+    }
+
+    private void assertSourceTime(long seconds) {
+        Table table = fixture.loadTable();
+        String expected = Instant.ofEpochSecond(seconds).toString();
+        assertThat(table.properties()).containsEntry(KEY, expected);
+        assertThat(table.currentSnapshot().summary()).containsEntry(KEY, expected);
+    }
+
+    private void assertNoSourceTime() {
+        Table table = fixture.loadTable();
+        assertThat(table.properties()).doesNotContainKey(KEY);
+        assertThat(table.currentSnapshot().summary()).doesNotContainKey(KEY);
+    }
+}

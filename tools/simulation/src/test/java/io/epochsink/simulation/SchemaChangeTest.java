@@ -1,0 +1,31 @@
+package io.epochsink.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** {@link JobChecker} compares the schema under which each record is saved with the one at its arrival. */
+class SchemaChangeTest {
+    @Test
+    void recordsAfterAChangeAtAnyPointOfAnEpochAreSavedUnderTheNewSchema() {
+        new Scenario.Builder().runEachStep(20, (scenario, step) -> {
+            scenario.runSeconds(step * 0.05);
+            scenario.getTable().changeSchema();
+            scenario.waitForSavedEpochs(3);
+
+            assertThat(scenario.getJob().getLayout().getSchemaJson()).isEqualTo("1");
+        });
+    }
+
+    @Test
+    void secondChangeAtAnyPointOfTheRecoveryFromTheFirstIsAppliedToo() {
+        new Scenario.Builder().runEachStep(30, (scenario, step) -> {
+            scenario.getTable().changeSchema();
+            scenario.runSeconds(step * 0.1);
+            scenario.getTable().changeSchema();
+            scenario.waitForSavedEpochs(3);
+
+            assertThat(scenario.getJob().getLayout().getSchemaJson()).isEqualTo("2");
+        });
+    }
+}

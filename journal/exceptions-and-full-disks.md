@@ -12,6 +12,9 @@ that was interrupted never ran again, while its node reported that it was health
 | A new instance in the same term | Used only while the state has format 1, which has no record to end a term. It does not fence the failed instance's records in flight. |
 | A new term on the same node, after a backoff | Chosen |
 
+A writer process is often an application's, so it is not ended. Each job's tasks have their own guard, and after an exception
+that job's sessions give up their round and join again, which rebuilds everything from the log and the next Align.
+
 The simulation throws from the event loop's clock and timer calls, which interrupts a step at an arbitrary point with no hook
 in the product (`UnexpectedExceptionTest`, and the fault `THROW_EXCEPTION`).
 

@@ -6,6 +6,7 @@ import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.Column;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.sources.events.EventModel;
+import io.epochsink.sources.options.ApplicationOptions;
 import io.epochsink.sources.options.Durations;
 import io.epochsink.sources.options.GeneratorOptions;
 import io.epochsink.sources.options.SourceSpecs;
@@ -34,6 +35,7 @@ public final class JobFile {
             "columns",
             "partition_by",
             "table_properties",
+            "pool",
             "writers",
             "min_writers",
             "epoch_interval",
@@ -89,7 +91,10 @@ public final class JobFile {
                 throw value.createError("unknown key; the keys are " + String.join(", ", KEYS));
             }
         });
-        int writerCount = getRequired("writers").asInt(1, Limits.MAX_WRITERS_PER_JOB);
+        boolean autoscale = find("pool").isPresent() && find("writers").isEmpty();
+        int writerCount = autoscale
+                ? getInt("min_writers", Limits.MAX_WRITERS_PER_JOB, 1)
+                : getRequired("writers").asInt(1, Limits.MAX_WRITERS_PER_JOB);
         JobSpec.Builder spec = JobSpec.newBuilder()
                 .setName(getRequired("name").parseText(JobFile::checkName))
                 .setWriterCount(writerCount)
@@ -103,6 +108,12 @@ public final class JobFile {
         find("truncate_timestamps")
                 .ifPresent(value -> spec.setTruncateTimestamps(value.parseText(JobFile::parseBoolean)));
         readSource(spec, defaultStartTime);
+        find("pool").ifPresent(pool -> {
+            if (SourceSpecs.parseOptions(spec.getSource()) instanceof ApplicationOptions) {
+                throw pool.createError("a pool runs only built-in sources, not a source of type application");
+            }
+            spec.setPool(pool.parseText(JobFile::checkName)).setAutoscale(autoscale);
+        });
         readTableDefinition(spec);
         return spec.build();
     }
@@ -170,7 +181,8 @@ public final class JobFile {
         }
         int sliceCount = SourceSpecs.parseOptions(spec.getSource()).getFixedSliceCount();
         if (sliceCount > 0 && spec.getWriterCount() > sliceCount) {
-            throw getRequired("writers")
+            throw find("writers")
+                    .orElseGet(() -> getRequired("min_writers"))
                     .createError("%d writers exceed the source's %d slices; raise source.slices"
                             .formatted(spec.getWriterCount(), sliceCount));
         }

@@ -41,6 +41,20 @@ class JobFileTest {
     Path directory;
 
     @Test
+    void writersMayBeOmittedOnlyInAPool() throws IOException {
+        JobSpec automatic =
+                readSpec(TEXT.replace("writers: 400", "pool: main\nmin_writers: 3"), StandardCharsets.UTF_8);
+
+        assertThat(automatic.getPool()).isEqualTo("main");
+        assertThat(automatic.getAutoscale()).isTrue();
+        assertThat(automatic.getWriterCount()).isEqualTo(3);
+        assertThat(readSpec(TEXT + "pool: main", StandardCharsets.UTF_8).getAutoscale())
+                .isFalse();
+        assertThatThrownBy(() -> readSpec(TEXT.replace("writers: 400", ""), StandardCharsets.UTF_8))
+                .hasMessageContaining("'writers' is missing");
+    }
+
+    @Test
     void resolvesDefaultsAndRelativePaths() throws IOException {
         JobSpec spec = readSpec(TEXT, StandardCharsets.UTF_8);
 

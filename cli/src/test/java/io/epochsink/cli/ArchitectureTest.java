@@ -24,8 +24,9 @@ class ArchitectureTest {
             .withImportOption(new ImportOption.DoNotIncludeTests())
             .importPackages("io.epochsink");
 
-    private static final DescribedPredicate<JavaClass> STATE_MACHINES = resideInAnyPackage(expandPackages(
-                    "coordinator.state coordinator.job coordinator.table coordinator.node writer.session writer.log"))
+    private static final DescribedPredicate<JavaClass> STATE_MACHINES = resideInAnyPackage(
+                    expandPackages(
+                            "coordinator.state coordinator.job coordinator.table coordinator.pool coordinator.node writer.session writer.log"))
             .and(DescribedPredicate.not(nameMatching(".*\\.FileLogDisk(\\$.*)?")));
 
     /** Each package, with its subpackages, may use itself, the protocol, the runtime, and the packages on its line. */
@@ -42,7 +43,8 @@ class ArchitectureTest {
             coordinator.state   | ''
             coordinator.job     | coordinator.state table.api
             coordinator.table   | coordinator.state table.api
-            coordinator.node    | coordinator.job coordinator.table coordinator.state table.api
+            coordinator.pool    | coordinator.state
+            coordinator.node    | coordinator.pool coordinator.job coordinator.table coordinator.state table.api
             coordinator.raft    | coordinator.state
             coordinator.server  | coordinator table compaction storage monitoring sources.options
             writer              | storage parquet

@@ -22,5 +22,8 @@ public final class Limits {
     /** Job names, writer ids and node ids, which appear in paths and property names. */
     public static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
 
+    /** The most cores that one process can offer to a pool. */
+    public static final int MAX_PROCESS_CORES = 1_024;
+
     private Limits() {}
 }

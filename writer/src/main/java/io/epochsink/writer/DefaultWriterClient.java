@@ -1,5 +1,7 @@
 package io.epochsink.writer;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.Hello;
 import io.epochsink.runtime.EventLoop;
@@ -18,6 +20,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +38,7 @@ final class DefaultWriterClient implements WriterClient {
     private final LogMemory logMemory = new LogMemory(MemoryBudget.ofProcess().getLogBytes());
     private final SessionHost host;
     private final Map<String, DefaultWriter> writers = new LinkedHashMap<>();
+    private @Nullable PoolMember poolMember;
     private boolean isClosed;
 
     DefaultWriterClient(
@@ -73,11 +77,19 @@ final class DefaultWriterClient implements WriterClient {
                 loop::getNanoTime,
                 environment.callbackExecutor());
         ListenerAdapter adapter = new ListenerAdapter(name, listener, environment.callbackExecutor());
-        WriterSession session = new WriterSession(environment.session(), jobName, writerId, log, adapter);
+        WriterSession session = new WriterSession(host.getJobContext(jobName), jobName, writerId, log, adapter);
         DefaultWriter writer = new DefaultWriter(environment, host, session, log, () -> forgetWriter(name));
         writers.put(name, writer);
         loop.execute(() -> host.addSession(session));
         return writer;
+    }
+
+    @Override
+    public synchronized void joinPool(PoolHost.Identity identity, PoolHost poolHost) {
+        checkState(
+                poolMember == null && writers.isEmpty(), "Cannot join pool %s: the client is in use", identity.pool());
+        poolMember = new PoolMember(environment, host.getPoolLink(), identity, poolHost);
+        poolMember.start();
     }
 
     @Override
@@ -87,6 +99,9 @@ final class DefaultWriterClient implements WriterClient {
                 return writers.isEmpty();
             }
             isClosed = true;
+            if (poolMember != null) {
+                poolMember.stop();
+            }
         }
         List<DefaultWriter> closing = getWriters();
         // All leave together, so that the coordinator opens one round, and assigns no slice to a writer that is

@@ -39,6 +39,14 @@ public interface WriterClient extends AutoCloseable {
     Writer startWriter(String jobName, String writerId, WriterListener listener);
 
     /**
+     * Offers this client's capacity to a pool, which then starts and closes its writers through {@code host}. The program
+     * must start no other writer on this client.
+     *
+     * @throws IllegalStateException if the client already has a writer or a pool
+     */
+    void joinPool(PoolHost.Identity identity, PoolHost host);
+
+    /**
      * Closes all writers as {@link Writer#close} does, waits for them, and releases the client's resources. It must not
      * be called from a listener.
      *

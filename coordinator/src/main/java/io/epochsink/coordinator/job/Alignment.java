@@ -135,7 +135,12 @@ final class Alignment implements Phase {
         List<WriterSession> members = MemberSelection.selectMembers(context.job, joined, context.exclusions);
         List<String> writerIds =
                 members.stream().map(session -> session.writerId).toList();
-        return new Decision(members, SliceAssigner.assignSlices(context.job, writerIds));
+        return new Decision(
+                members,
+                context.job.getSpec().getPool().isEmpty()
+                        ? SliceAssigner.assignSlices(context.job, writerIds)
+                        : LoadAssigner.assignSlices(
+                                context.job, writerIds, context.sliceLoads.computeLoads(context.job)));
     }
 
     /**
@@ -158,6 +163,10 @@ final class Alignment implements Phase {
         }
         if (job.getMembersCount() == 0) {
             return joinedCount >= job.getSpec().getWriterCount();
+        }
+        // A pool replaces lost writers, so the previous members are not expected once the count is complete.
+        if (!job.getSpec().getPool().isEmpty() && joinedCount >= job.getSpec().getWriterCount()) {
+            return true;
         }
         // An uninvited Join means that processes are connecting, and the previous members may be among them.
         return !hasUninvitedJoin

@@ -21,6 +21,7 @@ final class JobContext {
     final EventLoop loop;
     final Alarm alarm;
     final Sessions sessions = new Sessions();
+    final SliceLoads sliceLoads = new SliceLoads();
     final Exclusions exclusions;
     final LagDetector lagDetector;
     final ReportMemory.Account reportMemory;

@@ -75,6 +75,7 @@ public final class JobCoordinator {
         context.tableShared = tableShared;
         if (!job.equals(context.job)) {
             context.job = job;
+            context.sliceLoads.recordCheckpoint(job.getCommitted());
             context.alarm.wakeNow();
         }
     }

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 
 /** Gives each member the same number of slices, within one, and moves as few slices as that allows. */
 final class SliceAssigner {
-    private static final int NO_OWNER = -1;
+    static final int NO_OWNER = -1;
 
     /** {@code movedSliceCount} includes slices that had no owner before. */
     record Assignment(AssignRound record, int movedSliceCount) {}
@@ -54,7 +54,7 @@ final class SliceAssigner {
     }
 
     /** Returns, by slice, the index in {@code members} of its previous owner. */
-    private static int[] findPreviousOwners(JobState job, List<String> members) {
+    static int[] findPreviousOwners(JobState job, List<String> members) {
         Map<String, Integer> indexByWriterId = new HashMap<>();
         for (String member : members) {
             indexByWriterId.put(member, indexByWriterId.size());

@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkState;
 import io.epochsink.coordinator.job.JobCoordinator;
 import io.epochsink.coordinator.job.JobStatusReader;
 import io.epochsink.coordinator.job.ReportMemory;
+import io.epochsink.coordinator.pool.PoolStatus;
+import io.epochsink.coordinator.pool.Pools;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.FormatVersions;
 import io.epochsink.coordinator.state.Jobs;
@@ -13,6 +15,7 @@ import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobStatus;
 import io.epochsink.protocol.v1.Ownership;
+import io.epochsink.protocol.v1.PoolOffer;
 import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.protocol.v1.WriterMessage;
@@ -23,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * Runs a job coordinator or a table committer for each term that the replicated state grants to this process, and
@@ -38,6 +42,7 @@ public final class CoordinatorNode {
     private final Alarm heartbeatAlarm;
     private final StoreProbe storeProbe;
     private final ReportMemory reportMemory;
+    private final TermSupervisor<Pools> pools;
     private final Set<NodeStream> streams = new LinkedHashSet<>();
     private final SortedMap<String, TermSupervisor<JobCoordinator>> coordinators = new TreeMap<>();
     private final SortedMap<String, TermSupervisor<TableCommitter>> committers = new TreeMap<>();
@@ -53,6 +58,8 @@ public final class CoordinatorNode {
         heartbeatAlarm = new Alarm(environment.loop(), this::tickStreams);
         reportMemory = new ReportMemory(environment.settings().job().reportMemoryBytes());
         storeProbe = new StoreProbe(nodeId, incarnation, environment);
+        pools = new TermSupervisor<>("placement of writers", environment, unused -> {}, () -> {});
+        updatePools(unused -> {});
     }
 
     /** Takes the replicated state after one or more records. States arrive in the order of the log. */
@@ -81,6 +88,7 @@ public final class CoordinatorNode {
             updateCommitter(state, table, state.getTablesOrDefault(table, Ownership.getDefaultInstance()), jobs);
             jobs.forEach(job -> updateCoordinator(state, job, jobs.size() > 1));
         });
+        updatePools(current -> current.onClusterState(state));
         storeProbe.onClusterState(state);
         environment.observer().onClusterState(state);
         Routing previous = routing;
@@ -115,6 +123,11 @@ public final class CoordinatorNode {
                     .queryMachine(coordinator -> coordinator.getStatus().toBuilder())
                     .orElseGet(() ->
                             JobStatusReader.readReplicatedStatus(routing.state().getJobsOrThrow(job)));
+            if (status.getPhase().equals("aligning")) {
+                pools.runTask(current -> current.findBlocker(
+                                routing.state().getJobsOrThrow(job).getSpec())
+                        .ifPresent(status::setBlockedBy));
+            }
             return status.setBlockedBy(
                             inContact
                                     ? supervisor.describeBlocker(status.getBlockedBy())
@@ -135,11 +148,16 @@ public final class CoordinatorNode {
         });
     }
 
+    public List<PoolStatus> listPoolStatuses() {
+        return pools.queryMachine(Pools::listStatuses).orElse(List.of());
+    }
+
     /** Stops every state machine and closes every stream. */
     public void close() {
         closed = true;
         heartbeatAlarm.close();
         storeProbe.close();
+        pools.close();
         List.copyOf(coordinators.keySet()).forEach(this::closeCoordinator);
         List.copyOf(committers.keySet()).forEach(this::closeCommitter);
         List.copyOf(streams).forEach(stream -> stream.close("The node is stopping"));
@@ -163,8 +181,14 @@ public final class CoordinatorNode {
         }
     }
 
+    /** Returns why the offer is refused, if it is. */
+    Optional<String> acceptPoolOffer(NodeStream stream, PoolOffer offer) {
+        return pools.queryMachine(current -> current.acceptOffer(stream, offer)).orElse(Optional.empty());
+    }
+
     void removeStream(NodeStream stream) {
         streams.remove(stream);
+        pools.runTask(current -> current.onStreamClosed(stream));
         coordinators
                 .values()
                 .forEach(supervisor -> supervisor.runTask(coordinator -> coordinator.onStreamClosed(stream)));
@@ -207,6 +231,12 @@ public final class CoordinatorNode {
                         FormatVersions.isLatest(state),
                         loop -> new TableCommitter(environment.createCommitEnvironment(loop), table, owner.getTerm()),
                         committer -> committer.onJobStates(jobs)));
+    }
+
+    /** Placement has no term: after a failure it starts empty, and the next offers restore it. */
+    private void updatePools(Consumer<Pools> update) {
+        pools.onGrant(new TermSupervisor.Grant<>(
+                0, /* canEndTerm= */ false, loop -> new Pools(loop, environment.log(), this::isOwner), update));
     }
 
     /** Makes every writer of {@code job} join again. */

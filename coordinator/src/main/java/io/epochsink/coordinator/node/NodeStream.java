@@ -3,10 +3,13 @@ package io.epochsink.coordinator.node;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import io.epochsink.coordinator.job.WriterStream;
+import io.epochsink.coordinator.pool.PoolStream;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.CoordinatorBatch;
 import io.epochsink.protocol.v1.CoordinatorMessage;
 import io.epochsink.protocol.v1.Hello;
+import io.epochsink.protocol.v1.JobShare;
+import io.epochsink.protocol.v1.PoolOffer;
 import io.epochsink.protocol.v1.Refusal;
 import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.Welcome;
@@ -14,12 +17,13 @@ import io.epochsink.protocol.v1.WriterBatch;
 import io.epochsink.protocol.v1.WriterMessage;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A node's end of one writer process's stream: the handshake, heartbeats and batching. Used on the event loop only. */
-public final class NodeStream implements WriterStream {
+public final class NodeStream implements WriterStream, PoolStream {
     private static final Logger LOG = LoggerFactory.getLogger(NodeStream.class);
     private static final int MAX_DESCRIPTION_LENGTH = 200;
     private static final int MAX_BATCH_BYTES = Limits.MAX_MESSAGE_BYTES / 4;
@@ -76,6 +80,11 @@ public final class NodeStream implements WriterStream {
     @Override
     public String getDescription() {
         return description;
+    }
+
+    @Override
+    public boolean canWriteJob(String job) {
+        return connection.canWriteJob(job);
     }
 
     @Override
@@ -149,6 +158,11 @@ public final class NodeStream implements WriterStream {
     private void onMessage(WriterMessage message) {
         if (!isHandshakeComplete()) {
             onHello(message);
+        } else if (message.hasPoolOffer()) {
+            node.acceptPoolOffer(this, message.getPoolOffer())
+                    .ifPresentOrElse(
+                            reason -> refuseStream(RefusalCode.REFUSAL_CODE_INVALID_MESSAGE, reason),
+                            () -> watchOfferedJobs(message.getPoolOffer()));
         } else if (!Limits.NAME.matcher(message.getJob()).matches()) {
             sendRefusal(message, RefusalCode.REFUSAL_CODE_INVALID_MESSAGE, "The job name must match " + Limits.NAME);
         } else if (!connection.authorizeJob(message.getJob())) {
@@ -166,6 +180,20 @@ public final class NodeStream implements WriterStream {
         } else {
             watchedJobs.add(message.getJob());
             send(node.getRouting().createJobOwner(message.getJob()));
+        }
+    }
+
+    /** A process of a pool outlives any number of jobs, so it watches exactly those that it runs. */
+    private void watchOfferedJobs(PoolOffer offer) {
+        List<String> jobs = offer.getSharesList().stream()
+                .map(JobShare::getJob)
+                .filter(this::canWriteJob)
+                .toList();
+        watchedJobs.retainAll(Set.copyOf(jobs));
+        for (String job : jobs) {
+            if (watchedJobs.add(job)) {
+                send(node.getRouting().createJobOwner(job));
+            }
         }
     }
 

@@ -14,7 +14,7 @@ import java.util.TreeSet;
 /** Tells writers where the nodes and the jobs' owners are, according to one cluster state. */
 record Routing(ClusterState state) {
     CoordinatorMessage createDirectory() {
-        Directory.Builder directory = Directory.newBuilder();
+        Directory.Builder directory = Directory.newBuilder().setAcceptsPoolOffers(true);
         state.getNodesMap().values().stream()
                 .map(NodeState::getAddress)
                 .sorted()

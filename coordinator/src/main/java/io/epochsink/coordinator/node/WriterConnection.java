@@ -7,7 +7,12 @@ public interface WriterConnection {
     /** Sends the batch after all earlier ones. A transport that cannot buffer it closes the stream. */
     void send(CoordinatorBatch batch);
 
-    /** Returns whether the peer's credential covers {@code job}, and records a rejection if not. */
+    /** Returns whether the peer's credential covers {@code job}. */
+    default boolean canWriteJob(String job) {
+        return authorizeJob(job);
+    }
+
+    /** Like {@link #canWriteJob}, for a message of the peer: it also records a rejection. */
     boolean authorizeJob(String job);
 
     /** Closes the stream after the batches sent so far. */

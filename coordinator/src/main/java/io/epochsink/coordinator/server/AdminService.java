@@ -73,10 +73,17 @@ final class AdminService extends AdminGrpc.AdminImplBase {
     public void alterJob(AlterJob request, StreamObserver<Acknowledgement> response) {
         acknowledgeChange(
                 response,
-                () -> status.getStateWithJob(request.getJob())
-                        .thenCompose(state -> appendRecord(ClusterTransitions.newRecord()
-                                .setAlterJob(request)
-                                .build())));
+                () -> status.getStateWithJob(request.getJob()).thenCompose(state -> {
+                    checkArgument(
+                            !request.hasRescaleToWriterCount()
+                                    || !state.getJobsOrThrow(request.getJob())
+                                            .getSpec()
+                                            .getAutoscale(),
+                            "the writer count of job %s follows its load; set writers in its job file to fix it",
+                            request.getJob());
+                    return appendRecord(
+                            ClusterTransitions.newRecord().setAlterJob(request).build());
+                }));
     }
 
     @Override

@@ -51,8 +51,13 @@ final class OutboundStream implements WriterConnection {
     }
 
     @Override
+    public boolean canWriteJob(String job) {
+        return peer.permissions().canWriteJob(job);
+    }
+
+    @Override
     public boolean authorizeJob(String job) {
-        boolean authorized = peer.permissions().canWriteJob(job);
+        boolean authorized = canWriteJob(job);
         if (!authorized) {
             rejections.recordRejection(
                     RejectionLog.Reason.PERMISSION,

@@ -1,6 +1,7 @@
 package io.epochsink.coordinator.server;
 
 import io.epochsink.coordinator.node.CoordinatorNode;
+import io.epochsink.coordinator.pool.PoolStatus;
 import io.epochsink.coordinator.raft.ClusterMember;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobStatus;
@@ -48,6 +49,22 @@ final class StatusGauges implements MultiCollector {
                     "The used fraction of the fullest writer log.",
                     StatusGauges::getMaxLogUtilization));
 
+    private record PoolGauge(String name, String help, ToDoubleFunction<PoolStatus> reader) {}
+
+    private static final List<PoolGauge> POOL_GAUGES = List.of(
+            new PoolGauge(
+                    "processes", "The pool's processes that are connected to this node.", PoolStatus::processCount),
+            new PoolGauge("capacity_cores", "The cores that the processes offer.", PoolStatus::capacityCores),
+            new PoolGauge("load_cores", "The cores that the writers use.", PoolStatus::loadCores),
+            new PoolGauge(
+                    "spare_cores",
+                    "The load that fits below the target utilization; negative above it.",
+                    PoolStatus::spareCores),
+            new PoolGauge(
+                    "missing_writers",
+                    "Writers of the pool's jobs that no process runs.",
+                    PoolStatus::missingWriterCount));
+
     private final ClusterMember member;
     private final NodeHost host;
     private final NodeStatusClient nodes;
@@ -89,6 +106,14 @@ final class StatusGauges implements MultiCollector {
                     GaugeSnapshot.builder().name("epochsink_job_" + gauge.name).help(gauge.help);
             jobs.forEach(job -> snapshot.dataPoint(
                     createPoint(gauge.reader.applyAsDouble(job), EventMetrics.JOB_LABEL, job.getName())));
+            snapshots.metricSnapshot(snapshot.build());
+        }
+        List<PoolStatus> pools = awaitResult(host.queryNode(CoordinatorNode::listPoolStatuses));
+        for (PoolGauge gauge : POOL_GAUGES) {
+            GaugeSnapshot.Builder snapshot =
+                    GaugeSnapshot.builder().name("epochsink_pool_" + gauge.name).help(gauge.help);
+            pools.forEach(
+                    pool -> snapshot.dataPoint(createPoint(gauge.reader.applyAsDouble(pool), "pool", pool.pool())));
             snapshots.metricSnapshot(snapshot.build());
         }
         return snapshots.build();

@@ -1,5 +1,7 @@
 package io.epochsink.sources;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.epochsink.monitoring.MonitoringOptions;
 import io.epochsink.monitoring.MonitoringServer;
 import io.epochsink.protocol.Limits;
@@ -8,14 +10,17 @@ import io.epochsink.protocol.security.TransportSecurity;
 import io.epochsink.sources.options.Durations;
 import io.epochsink.storage.CatalogOptions;
 import io.epochsink.storage.PropertiesFiles;
+import io.epochsink.writer.PoolHost;
 import io.epochsink.writer.WriterClient;
 import io.epochsink.writer.WriterClientConfig;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
@@ -24,7 +29,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** Hosts writers until the process is terminated. */
 @Command(
@@ -48,16 +56,38 @@ public final class WriterCommand implements Callable<Integer> {
             names = "--id",
             required = true,
             paramLabel = "NAME",
-            description = "Unique among the processes of a job, and the same after a restart. The writers' ids are"
-                    + " NAME-0, NAME-1 and so on.")
+            description =
+                    "Unique among the processes of a job or pool, and the same after a restart. The writers' ids are"
+                            + " NAME-0, NAME-1 and so on.")
     private String processName;
 
     @Option(
             names = "--job",
-            required = true,
             paramLabel = "NAME=COUNT",
             description = "Runs COUNT writers of this job, which need not exist yet. Repeatable.")
     private Map<String, Integer> writerCountsByJob = new LinkedHashMap<>();
+
+    @Option(
+            names = "--pool",
+            paramLabel = "NAME",
+            description = "Instead of --job: runs whichever writers of this pool's jobs the coordinators place here.")
+    private @Nullable String pool;
+
+    @Option(
+            names = "--zone",
+            paramLabel = "NAME",
+            description = "The process's failure domain. A pool spreads its load over zones.")
+    private @Nullable String zone;
+
+    /** The number of source and log threads is fixed, so one job cannot use many more than four cores of a process. */
+    @Option(
+            names = "--pool-cores",
+            paramLabel = "CORES",
+            description = "The CPU capacity that the process offers to its pool.")
+    private double poolCores = Math.min(4, Runtime.getRuntime().availableProcessors());
+
+    @Spec
+    private CommandSpec command;
 
     @Option(names = "--data-directory", required = true, paramLabel = "DIRECTORY", description = "Holds the logs.")
     private Path dataDirectory;
@@ -101,12 +131,17 @@ public final class WriterCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        Optional<PoolHost.Identity> poolIdentity = parsePoolIdentity();
         Duration timeout = Durations.parseDuration(closeTimeout);
         TransportSecurity transportSecurity = security.load();
         WriterHost host = openHost(transportSecurity);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> closeHost(host, timeout), "shutdown"));
         writerCountsByJob.forEach((job, count) -> host.startWriters(job, processName, count));
-        LOG.info("Writer process {} runs {}", processName, writerCountsByJob);
+        if (poolIdentity.isPresent()) {
+            deleteLogs();
+            host.joinPool(poolIdentity.get());
+        }
+        LOG.info("Writer process {} runs {}", processName, pool == null ? writerCountsByJob : "in pool " + pool);
         Optional<String> httpAddress = monitoring.getListenAddress();
         try (MonitoringServer unused = httpAddress.isEmpty()
                 ? null
@@ -114,6 +149,23 @@ public final class WriterCommand implements Callable<Integer> {
             new CountDownLatch(1).await();
         }
         return 0;
+    }
+
+    private Optional<PoolHost.Identity> parsePoolIdentity() {
+        if ((pool == null) == writerCountsByJob.isEmpty() || (pool == null && zone != null)) {
+            throw new ParameterException(
+                    command.commandLine(), "Expected either --job, or --pool with an optional --zone");
+        }
+        return Optional.ofNullable(pool)
+                .map(name -> new PoolHost.Identity(name, Objects.requireNonNullElse(zone, ""), processName, poolCores));
+    }
+
+    /** The pool has replaced the writers of an earlier run, so nothing would read or delete their logs. */
+    private void deleteLogs() throws IOException {
+        Path logs = dataDirectory.resolve("logs");
+        if (Files.exists(logs)) {
+            MoreFiles.deleteDirectoryContents(logs, RecursiveDeleteOption.ALLOW_INSECURE);
+        }
     }
 
     private WriterHost openHost(TransportSecurity transportSecurity) throws IOException {

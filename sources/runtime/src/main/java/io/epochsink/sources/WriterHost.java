@@ -1,20 +1,26 @@
 package io.epochsink.sources;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochsink.runtime.DaemonThreads;
+import io.epochsink.writer.PoolHost;
 import io.epochsink.writer.Writer;
 import io.epochsink.writer.WriterClient;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The writers and sources of one process. It owns the resources that it is given. */
-final class WriterHost {
+final class WriterHost implements PoolHost {
     private final WriterClient client;
     private final SourceFactory factory;
     private final @Nullable HistoryFile history;
-    private final List<HostedJob> jobs = new ArrayList<>();
+    private final Map<String, HostedJob> jobs = new ConcurrentHashMap<>();
+    private final ThreadCpuClock cpuClock = new ThreadCpuClock();
     private final List<Writer> writers = new CopyOnWriteArrayList<>();
 
     WriterHost(WriterClient client, SourceFactory factory, @Nullable HistoryFile history) {
@@ -25,13 +31,37 @@ final class WriterHost {
 
     /** The writers wait for the job if it does not exist yet. */
     synchronized void startWriters(String jobName, String processName, int writerCount) {
-        HostedJob job = new HostedJob(jobName, factory, history);
-        jobs.add(job);
-        List<Writer> started = new ArrayList<>();
         for (int index = 0; index < writerCount; index++) {
-            started.add(job.startWriter(client, processName + "-" + index));
+            startWriter(jobName, processName + "-" + index);
         }
-        writers.addAll(started);
+    }
+
+    void joinPool(Identity identity) {
+        client.joinPool(identity, this);
+    }
+
+    @Override
+    @CanIgnoreReturnValue
+    public Writer startWriter(String jobName, String writerId) {
+        Writer writer = jobs.computeIfAbsent(jobName, name -> new HostedJob(name, factory, history))
+                .startWriter(client, writerId);
+        writers.add(writer);
+        return writer;
+    }
+
+    @Override
+    public void onWriterClosed(Writer writer) {
+        writers.remove(writer);
+        if (writers.stream().noneMatch(other -> other.getJobName().equals(writer.getJobName()))) {
+            // Closing a source can block.
+            HostedJob job = Objects.requireNonNull(jobs.remove(writer.getJobName()));
+            DaemonThreads.createFactory("close-source").newThread(job::close).start();
+        }
+    }
+
+    @Override
+    public Duration getCpuTime() {
+        return cpuClock.readCpuTime();
     }
 
     List<Writer> getWriters() {
@@ -41,7 +71,7 @@ final class WriterHost {
     /** Leaves every job after waiting up to {@code timeout} for the appended records to be saved. */
     synchronized void close(Duration timeout) throws IOException {
         client.close(timeout);
-        jobs.forEach(HostedJob::close);
+        jobs.values().forEach(HostedJob::close);
         factory.close();
         if (history != null) {
             history.close();

@@ -25,9 +25,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +96,8 @@ public final class ClusterUpCommand implements Callable<Integer> {
         var ports = new PortAllocator(
                 realDirectory,
                 previous.map(cluster -> cluster.getFile().ports()).orElse(Map.of()));
-        LocalCluster cluster = LocalCluster.createCluster(createOptions(realDirectory, hostedWriters, previous), ports);
+        LocalCluster cluster = LocalCluster.createCluster(
+                createOptions(realDirectory, hostedWriters, findPoolArgument(jobFiles, previous), previous), ports);
         previous.ifPresent(previousCluster -> stopReplacedProcesses(previousCluster, cluster));
         startCluster(cluster, jobFiles);
         System.out.printf(
@@ -128,8 +131,29 @@ public final class ClusterUpCommand implements Callable<Integer> {
         return hostedWriters;
     }
 
+    /** Returns the writers' argument --pool, if the jobs are in a pool. */
+    private static Optional<String> findPoolArgument(List<JobFile> jobFiles, Optional<LocalCluster> previous) {
+        Set<Optional<String>> arguments = new HashSet<>();
+        for (JobFile file : jobFiles) {
+            String pool = file.buildSpec(Instant.now()).getPool();
+            arguments.add(pool.isEmpty() ? Optional.empty() : Optional.of("--pool=" + pool));
+        }
+        previous.stream()
+                .flatMap(cluster -> cluster.getFile().processes().stream())
+                .filter(process -> process.role().equals(Role.WRITER.getLabel()))
+                .forEach(process -> arguments.add(process.command().stream()
+                        .filter(word -> word.startsWith("--pool="))
+                        .findFirst()));
+        Preconditions.checkArgument(
+                arguments.size() <= 1, "The jobs of a local cluster must all be in one pool, or all in none");
+        return arguments.stream().flatMap(Optional::stream).findFirst();
+    }
+
     private ClusterOptions createOptions(
-            Path realDirectory, Map<String, Integer> hostedWriters, Optional<LocalCluster> previous) {
+            Path realDirectory,
+            Map<String, Integer> hostedWriters,
+            Optional<String> poolArgument,
+            Optional<LocalCluster> previous) {
         int previousCoordinatorCount = countProcesses(previous, Role.COORDINATOR, 1);
         int coordinators = coordinatorCount == null ? previousCoordinatorCount : coordinatorCount;
         int writerProcesses = writerProcessCount == null
@@ -155,9 +179,9 @@ public final class ClusterUpCommand implements Callable<Integer> {
                 coordinators,
                 writerProcesses,
                 hostedWriters,
-                ClusterOptions.Placement.SPREAD,
+                poolArgument.isPresent() ? ClusterOptions.Placement.POOL : ClusterOptions.Placement.SPREAD,
                 catalog,
-                Map.of(),
+                Map.of(Role.WRITER, poolArgument.stream().toList()),
                 /* recordsHistory= */ false,
                 /* proxied= */ false,
                 /* servesStatusPage= */ true);

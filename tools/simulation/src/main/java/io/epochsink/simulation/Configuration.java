@@ -48,12 +48,14 @@ public record Configuration(
         int writersPerProcess = random.nextInt(1, 4);
         int sliceCount = random.nextInt(1, 14);
         boolean sharedTable = random.nextBoolean();
+        String pool = scheduler.drawChance(0.25) ? "pool" : "";
         List<JobSpec> jobs = new ArrayList<>();
         for (int count = scheduler.drawElement(List.of(1, 1, 2, 3)); jobs.size() < count; ) {
             int writerCount = random.nextInt(1, Math.min(sliceCount, processCount * writersPerProcess) + 1);
             jobs.add(JobSpec.newBuilder()
                     .setName("job" + jobs.size())
                     .setTable(sharedTable ? "shared" : "table" + jobs.size())
+                    .setPool(pool)
                     .setWriterCount(writerCount)
                     .setMinWriterCount(scheduler.drawChance(0.7) ? 1 : random.nextInt(1, writerCount + 1))
                     .setEpochIntervalMs(scheduler.drawElement(List.of(300, 1_000, 1_000, 2_000)))

@@ -84,10 +84,7 @@ final class FaultInjector {
                 repairLater(process::resume);
             }
             case THROW_EXCEPTION ->
-                scheduler
-                        .drawElement(world.coordinators)
-                        .getLoop()
-                        .injectAfter(scheduler.getRandom().nextInt(200));
+                machine.getLoop().injectAfter(scheduler.getRandom().nextInt(200));
             case PARTITION -> partitionMachine(machine);
             case SLOW_NETWORK -> {
                 world.network.setExtraDelay(machine.name, scheduler.drawDuration(50, 5_000));
@@ -186,7 +183,7 @@ final class FaultInjector {
     }
 
     private void stopWriter(WriterMachine writer) {
-        if (writer.isRunning()) {
+        if (writer.isRunning() && !writer.getApplications().isEmpty()) {
             var unused =
                     scheduler.drawElement(writer.getApplications()).getWriter().close(scheduler.drawDuration(1, 3_000));
             repairLater(() -> {

@@ -1,10 +1,13 @@
 package io.epochsink.simulation;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.simulation.runtime.SimulatedProcess;
 import io.epochsink.simulation.writer.SimulatedApplication;
 import io.epochsink.simulation.writer.SimulatedDisk;
 import io.epochsink.simulation.writer.SimulatedStager;
+import io.epochsink.writer.PoolHost;
+import io.epochsink.writer.Writer;
 import io.epochsink.writer.WriterClient;
 import io.epochsink.writer.WriterEnvironment;
 import io.epochsink.writer.session.SessionContext;
@@ -42,7 +45,7 @@ final class WriterMachine extends Machine {
     @Override
     void startProgram(SimulatedProcess process) {
         SessionContext session = new SessionContext(
-                process,
+                getLoop(),
                 (address, listener) -> new SimulatedStream(world, this, world.getCoordinator(address), listener),
                 new SimulatedStager(
                         world.scheduler,
@@ -66,17 +69,59 @@ final class WriterMachine extends Machine {
                 : List.of(world.scheduler.drawElement(world.coordinators).name);
         WriterClient client = WriterClient.create(environment, seeds, world.configuration.maxLogBytes(), name);
         applications.clear();
+        Host host = new Host(process, client);
+        String pool = world.configuration.jobs().get(0).getPool();
+        if (!pool.isEmpty()) {
+            client.joinPool(new PoolHost.Identity(pool, getZone(), writerIdPrefix, 1), host);
+            return;
+        }
         for (JobSpec job : world.configuration.jobs()) {
-            JobChecker checker = world.getChecker(job.getName());
             for (int index = 0; index < world.configuration.writersPerProcess(); index++) {
-                applications.add(new SimulatedApplication(
-                        process,
-                        client,
-                        job.getName(),
-                        writerIdPrefix + "-" + index,
-                        checker.getSource(),
-                        checker::onSaved));
+                host.startWriter(job.getName(), writerIdPrefix + "-" + index);
             }
+        }
+    }
+
+    String getZone() {
+        return "z" + Math.floorMod(writerIdPrefix.hashCode(), 3);
+    }
+
+    private final class Host implements PoolHost {
+        /** So high that the simulated loads fill a process. It is only reported, and delays nothing. */
+        private static final Duration RECORD_CPU_TIME = Duration.ofMillis(10);
+
+        private final SimulatedProcess process;
+        private final WriterClient client;
+        private long closedRecordCount;
+
+        Host(SimulatedProcess process, WriterClient client) {
+            this.process = process;
+            this.client = client;
+        }
+
+        @Override
+        @CanIgnoreReturnValue
+        public Writer startWriter(String jobName, String writerId) {
+            JobChecker checker = world.getChecker(jobName);
+            SimulatedApplication application =
+                    new SimulatedApplication(process, client, jobName, writerId, checker.getSource(), checker::onSaved);
+            applications.add(application);
+            return application.getWriter();
+        }
+
+        @Override
+        public void onWriterClosed(Writer writer) {
+            closedRecordCount += writer.getStatistics().appendedRecordCount();
+            applications.removeIf(application -> application.getWriter().equals(writer));
+        }
+
+        @Override
+        public Duration getCpuTime() {
+            return RECORD_CPU_TIME.multipliedBy(closedRecordCount
+                    + applications.stream()
+                            .mapToLong(application ->
+                                    application.getWriter().getStatistics().appendedRecordCount())
+                            .sum());
         }
     }
 }

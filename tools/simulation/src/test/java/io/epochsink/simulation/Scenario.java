@@ -32,6 +32,8 @@ final class Scenario {
         long reportMemoryBytes = NodeSettings.DEFAULTS.job().reportMemoryBytes();
         double recordsPerSecond = 30;
         double skew = 1;
+        String pool = "";
+        boolean autoscale;
         long maxLogBytes = 1 << 20;
 
         /** Runs {@code script} on a cluster that has been saving epochs for a few seconds. */
@@ -64,7 +66,9 @@ final class Scenario {
                     .mapToObj(index -> JobSpec.newBuilder()
                             .setName("job" + index)
                             .setTable("table" + index)
-                            .setWriterCount(processCount * writersPerProcess)
+                            .setPool(pool)
+                            .setAutoscale(autoscale)
+                            .setWriterCount(autoscale ? 1 : processCount * writersPerProcess)
                             .setMinWriterCount(1)
                             .setFixedSliceCount(sliceCount)
                             .setEpochIntervalMs(1_000)

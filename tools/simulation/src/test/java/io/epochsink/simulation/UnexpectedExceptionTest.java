@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsink.coordinator.state.FormatVersions;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobState;
+import io.epochsink.writer.WriterStatistics;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +33,27 @@ class UnexpectedExceptionTest {
 
         assertThat(countBranch(results, "log: The {} has failed")).isGreaterThan(75);
         assertThat(countBranch(results, "process ended by an exception")).isPositive();
+    }
+
+    @Test
+    void jobsContinueWithAllWritersAfterAnExceptionAtEachStepOfAWriterProcess() {
+        cluster.jobCount = 2;
+        List<Simulation.Result> results = cluster.runEachStep(150, (scenario, step) -> {
+            if (step % 2 == 0) {
+                scenario.getOwner().expireNode();
+            }
+            scenario.world.writers.get(0).getLoop().injectAfter(step);
+            scenario.runSeconds(8);
+            long savedEpoch = scenario.getSavedEpoch();
+            scenario.runSeconds(8);
+            assertThat(scenario.getSavedEpoch()).isGreaterThan(savedEpoch);
+            assertThat(scenario.listWriterStatistics()).allMatch(WriterStatistics::isMember);
+        });
+
+        assertThat(countBranch(results, "log: The writers of job {} join again after an internal error"))
+                .isPositive();
+        assertThat(countBranch(results, "log: Opening all streams again after an internal error"))
+                .isPositive();
     }
 
     @Test

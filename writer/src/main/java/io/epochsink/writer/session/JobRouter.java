@@ -8,6 +8,7 @@ import io.epochsink.protocol.v1.Refusal;
 import io.epochsink.protocol.v1.WatchJob;
 import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.protocol.v1.WriterMessage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -34,6 +35,7 @@ final class JobRouter {
     private final Map<String, WriterSession> sessions = new LinkedHashMap<>();
     // By the address of the open stream on which each was received.
     private final Map<String, JobOwner> owners = new TreeMap<>();
+    private final Backoff restartBackoff;
     private @Nullable Route route;
     // Of the last Align. They outlive their round, because their reported epochs can be saved until the next Align.
     private final List<StagingGroup> groups = new ArrayList<>();
@@ -46,9 +48,13 @@ final class JobRouter {
         this.context = context;
         this.jobName = jobName;
         this.connections = connections;
+        restartBackoff = new Backoff(Duration.ofMillis(100), Duration.ofSeconds(2), context.random());
     }
 
     void watchJob(NodeConnection connection) {
+        if (sessions.isEmpty()) {
+            return;
+        }
         connection.send(WriterMessage.newBuilder()
                 .setJob(jobName)
                 .setWatchJob(WatchJob.getDefaultInstance())
@@ -57,6 +63,10 @@ final class JobRouter {
 
     void addSession(WriterSession session) {
         sessions.put(session.getWriterId(), session);
+        if (sessions.size() == 1) {
+            // A node may have stopped announcing the owner while the process had no writer of the job.
+            connections.forEach(this::watchJob);
+        }
         session.start(firstSequence);
         if (route != null) {
             session.onOwnerConnected(route.connection());
@@ -69,6 +79,15 @@ final class JobRouter {
             removedSessionRevocations =
                     CompletableFuture.allOf(removedSessionRevocations, session.revokeSlicesUnlessMember());
         }
+    }
+
+    /** Makes every session give up its round, whatever state it is in, and join again after a delay. */
+    void restartSessions() {
+        route = null;
+        groups.forEach(StagingGroup::stop);
+        groups.clear();
+        sessions.values().forEach(WriterSession::onOwnerLost);
+        context.loop().schedule(restartBackoff.nextDelay(), this::updateRoute);
     }
 
     void onConnectionClosed(NodeConnection connection) {

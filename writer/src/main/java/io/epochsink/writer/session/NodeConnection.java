@@ -7,6 +7,7 @@ import io.epochsink.protocol.v1.Welcome;
 import io.epochsink.protocol.v1.WriterBatch;
 import io.epochsink.protocol.v1.WriterMessage;
 import io.epochsink.runtime.EventLoop;
+import io.epochsink.runtime.GuardedEventLoop;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,7 +33,7 @@ final class NodeConnection {
     }
 
     private final SessionContext context;
-    private final EventLoop loop;
+    private final GuardedEventLoop loop;
     private final String address;
     private final Hello hello;
     private final Observer observer;
@@ -43,12 +44,12 @@ final class NodeConnection {
     private EventLoop.@Nullable Timer timer;
     private String lastFailure = "";
 
-    NodeConnection(SessionContext context, String address, Hello hello, Observer observer) {
+    NodeConnection(SessionContext context, GuardedEventLoop loop, String address, Hello hello, Observer observer) {
         this.context = context;
         this.address = address;
         this.hello = hello;
         this.observer = observer;
-        loop = context.loop();
+        this.loop = loop;
         reconnectBackoff = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1), context.random());
         handshakeBackoff = new Backoff(Duration.ofSeconds(10), Duration.ofMinutes(1), context.random());
     }
@@ -84,6 +85,15 @@ final class NodeConnection {
         }
     }
 
+    /** Replaces the stream, whatever state the connection is in. */
+    void restart() {
+        if (attempt == null) {
+            scheduleReconnect(Duration.ZERO);
+        } else {
+            dropStream("an internal error", Duration.ZERO);
+        }
+    }
+
     /** Sends a message with the others of the current loop tasks, or drops it if there is no stream. */
     void send(WriterMessage message) {
         if (attempt != null) {
@@ -115,6 +125,10 @@ final class NodeConnection {
         lastFailure = reason;
         attempt.stream.abort();
         attempt = null;
+        scheduleReconnect(minDelay);
+    }
+
+    private void scheduleReconnect(Duration minDelay) {
         cancelTimer();
         timer = loop.schedule(minDelay.plus(reconnectBackoff.nextDelay()), this::connect);
         observer.onClosed(this);
@@ -142,6 +156,10 @@ final class NodeConnection {
 
         @Override
         public void onBatch(CoordinatorBatch received) {
+            loop.runGuarded(() -> acceptBatch(received));
+        }
+
+        private void acceptBatch(CoordinatorBatch received) {
             silence = Duration.ZERO;
             silenceUpdateNanos = loop.getNanoTime();
             for (CoordinatorMessage message : received.getMessagesList()) {
@@ -169,7 +187,7 @@ final class NodeConnection {
                     // The attempt failed before its timeout, so the timeout was long enough.
                     handshakeBackoff.reset();
                 }
-                dropStream(reason, Duration.ZERO);
+                loop.runGuarded(() -> dropStream(reason, Duration.ZERO));
             }
         }
 

@@ -24,4 +24,8 @@ public record SessionContext(
             EventLoop loop, Transport transport, EpochStager stager, Executor logExecutor, RandomGenerator random) {
         this(loop, transport, stager, logExecutor, random, new AtomicLong());
     }
+
+    SessionContext withLoop(EventLoop otherLoop) {
+        return new SessionContext(otherLoop, transport, stager, logExecutor, random, workCount);
+    }
 }

@@ -2,16 +2,24 @@ package io.epochsink.writer.session;
 
 import io.epochsink.protocol.v1.CoordinatorMessage;
 import io.epochsink.protocol.v1.Hello;
+import io.epochsink.runtime.GuardedEventLoop;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The connections and jobs of one writer process. Every method runs on the event loop. */
+/**
+ * The connections and jobs of one writer process. Every method but the getters runs on the event loop.
+ *
+ * <p>After an unexpected exception in a job's task, that job's writers give up their round and join again. After one in
+ * a connection's task, all streams are opened again.
+ */
 public final class SessionHost {
     private static final Logger LOG = LoggerFactory.getLogger(SessionHost.class);
     private static final int MAX_CONNECTION_COUNT = 128;
@@ -23,34 +31,43 @@ public final class SessionHost {
     // By the address of the node that sent it. Those of lost nodes are dropped when any node sends a new one.
     private final Map<String, List<String>> directories = new TreeMap<>();
     private final Map<String, JobRouter> routers = new TreeMap<>();
+    private final Map<String, GuardedEventLoop> jobLoops = new ConcurrentHashMap<>();
+    private final PoolLink poolLink = new PoolLink();
+    private final GuardedEventLoop hostLoop;
     private final NodeConnection.Observer observer = new ConnectionObserver();
 
     public SessionHost(SessionContext context, Hello hello, List<String> seeds) {
+        hostLoop = new GuardedEventLoop(context.loop(), this::restartConnections);
         this.context = context;
         this.hello = hello;
         this.seeds = seeds;
     }
 
     public void start() {
-        seeds.forEach(this::ensureConnection);
+        hostLoop.runGuarded(() -> seeds.forEach(this::ensureConnection));
+    }
+
+    /** Returns the context for the sessions of a job. */
+    public SessionContext getJobContext(String jobName) {
+        return context.withLoop(getJobLoop(jobName));
+    }
+
+    public PoolLink getPoolLink() {
+        return poolLink;
     }
 
     /** Starts a session. Its job must have no other session with its writer id. */
     public void addSession(WriterSession session) {
-        JobRouter router = routers.get(session.getJobName());
-        if (router == null) {
-            router = new JobRouter(context, session.getJobName(), connections.values());
-            routers.put(session.getJobName(), router);
-            connections.values().forEach(router::watchJob);
-        }
-        router.addSession(session);
+        JobRouter router = routers.computeIfAbsent(
+                session.getJobName(), job -> new JobRouter(getJobContext(job), job, connections.values()));
+        getJobLoop(session.getJobName()).runGuarded(() -> router.addSession(session));
     }
 
     /** Makes a session leave its job, and forgets it. */
     public void removeSession(WriterSession session) {
         JobRouter router = routers.get(session.getJobName());
         if (router != null) {
-            router.removeSession(session);
+            getJobLoop(session.getJobName()).runGuarded(() -> router.removeSession(session));
         }
     }
 
@@ -60,9 +77,24 @@ public final class SessionHost {
         connections.clear();
     }
 
+    private GuardedEventLoop getJobLoop(String jobName) {
+        return jobLoops.computeIfAbsent(
+                jobName,
+                key -> new GuardedEventLoop(hostLoop, error -> {
+                    LOG.error("The writers of job {} join again after an internal error", jobName, error);
+                    Objects.requireNonNull(routers.get(jobName)).restartSessions();
+                }));
+    }
+
+    private void restartConnections(Throwable error) {
+        LOG.error("Opening all streams again after an internal error", error);
+        List.copyOf(connections.values()).forEach(NodeConnection::restart);
+        hostLoop.execute(this::start);
+    }
+
     private void ensureConnection(String address) {
         if (!address.isEmpty() && !connections.containsKey(address) && connections.size() < MAX_CONNECTION_COUNT) {
-            NodeConnection connection = new NodeConnection(context, address, hello, observer);
+            NodeConnection connection = new NodeConnection(context, hostLoop, address, hello, observer);
             connections.put(address, connection);
             connection.connect();
         }
@@ -96,13 +128,16 @@ public final class SessionHost {
         JobRouter router = routers.get(message.getJob());
         if (message.hasDirectory()) {
             acceptDirectory(connection, message.getDirectory().getAddressesList());
+            poolLink.onDirectory(connection, message.getDirectory());
+        } else if (message.hasPoolPlacement()) {
+            poolLink.onPlacement(connection, message.getPoolPlacement());
         } else if (message.hasRefusal() && message.getJob().isEmpty()) {
             routers.values().forEach(each -> each.notifyRefusal(message.getRefusal()));
         } else if (router != null) {
             if (message.hasJobOwner()) {
                 ensureConnection(message.getJobOwner().getAddress());
             }
-            router.onMessage(connection, message);
+            getJobLoop(message.getJob()).runGuarded(() -> router.onMessage(connection, message));
         }
     }
 
@@ -114,17 +149,13 @@ public final class SessionHost {
 
         @Override
         public void onMessage(NodeConnection connection, CoordinatorMessage message) {
-            try {
-                dispatchMessage(connection, message);
-            } catch (RuntimeException error) {
-                // The batch's other messages belong to other jobs.
-                LOG.error("Cannot handle {} of job {}", message.getBodyCase(), message.getJob(), error);
-            }
+            dispatchMessage(connection, message);
         }
 
         @Override
         public void onClosed(NodeConnection connection) {
-            routers.values().forEach(router -> router.onConnectionClosed(connection));
+            poolLink.onConnectionClosed(connection);
+            routers.forEach((job, router) -> getJobLoop(job).runGuarded(() -> router.onConnectionClosed(connection)));
         }
     }
 }

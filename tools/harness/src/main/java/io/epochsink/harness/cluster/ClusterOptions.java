@@ -31,7 +31,9 @@ public record ClusterOptions(
         /** Each process hosts writers of as many jobs as possible. */
         SPREAD,
         /** Each process hosts writers of as few jobs as possible. */
-        PACKED
+        PACKED,
+        /** The coordinators place the writers. The writers' extra arguments name the pool. */
+        POOL
     }
 
     boolean usesSimulator() {

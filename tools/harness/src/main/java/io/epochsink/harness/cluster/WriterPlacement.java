@@ -6,12 +6,15 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /** Divides the writers of jobs evenly among processes. */
 public final class WriterPlacement {
+    private static final int ZONE_COUNT = 3;
+
     private WriterPlacement() {}
 
-    /** Returns the "--job NAME=COUNT" arguments of each process. There are no more processes than writers. */
+    /** Returns the "--job NAME=COUNT" arguments of each process, or its zone in a pool. */
     public static List<List<String>> computeJobArguments(
             Map<String, Integer> hostedWriters, int maxProcessCount, Placement placement) {
         return computeJobArguments(hostedWriters, job -> 1, maxProcessCount, placement);
@@ -23,6 +26,11 @@ public final class WriterPlacement {
             ToLongFunction<String> getWriterCost,
             int maxProcessCount,
             Placement placement) {
+        if (placement == Placement.POOL) {
+            return IntStream.range(0, maxProcessCount)
+                    .mapToObj(index -> List.of("--zone", "z" + index % ZONE_COUNT))
+                    .toList();
+        }
         long totalCost = hostedWriters.entrySet().stream()
                 .mapToLong(job -> job.getValue() * getWriterCost.applyAsLong(job.getKey()))
                 .sum();

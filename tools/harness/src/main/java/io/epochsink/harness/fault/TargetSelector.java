@@ -72,7 +72,7 @@ final class TargetSelector {
             candidates.sort(
                     Comparator.comparing(process -> process.getLauncher().equals(Processes.getLauncher())));
         }
-        int count = target == Target.ALL_WRITERS || target == Target.ALL_COORDINATORS
+        int count = target == Target.JOB_WRITERS || target == Target.ALL_WRITERS || target == Target.ALL_COORDINATORS
                 ? candidates.size()
                 : Math.min(candidates.size(), Objects.requireNonNullElse(fault.processes(), 1));
         return acquireProcesses(fault.type().getCategory(), candidates, count);
@@ -100,37 +100,43 @@ final class TargetSelector {
 
     private List<ClusterProcess> findCandidates(Target target) {
         Role role = switch (target) {
-            case WRITER, ALL_WRITERS -> Role.WRITER;
+            case WRITER, JOB_WRITERS, ALL_WRITERS -> Role.WRITER;
             case COORDINATOR, ALL_COORDINATORS, JOB_OWNER, COMMITTER -> Role.COORDINATOR;
             case TABLE_SIM -> Role.TABLE_SIM;
         };
         List<ClusterProcess> candidates = initialProcesses.stream()
                 .filter(process -> process.getRole() == role)
                 .toList();
-        String ownerId = findOwnerId(target);
+        List<String> ownerIds = findOwnerIds(target);
         List<ClusterProcess> owners = candidates.stream()
-                .filter(process -> process.getId().equals(ownerId))
+                .filter(process -> ownerIds.contains(process.getId()))
                 .toList();
         return owners.isEmpty() ? candidates : owners;
     }
 
-    /** Returns an empty id if {@code target} is no owner, or if another fault has left the owner unknown. */
-    private String findOwnerId(Target target) {
+    /** Returns no id if {@code target} is no owner, or if another fault has left the owner unknown. */
+    private List<String> findOwnerIds(Target target) {
         try {
             return switch (target) {
                 case JOB_OWNER ->
-                    context.admin().getJobStatus(context.getJobNames().get(0)).getOwner();
+                    List.of(context.admin()
+                            .getJobStatus(context.getJobNames().get(0))
+                            .getOwner());
+                case JOB_WRITERS ->
+                    context.admin().getJobStatus(context.getJobNames().get(0)).getWritersList().stream()
+                            .filter(writer -> writer.getState().equals("member"))
+                            .map(writer -> writer.getWriterId().replaceFirst("-\\d+$", ""))
+                            .toList();
                 case COMMITTER ->
                     context.admin().getClusterStatus().getNodesList().stream()
                             .filter(node -> node.getTablesList()
                                     .contains(context.plan().getTables().get(0)))
                             .map(NodeStatus::getId)
-                            .findFirst()
-                            .orElse("");
-                default -> "";
+                            .toList();
+                default -> List.of();
             };
         } catch (AdminException e) {
-            return "";
+            return List.of();
         }
     }
 }

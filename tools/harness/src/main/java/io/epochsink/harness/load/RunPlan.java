@@ -3,6 +3,7 @@ package io.epochsink.harness.load;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsink.admin.JobFile;
+import io.epochsink.harness.cluster.ClusterOptions;
 import io.epochsink.harness.scenario.Scenario;
 import io.epochsink.harness.util.DurationFormat;
 import io.epochsink.harness.util.Json;
@@ -97,6 +98,9 @@ public record RunPlan(Scenario scenario, long startUnixMs) {
         job.put("name", getJobName(index)).put("table", getTable(index));
         ObjectNode columns = job.putObject("columns");
         EventModel.COLUMNS.forEach(column -> columns.put(column.getName(), column.getType()));
+        if (scenario.cluster().placement() == ClusterOptions.Placement.POOL) {
+            job.put("pool", Scenario.POOL_NAME);
+        }
         job.put("writers", scenario.jobs().writers());
         job.put("epoch_interval", DurationFormat.formatDuration(scenario.jobs().epochInterval()));
         job.setAll(scenario.jobs().options());

@@ -41,6 +41,8 @@ public record FaultSpec(
         JOB_OWNER,
         /** The coordinator node that commits to the first job's table. */
         COMMITTER,
+        /** Every process with a member of the first job. */
+        JOB_WRITERS,
         ALL_WRITERS,
         ALL_COORDINATORS,
         TABLE_SIM

@@ -7,8 +7,8 @@ import io.epochsink.harness.cluster.ClusterOptions.Placement;
 import io.epochsink.tablesim.api.Latency;
 import io.epochsink.tablesim.api.StoreMode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** A scenario with every default resolved. docs/benchmarks.md describes the keys. */
 public record Scenario(
@@ -26,6 +26,8 @@ public record Scenario(
         Reader reader,
         List<FaultSpec> faults,
         RandomFaults randomFaults) {
+    /** The pool of a cluster whose placement is {@link Placement#POOL}. */
+    public static final String POOL_NAME = "bench";
 
     public Scenario {
         checkArgument(!duration.isZero(), "duration must be positive");
@@ -121,8 +123,12 @@ public record Scenario(
 
     /** Returns the arguments that this scenario adds to the writer command, besides its jobs. */
     public List<String> getWriterArguments() {
-        return Stream.concat(Stream.of("--max-log-bytes=" + cluster.maxLogBytes()), cluster.writerArguments().stream())
-                .toList();
+        List<String> arguments = new ArrayList<>(List.of("--max-log-bytes=" + cluster.maxLogBytes()));
+        if (cluster.placement() == Placement.POOL) {
+            arguments.add("--pool=" + POOL_NAME);
+        }
+        arguments.addAll(cluster.writerArguments());
+        return arguments;
     }
 
     /** Returns the arguments of the table-sim command that select this scenario's store. */

@@ -1,0 +1,190 @@
+package io.epochsink.coordinator.pool;
+
+import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.coordinator.state.Proposer;
+import io.epochsink.coordinator.state.ReplicatedLog;
+import io.epochsink.protocol.v1.AlterJob;
+import io.epochsink.protocol.v1.JobShare;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.PoolOffer;
+import io.epochsink.runtime.Alarm;
+import io.epochsink.runtime.EventLoop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One pool on one node. Every node knows its processes, and the owner of its first job places its writers. */
+final class Pool {
+    private static final Logger LOG = LoggerFactory.getLogger(Pool.class);
+    private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
+
+    /** Bounds the passes while many processes report changes. */
+    private static final Duration MIN_PASS_INTERVAL = Duration.ofMillis(20);
+
+    /**
+     * While the processes of an empty pool connect, as after a restart, placement waits until none has arrived for
+     * this long. The first would otherwise get every job, including those that the others still run.
+     */
+    private static final Duration ARRIVAL_QUIET_PERIOD = Duration.ofMillis(600);
+
+    private static final Duration MAX_ARRIVAL_PERIOD = Duration.ofSeconds(3);
+
+    private final String name;
+    private final EventLoop loop;
+    private final ReplicatedLog log;
+    private final Alarm alarm;
+
+    /** By name, in the order of arrival. */
+    private final Map<String, PoolProcess> processes = new LinkedHashMap<>();
+
+    private final SortedMap<String, PoolJob> jobs = new TreeMap<>();
+    private final Map<String, Proposer> proposersByJob = new HashMap<>();
+    private boolean placing;
+    private long rank;
+    private long firstArrivalNanos;
+    private long lastArrivalNanos;
+    private long lastPassNanos;
+    private long lastSampleNanos;
+
+    Pool(String name, EventLoop loop, ReplicatedLog log) {
+        this.name = name;
+        this.loop = loop;
+        this.log = log;
+        alarm = new Alarm(loop, this::advanceState);
+        lastPassNanos = loop.getNanoTime();
+        lastSampleNanos = lastPassNanos;
+    }
+
+    /** Takes the pool's jobs. {@code rank} is higher in each state in which another node is placing. */
+    void onJobStates(List<JobState> states, boolean placing, long rank) {
+        long nowNanos = loop.getNanoTime();
+        boolean changed = jobs.keySet()
+                .retainAll(states.stream().map(job -> job.getSpec().getName()).collect(Collectors.toSet()));
+        if (placing && !this.placing) {
+            jobs.clear();
+            processes.values().forEach(PoolProcess::adoptRunningWriters);
+        }
+        this.placing = placing;
+        this.rank = rank;
+        for (JobState state : states) {
+            PoolJob job = jobs.get(state.getSpec().getName());
+            if (job == null) {
+                jobs.put(state.getSpec().getName(), new PoolJob(state, nowNanos));
+                changed = true;
+            } else {
+                int previousCount = job.getWriterCount();
+                job.setState(state, nowNanos);
+                changed |= job.getWriterCount() != previousCount;
+            }
+        }
+        if (changed) {
+            proposersByJob.keySet().retainAll(jobs.keySet());
+            alarm.wakeNow();
+        }
+    }
+
+    /** Returns false if another process has the offer's name. */
+    boolean acceptOffer(PoolStream stream, PoolOffer offer) {
+        long nowNanos = loop.getNanoTime();
+        PoolProcess process = processes.get(offer.getProcessName());
+        if (process != null && process.stream.equals(stream)) {
+            if (process.plannedCounts.keySet().stream().anyMatch(process::isStarting)) {
+                alarm.wakeNow();
+            }
+            process.acceptOffer(offer, nowNanos);
+            return true;
+        }
+        if (process != null && !process.stream.getProcessId().equals(stream.getProcessId())) {
+            return false;
+        }
+        if (processes.isEmpty()) {
+            firstArrivalNanos = nowNanos;
+        }
+        lastArrivalNanos = nowNanos;
+        processes.put(offer.getProcessName(), new PoolProcess(stream, offer, nowNanos));
+        alarm.wakeNow();
+        return true;
+    }
+
+    void removeProcess(String processName, PoolStream stream) {
+        PoolProcess process = processes.get(processName);
+        if (process != null && process.stream.equals(stream)) {
+            processes.remove(processName);
+            if (placing && !process.plannedCounts.isEmpty()) {
+                LOG.info("Process {} has left pool {} with the writers {}", processName, name, process.plannedCounts);
+            }
+            alarm.wakeNow();
+        }
+    }
+
+    boolean hasProcessForJob(String job) {
+        return processes.values().stream().anyMatch(process -> process.stream.canWriteJob(job));
+    }
+
+    /** Returns whether the pool has neither a process nor a job. It then has no timer. */
+    boolean isEmpty() {
+        return processes.isEmpty() && jobs.isEmpty();
+    }
+
+    PoolStatus getStatus() {
+        double capacityCores = processes.values().stream()
+                .mapToDouble(process -> process.capacityCores)
+                .sum();
+        double loadCores = processes.values().stream()
+                .mapToDouble(PoolProcess::getMeasuredCores)
+                .sum();
+        Map<String, Integer> runningCounts = processes.values().stream()
+                .flatMap(process -> process.getShares().stream())
+                .collect(Collectors.toMap(JobShare::getJob, JobShare::getWriterCount, Integer::sum));
+        int missingWriterCount = jobs.values().stream()
+                .mapToInt(job -> Math.max(0, job.getWriterCount() - runningCounts.getOrDefault(job.name, 0)))
+                .sum();
+        double spareCores = PoolPlanner.TARGET_UTILIZATION * capacityCores - loadCores;
+        return new PoolStatus(name, processes.size(), capacityCores, loadCores, spareCores, missingWriterCount);
+    }
+
+    private void advanceState() {
+        if (!placing
+                || processes.isEmpty()
+                || !(alarm.checkTimeout(firstArrivalNanos, MAX_ARRIVAL_PERIOD)
+                        || alarm.checkTimeout(lastArrivalNanos, ARRIVAL_QUIET_PERIOD))
+                || !alarm.checkTimeout(lastPassNanos, MIN_PASS_INTERVAL)) {
+            return;
+        }
+        lastPassNanos = loop.getNanoTime();
+        PoolPlanner planner = new PoolPlanner(processes.values(), jobs, lastPassNanos);
+        if (alarm.checkTimeout(lastSampleNanos, SAMPLE_INTERVAL)) {
+            lastSampleNanos = lastPassNanos;
+            alarm.wakeAt(lastSampleNanos + SAMPLE_INTERVAL.toNanos());
+            jobs.values().forEach(job -> job.sampleLoad(lastSampleNanos));
+            planner.moveWriters();
+        }
+        planner.placeWriters();
+        Set<String> startingJobs = processes.values().stream()
+                .flatMap(process -> process.plannedCounts.keySet().stream().filter(process::isStarting))
+                .collect(Collectors.toSet());
+        processes
+                .values()
+                .forEach(process -> process.sendPlacement(rank, startingJobs, lastSampleNanos == lastPassNanos));
+        jobs.values().stream()
+                .filter(job -> job.needsRescale() && !startingJobs.contains(job.name))
+                .forEach(this::proposeRescale);
+    }
+
+    private void proposeRescale(PoolJob job) {
+        proposersByJob
+                .computeIfAbsent(job.name, key -> new Proposer(log, loop, alarm))
+                .propose(ClusterTransitions.newRecord()
+                        .setAlterJob(
+                                AlterJob.newBuilder().setJob(job.name).setRescaleToWriterCount(job.getWriterCount()))
+                        .build());
+    }
+}

@@ -1,0 +1,158 @@
+package io.epochsink.coordinator.pool;
+
+import io.epochsink.coordinator.state.Jobs;
+import io.epochsink.protocol.Limits;
+import io.epochsink.protocol.v1.JobShare;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.runtime.ExponentialBackoff;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** One job of a pool: how many writers it needs, what they cost, and when they may move. */
+final class PoolJob {
+    /** After its writers have changed a job catches up, so its measurements are ignored for this long. */
+    private static final Duration SETTLING_TIME = Duration.ofSeconds(5);
+
+    /** The estimate for a job that has not been measured. */
+    private static final double INITIAL_JOB_CORES = 0.05;
+
+    private static final double INITIAL_WRITER_CORES = 0.001;
+
+    /** It doubles, because a relocation does not help if the cause is the store or the job itself. */
+    private static final ExponentialBackoff RELOCATION_BACKOFF =
+            new ExponentialBackoff(Duration.ofSeconds(10), Duration.ofMinutes(2));
+
+    /** A job whose rounds have ended this often without a commit is stuck on its processes. */
+    private static final int MAX_FAILED_ROUND_COUNT = 2;
+
+    final String name;
+
+    /** The processes with planned writers. {@link PoolPlanner} maintains it. */
+    final List<PoolProcess> processes = new ArrayList<>();
+
+    /** The names of the processes of the last relocation, which are used only if there is no other. */
+    final Set<String> avoidedNames = new HashSet<>();
+
+    private final Autoscaler autoscaler = new Autoscaler();
+    private JobState state;
+    private int writerCount;
+    private double loadCores;
+    private long changeNanos;
+    private long commitNanos;
+    private long commitRoundNumber;
+    private long productiveNanos;
+    private int relocationCount;
+
+    PoolJob(JobState state, long nowNanos) {
+        this.state = state;
+        name = state.getSpec().getName();
+        writerCount = state.getSpec().getWriterCount();
+        loadCores = INITIAL_JOB_CORES + INITIAL_WRITER_CORES * writerCount;
+        commitNanos = nowNanos;
+        recordChange(nowNanos);
+    }
+
+    void setState(JobState next, long nowNanos) {
+        if (next.getCommitted().getEpoch() != state.getCommitted().getEpoch()) {
+            if (!isCommitting(nowNanos)) {
+                changeNanos = nowNanos;
+            }
+            commitNanos = nowNanos;
+            commitRoundNumber = next.getRound().getNumber();
+        }
+        state = next;
+        writerCount = next.getSpec().getAutoscale()
+                ? Math.max(writerCount, next.getSpec().getMinWriterCount())
+                : next.getSpec().getWriterCount();
+    }
+
+    int getWriterCount() {
+        return writerCount;
+    }
+
+    /** Returns whether the replicated state has another writer count than the autoscaler has chosen. */
+    boolean needsRescale() {
+        return writerCount != state.getSpec().getWriterCount();
+    }
+
+    double getLoadCores() {
+        return loadCores;
+    }
+
+    /** Returns the load of one writer on {@code process}. Hot keys make it differ between processes. */
+    double getWriterCores(PoolProcess process, long nowNanos) {
+        JobShare share = process.getShare(name);
+        return isSettled(nowNanos) && share.getMemberCount() > 0
+                ? share.getLoadCores() / share.getWriterCount()
+                : loadCores / writerCount;
+    }
+
+    void recordChange(long nowNanos) {
+        changeNanos = nowNanos;
+        productiveNanos = nowNanos;
+        commitRoundNumber = state.getRound().getNumber();
+    }
+
+    /** Returns whether the job is in its steady state, so that its measurements predict its load. */
+    boolean isSettled(long nowNanos) {
+        return isUnchangedFor(SETTLING_TIME, nowNanos) && isCommitting(nowNanos);
+    }
+
+    boolean isUnchangedFor(Duration duration, long nowNanos) {
+        return nowNanos - changeNanos >= duration.toNanos();
+    }
+
+    /** Takes the latest measurements of the job's processes. It is called once per second. */
+    void sampleLoad(long nowNanos) {
+        List<JobShare> shares =
+                processes.stream().map(process -> process.getShare(name)).toList();
+        if (!isSettled(nowNanos)
+                || shares.stream().mapToInt(JobShare::getWriterCount).sum() != writerCount) {
+            return;
+        }
+        loadCores = shares.stream().mapToDouble(JobShare::getLoadCores).sum();
+        if (state.getSpec().getAutoscale()) {
+            int decidedCount = autoscaler.decideWriterCount(
+                    writerCount,
+                    shares.stream().mapToDouble(JobShare::getRecordsPerSecond).sum(),
+                    shares.stream().mapToDouble(JobShare::getBytesPerSecond).sum());
+            int maxCount = Math.min(Jobs.getSliceCount(state), Limits.MAX_WRITERS_PER_JOB);
+            writerCount = Math.max(state.getSpec().getMinWriterCount(), Math.min(decidedCount, maxCount));
+        }
+    }
+
+    /**
+     * Returns the processes that are alive but do not serve the job, and avoids them from now on. They are excluded or
+     * cannot reach the job's coordinator, or all of the job's rounds fail, as they do if its only process cannot stage.
+     */
+    List<PoolProcess> evictUnproductiveProcesses(long nowNanos) {
+        boolean areRoundsFailing = state.getRound().getNumber() - commitRoundNumber >= MAX_FAILED_ROUND_COUNT;
+        List<PoolProcess> unproductive = processes.stream()
+                .filter(process -> areRoundsFailing || process.getShare(name).getMemberCount() == 0)
+                .toList();
+        boolean waitsForWriters = Jobs.isRunnable(state) && Jobs.isVerified(state) && state.getPreparedCount() == 0;
+        if (unproductive.isEmpty() || !waitsForWriters) {
+            productiveNanos = nowNanos;
+            if (unproductive.isEmpty() && isSettled(nowNanos)) {
+                relocationCount = 0;
+            }
+        }
+        if (nowNanos - productiveNanos
+                < RELOCATION_BACKOFF.getDelay(relocationCount).toNanos()) {
+            return List.of();
+        }
+        if (relocationCount++ == 0) {
+            avoidedNames.clear();
+        }
+        unproductive.forEach(process -> avoidedNames.add(process.name));
+        return unproductive;
+    }
+
+    private boolean isCommitting(long nowNanos) {
+        return nowNanos - commitNanos
+                < SETTLING_TIME.plusMillis(state.getSpec().getEpochIntervalMs()).toNanos();
+    }
+}

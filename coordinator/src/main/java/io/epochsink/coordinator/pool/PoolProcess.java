@@ -1,0 +1,106 @@
+package io.epochsink.coordinator.pool;
+
+import com.google.common.collect.Maps;
+import io.epochsink.protocol.v1.CoordinatorMessage;
+import io.epochsink.protocol.v1.JobShare;
+import io.epochsink.protocol.v1.PoolOffer;
+import io.epochsink.protocol.v1.PoolPlacement;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One process of a pool: what it reports, and what it should run. */
+final class PoolProcess {
+    final String name;
+    final String zone;
+    final PoolStream stream;
+
+    /** By job name. A process starts with what it already runs, so a new placer moves nothing. */
+    final SortedMap<String, Integer> plannedCounts = new TreeMap<>();
+
+    double capacityCores;
+
+    /** The load with {@link #plannedCounts}. {@link PoolPlanner} maintains it. */
+    double plannedCores;
+
+    private Map<String, JobShare> shares = Map.of();
+    private double measuredCores;
+    private boolean overloaded;
+    private long overloadedSinceNanos;
+    private @Nullable Map<String, Integer> sentCounts;
+
+    PoolProcess(PoolStream stream, PoolOffer offer, long nowNanos) {
+        this.stream = stream;
+        name = offer.getProcessName();
+        zone = offer.getZone();
+        acceptOffer(offer, nowNanos);
+        adoptRunningWriters();
+    }
+
+    void acceptOffer(PoolOffer offer, long nowNanos) {
+        capacityCores = offer.getCapacityCores();
+        shares = new TreeMap<>();
+        offer.getSharesList().forEach(share -> shares.put(share.getJob(), share));
+        measuredCores =
+                shares.values().stream().mapToDouble(JobShare::getLoadCores).sum();
+        if (!overloaded) {
+            overloadedSinceNanos = nowNanos;
+        }
+        overloaded = measuredCores > PoolPlanner.MAX_UTILIZATION * capacityCores;
+    }
+
+    void adoptRunningWriters() {
+        plannedCounts.clear();
+        shares.forEach((job, share) -> plannedCounts.put(job, share.getWriterCount()));
+        sentCounts = null;
+    }
+
+    JobShare getShare(String job) {
+        return shares.getOrDefault(job, JobShare.getDefaultInstance());
+    }
+
+    Collection<JobShare> getShares() {
+        return shares.values();
+    }
+
+    int getPlannedCount(String job) {
+        return plannedCounts.getOrDefault(job, 0);
+    }
+
+    double getMeasuredCores() {
+        return measuredCores;
+    }
+
+    boolean isOverloadedFor(Duration duration, long nowNanos) {
+        return overloaded && nowNanos - overloadedSinceNanos >= duration.toNanos();
+    }
+
+    /** Returns whether a planned writer has not yet reached its job's coordinator. */
+    boolean isStarting(String job) {
+        return getShare(job).getRegisteredCount() < getPlannedCount(job);
+    }
+
+    /**
+     * Sends the plan if it has changed, or if {@code repeat} is set and the process runs something else. Writers of
+     * {@code startingJobs} are stopped only once their replacements are standbys, so that a move takes one round.
+     */
+    void sendPlacement(long rank, Set<String> startingJobs, boolean repeat) {
+        Map<String, Integer> counts = new TreeMap<>(plannedCounts);
+        Map<String, Integer> runningCounts = Maps.transformValues(shares, JobShare::getWriterCount);
+        runningCounts.forEach((job, count) -> {
+            if (startingJobs.contains(job)) {
+                counts.merge(job, count, Math::max);
+            }
+        });
+        if (!counts.equals(sentCounts) || (repeat && !counts.equals(runningCounts))) {
+            sentCounts = counts;
+            stream.send(CoordinatorMessage.newBuilder()
+                    .setPoolPlacement(PoolPlacement.newBuilder().setRank(rank).putAllWriterCounts(counts))
+                    .build());
+        }
+    }
+}

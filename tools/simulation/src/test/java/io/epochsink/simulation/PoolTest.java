@@ -1,0 +1,125 @@
+package io.epochsink.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.protocol.v1.AlterJob;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.RoundId;
+import io.epochsink.simulation.runtime.Network;
+import io.epochsink.simulation.writer.SimulatedSource;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Jobs whose writers the coordinators place. */
+class PoolTest {
+    private final Scenario.Builder cluster = new Scenario.Builder();
+
+    PoolTest() {
+        cluster.pool = "pool";
+        cluster.processCount = 6;
+    }
+
+    @Test
+    void jobOfALostZoneMovesWholeInOneRound() {
+        cluster.runEachStep(40, (scenario, step) -> {
+            scenario.runEvents(10 * step);
+            WriterMachine host = getOnlyHost(scenario);
+            long roundNumber = scenario.getJob().getRound().getNumber();
+
+            scenario.world.writers.stream()
+                    .filter(machine -> machine.getZone().equals(host.getZone()))
+                    .forEach(machine -> machine.kill(false));
+            scenario.runSeconds(2);
+            scenario.waitForSavedEpochs(3);
+
+            assertThat(getOnlyHost(scenario).getZone()).isNotEqualTo(host.getZone());
+            assertThat(scenario.getJob().getRound().getNumber()).isEqualTo(roundNumber + 1);
+            assertThat(scenario.getJob().getMembersCount()).isEqualTo(12);
+        });
+    }
+
+    @Test
+    void processThatReturnsAfterItWasReplacedStopsItsWriters() {
+        cluster.run(scenario -> {
+            WriterMachine host = getOnlyHost(scenario);
+            host.getProcess().pause();
+            scenario.waitForSavedEpochs(4);
+            RoundId round = scenario.getJob().getRound();
+
+            host.getProcess().resume();
+            scenario.runSeconds(5);
+
+            assertThat(getOnlyHost(scenario)).isNotSameAs(host);
+            assertThat(scenario.getJob().getRound()).isEqualTo(round);
+        });
+    }
+
+    @Test
+    void restartOfAllCoordinatorsMovesNoWriter() {
+        cluster.jobCount = 3;
+        cluster.runEachStep(40, (scenario, step) -> {
+            scenario.runSeconds(5);
+            List<String> members = scenario.getJob().getMembersList();
+            scenario.world.coordinators.forEach(machine -> machine.kill(true));
+            scenario.runSeconds(step / 4.0);
+            scenario.world.coordinators.forEach(Machine::startIfStopped);
+            scenario.waitForSavedEpochs(8);
+
+            assertThat(scenario.getJob().getMembersList()).containsExactlyInAnyOrderElementsOf(members);
+        });
+    }
+
+    @Test
+    void jobLeavesAProcessThatCannotReachTheStore() {
+        cluster.run(scenario -> {
+            WriterMachine host = getOnlyHost(scenario);
+            scenario.world.network.block(host.name, Network.STORE);
+            scenario.waitForSavedEpochs(4);
+
+            assertThat(getOnlyHost(scenario)).isNotSameAs(host);
+        });
+    }
+
+    @Test
+    void deletedJobLeavesNoWriter() {
+        cluster.run(scenario -> {
+            JobState job = scenario.getJob();
+            scenario.world.alterJob(AlterJob.newBuilder().setJob(Scenario.JOB).setDelete(job.getUuid()));
+            scenario.runSeconds(2);
+
+            assertThat(scenario.listWriterStatistics()).isEmpty();
+            scenario.world.submitJob(job.getSpec());
+        });
+    }
+
+    @Test
+    void writerCountGrowsWithinTenSecondsOfAFivefoldBurstAndShrinksLater() {
+        cluster.autoscale = true;
+        cluster.processCount = 1;
+        cluster.recordsPerSecond = 700;
+        cluster.run(scenario -> {
+            SimulatedSource source = scenario.world.getChecker(Scenario.JOB).getSource();
+            scenario.runSeconds(10);
+            assertThat(scenario.getJob().getMembersCount()).isEqualTo(1);
+
+            source.startProducing(4 * cluster.recordsPerSecond, 1);
+            scenario.runSeconds(10);
+            assertThat(scenario.getJob().getMembersCount()).isBetween(3, 4);
+
+            source.stopProducing();
+            scenario.runSeconds(45);
+            assertThat(scenario.getJob().getMembersCount()).isBetween(3, 4);
+            scenario.runSeconds(30);
+            assertThat(scenario.getJob().getMembersCount()).isEqualTo(1);
+        });
+    }
+
+    private static WriterMachine getOnlyHost(Scenario scenario) {
+        List<WriterMachine> hosts = scenario.world.writers.stream()
+                .filter(machine ->
+                        machine.isRunning() && !machine.getApplications().isEmpty())
+                .toList();
+        assertThat(hosts).hasSize(1);
+        return hosts.get(0);
+    }
+}

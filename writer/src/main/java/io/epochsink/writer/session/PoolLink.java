@@ -1,0 +1,58 @@
+package io.epochsink.writer.session;
+
+import io.epochsink.protocol.v1.Directory;
+import io.epochsink.protocol.v1.PoolOffer;
+import io.epochsink.protocol.v1.PoolPlacement;
+import io.epochsink.protocol.v1.WriterMessage;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Exchanges a process's offers and placements with the nodes. Every method runs on the event loop. */
+public final class PoolLink {
+    /** The process's side of a pool. */
+    public interface Member {
+        PoolOffer createOffer();
+
+        /** Takes the writers that the process should run, by job name. */
+        void onPlacement(Map<String, Integer> writerCounts);
+    }
+
+    /** Has a key for each open stream that takes offers. The value is the rank of its latest placement. */
+    private final Map<NodeConnection, Long> ranks = new LinkedHashMap<>();
+
+    private @Nullable Member member;
+
+    public void setMember(Member member) {
+        this.member = member;
+        sendOffer();
+    }
+
+    public void sendOffer() {
+        if (member != null) {
+            WriterMessage message = WriterMessage.newBuilder()
+                    .setPoolOffer(member.createOffer())
+                    .build();
+            ranks.keySet().forEach(connection -> connection.send(message));
+        }
+    }
+
+    void onDirectory(NodeConnection connection, Directory directory) {
+        if (directory.getAcceptsPoolOffers() && ranks.putIfAbsent(connection, 0L) == null) {
+            sendOffer();
+        }
+    }
+
+    /** A node that is cut off from the log may still place, but with a lower rank than its successor. */
+    void onPlacement(NodeConnection connection, PoolPlacement placement) {
+        ranks.put(connection, placement.getRank());
+        if (member != null && placement.getRank() == Collections.max(ranks.values())) {
+            member.onPlacement(placement.getWriterCountsMap());
+        }
+    }
+
+    void onConnectionClosed(NodeConnection connection) {
+        ranks.remove(connection);
+    }
+}

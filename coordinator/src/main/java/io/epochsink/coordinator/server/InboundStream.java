@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ final class InboundStream extends ServerCall.Listener<byte[]> {
     private final int maxJoinRate;
     private final TokenBucket joinBucket;
     private final Executor largeBatchExecutor;
+    private final Semaphore largeBatchBytes;
     private final Runnable requestNextBatch;
     /** Used on the loop only, where the task that sets it runs first. */
     private @Nullable NodeStream stream;
@@ -37,7 +39,9 @@ final class InboundStream extends ServerCall.Listener<byte[]> {
             OutboundStream outbound,
             ServerLimits limits,
             Executor largeBatchExecutor,
+            Semaphore largeBatchBytes,
             Runnable requestNextBatch) {
+        this.largeBatchBytes = largeBatchBytes;
         this.host = host;
         this.outbound = outbound;
         this.largeBatchExecutor = largeBatchExecutor;
@@ -64,7 +68,7 @@ final class InboundStream extends ServerCall.Listener<byte[]> {
             return;
         }
         if (bytes.length > CHUNK_BYTES) {
-            largeBatchExecutor.execute(() -> handleChunk(bytes, 0));
+            queueLargeBatch(bytes);
             return;
         }
         try {
@@ -99,7 +103,21 @@ final class InboundStream extends ServerCall.Listener<byte[]> {
         closeNodeStream();
     }
 
+    /** Flow control bounds one stream only, and a message's size is known only once it has been received. */
+    private void queueLargeBatch(byte[] bytes) {
+        if (largeBatchBytes.tryAcquire(bytes.length)) {
+            largeBatchExecutor.execute(() -> handleChunk(bytes, 0));
+        } else {
+            outbound.rejectStream(
+                    RejectionLog.Reason.MESSAGE_SIZE,
+                    Status.RESOURCE_EXHAUSTED.withDescription("the node has no memory for a batch of " + bytes.length
+                            + " bytes, until it has parsed others"));
+            closeNodeStream();
+        }
+    }
+
     private void handleChunk(byte[] bytes, int offset) {
+        boolean hasNextChunk = false;
         try {
             // Any run of a protobuf message's top-level fields is itself a valid message.
             CodedInputStream fields = CodedInputStream.newInstance(bytes, offset, bytes.length - offset);
@@ -113,11 +131,16 @@ final class InboundStream extends ServerCall.Listener<byte[]> {
                 requestNextBatch.run();
             } else if (!outbound.isClosed()) {
                 largeBatchExecutor.execute(() -> handleChunk(bytes, offset + length));
+                hasNextChunk = true;
             }
         } catch (IOException | ExecutionException error) {
             rejectMalformedBatch(error);
         } catch (InterruptedException interruption) {
             Thread.currentThread().interrupt();
+        } finally {
+            if (!hasNextChunk) {
+                largeBatchBytes.release(bytes.length);
+            }
         }
     }
 

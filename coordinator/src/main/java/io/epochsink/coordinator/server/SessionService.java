@@ -1,5 +1,7 @@
 package io.epochsink.coordinator.server;
 
+import com.google.common.primitives.Ints;
+import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.CoordinatorBatch;
 import io.epochsink.protocol.v1.SessionGrpc;
 import io.epochsink.runtime.DaemonThreads;
@@ -15,6 +17,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 
 /** The gRPC service for writers. It receives batches as bytes, so that {@link InboundStream} decides when to parse them. */
 final class SessionService implements AutoCloseable {
@@ -28,6 +31,10 @@ final class SessionService implements AutoCloseable {
     /** One thread, and at most one queued task per stream. */
     private final ExecutorService largeBatchExecutor =
             Executors.newSingleThreadExecutor(DaemonThreads.createFactory("large-batch-parser"));
+
+    /** Limits the unparsed batches of all streams. Writers that obey their budgets stay far below it. */
+    private final Semaphore largeBatchBytes =
+            new Semaphore(Ints.saturatedCast(Math.max(Runtime.getRuntime().maxMemory() / 6, Limits.MAX_MESSAGE_BYTES)));
 
     SessionService(NodeHost host, ServerLimits limits, RejectionLog rejections) {
         this.host = host;
@@ -53,7 +60,8 @@ final class SessionService implements AutoCloseable {
             return new ServerCall.Listener<>() {};
         }
         OutboundStream outbound = new OutboundStream(call, Authorizer.getPeer(call), rejections);
-        InboundStream inbound = new InboundStream(host, outbound, limits, largeBatchExecutor, () -> call.request(1));
+        InboundStream inbound =
+                new InboundStream(host, outbound, limits, largeBatchExecutor, largeBatchBytes, () -> call.request(1));
         call.sendHeaders(new Metadata());
         inbound.start();
         return inbound;

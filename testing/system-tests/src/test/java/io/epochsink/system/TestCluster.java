@@ -178,14 +178,18 @@ final class TestCluster implements AutoCloseable {
 
     /** Runs the process's command from cluster.json. */
     void restartProcess(String id) throws IOException {
+        restartProcess(id, "");
+    }
+
+    void restartProcess(String id, String javaOptions) throws IOException {
         JsonNode entry = getProcessEntry(id);
-        Process process = new ProcessBuilder(
+        ProcessBuilder builder = new ProcessBuilder(
                         entry.get("command").valueStream().map(JsonNode::asText).toList())
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(
-                        Path.of(entry.get("log_file").asText()).toFile()))
-                .start();
-        restartedProcesses.put(id, process.toHandle());
+                        Path.of(entry.get("log_file").asText()).toFile()));
+        builder.environment().merge("EPOCHSINK_JAVA_OPTS", javaOptions, (inherited, added) -> inherited + " " + added);
+        restartedProcesses.put(id, builder.start().toHandle());
     }
 
     Process startExtraWriter(String job, String extraArgument) throws IOException {

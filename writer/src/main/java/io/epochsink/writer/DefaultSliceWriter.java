@@ -73,6 +73,11 @@ final class DefaultSliceWriter implements SliceWriter {
     }
 
     @Override
+    public boolean isCaughtUp() {
+        return appender.isCaughtUp();
+    }
+
+    @Override
     public void markCaughtUp() {
         appender.markCaughtUp();
     }

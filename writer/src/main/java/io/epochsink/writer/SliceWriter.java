@@ -109,6 +109,9 @@ public interface SliceWriter {
      */
     void markCaughtUp();
 
+    /** Returns whether {@link #markCaughtUp} was called in the last 10 seconds, and after the last append. */
+    boolean isCaughtUp();
+
     /** Returns a future that completes when an append is worth repeating: space was freed, or this was revoked. */
     CompletableFuture<Void> whenWritable();
 

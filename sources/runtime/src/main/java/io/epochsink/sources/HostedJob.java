@@ -4,6 +4,7 @@ import io.epochsink.protocol.v1.Refusal;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.SourceSpec;
 import io.epochsink.sources.spi.JobFailures;
+import io.epochsink.sources.spi.PollLoop.PollResult;
 import io.epochsink.sources.spi.Source;
 import io.epochsink.writer.Assignment;
 import io.epochsink.writer.SavedEpoch;
@@ -24,6 +25,7 @@ final class HostedJob implements AutoCloseable {
     private final SourceFactory factory;
     private final @Nullable HistoryFile history;
     private volatile @Nullable OpenSource openSource;
+    private volatile boolean isClosed;
 
     HostedJob(String jobName, SourceFactory factory, @Nullable HistoryFile history) {
         this.jobName = jobName;
@@ -35,11 +37,17 @@ final class HostedJob implements AutoCloseable {
         Listener listener = new Listener(Optional.ofNullable(history).map(file -> file.forWriter(jobName, writerId)));
         Writer writer = client.startWriter(jobName, writerId, listener);
         listener.writer.complete(writer);
+        factory.getStatusLoop().addTask(listener::publishSourceError);
         return writer;
     }
 
     @Override
     public synchronized void close() {
+        isClosed = true;
+        closeSource();
+    }
+
+    private void closeSource() {
         findSource().ifPresent(Source::close);
         openSource = null;
     }
@@ -49,7 +57,7 @@ final class HostedJob implements AutoCloseable {
         OpenSource current = openSource;
         SourceSpec spec = assignment.spec().getSource();
         if (current == null || !current.jobUuid.equals(assignment.jobUuid()) || !current.spec.equals(spec)) {
-            close();
+            closeSource();
             current = new OpenSource(assignment.jobUuid(), spec, factory.openSource(assignment));
             openSource = current;
         }
@@ -66,13 +74,26 @@ final class HostedJob implements AutoCloseable {
 
         final Optional<HistoryFile.WriterHistory> writerHistory;
 
+        final SliceWatchdog watchdog = new SliceWatchdog(System::nanoTime);
+
         Listener(Optional<HistoryFile.WriterHistory> writerHistory) {
             this.writerHistory = writerHistory;
+        }
+
+        PollResult publishSourceError() {
+            Optional<String> unreadSlice = watchdog.checkSlices();
+            writer.join()
+                    .setSourceError(findSource()
+                            .flatMap(source -> source.findError(writer.join()))
+                            .or(() -> unreadSlice)
+                            .orElse(""));
+            return isClosed ? PollResult.FINISHED : PollResult.IDLE;
         }
 
         @Override
         public void onAssigned(Assignment assignment) {
             writerHistory.ifPresent(entries -> entries.recordAssignment(assignment));
+            watchdog.setSlices(assignment.slices());
             try {
                 getOrOpenSource(assignment).onAssigned(writer.join(), assignment);
             } catch (RuntimeException e) {

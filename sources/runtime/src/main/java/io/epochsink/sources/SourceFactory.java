@@ -13,6 +13,7 @@ import io.epochsink.sources.spi.PollLoop;
 import io.epochsink.sources.spi.Source;
 import io.epochsink.sources.spi.SourceException;
 import io.epochsink.writer.Assignment;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Map;
 
@@ -20,12 +21,19 @@ import java.util.Map;
 final class SourceFactory implements AutoCloseable {
     private final PollLoop generatorLoop;
     private final PollLoop fileLoop;
+    private final PollLoop statusLoop = new PollLoop("source-status", 1, Duration.ofSeconds(1));
     private final KafkaClusters kafkaClusters;
 
     SourceFactory(Map<String, String> kafkaProperties, int threadCount) {
         this.generatorLoop = new PollLoop("generator", threadCount, GeneratorSource.POLL_INTERVAL);
         this.fileLoop = new PollLoop("jsonl", threadCount, JsonlSource.POLL_INTERVAL);
-        this.kafkaClusters = new KafkaClusters(kafkaProperties, threadCount);
+        this.kafkaClusters = new KafkaClusters(
+                kafkaProperties, threadCount, Runtime.getRuntime().maxMemory() / 8);
+    }
+
+    /** Returns the loop that publishes the errors of the sources. */
+    PollLoop getStatusLoop() {
+        return statusLoop;
     }
 
     synchronized Source openSource(Assignment assignment) {
@@ -46,6 +54,7 @@ final class SourceFactory implements AutoCloseable {
 
     @Override
     public synchronized void close() {
+        statusLoop.close();
         generatorLoop.close();
         fileLoop.close();
         kafkaClusters.close();

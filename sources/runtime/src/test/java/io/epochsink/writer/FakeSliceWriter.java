@@ -124,6 +124,11 @@ public final class FakeSliceWriter implements SliceWriter {
     }
 
     @Override
+    public synchronized boolean isCaughtUp() {
+        return caughtUpCount > 0;
+    }
+
+    @Override
     public synchronized void markCaughtUp() {
         caughtUpCount++;
     }

@@ -18,7 +18,6 @@ import java.util.stream.IntStream;
 public final class FakeWriter implements Writer {
     private final CopyOnWriteArrayList<Slice> addedSlices = new CopyOnWriteArrayList<>();
     private final List<String> failures = new CopyOnWriteArrayList<>();
-    private volatile String sourceError = "";
 
     public static void waitUntil(Callable<Boolean> condition) {
         await().atMost(Duration.ofMinutes(2)).pollInterval(Duration.ofMillis(5)).until(condition);
@@ -26,12 +25,21 @@ public final class FakeWriter implements Writer {
 
     public static Assignment createAssignment(
             JobSpec spec, TableLayout layout, List<Slice> jobSlices, List<? extends SliceWriter> slices) {
+        return createAssignment(spec, layout, jobSlices, slices, 3);
+    }
+
+    private static Assignment createAssignment(
+            JobSpec spec,
+            TableLayout layout,
+            List<Slice> jobSlices,
+            List<? extends SliceWriter> slices,
+            long roundNumber) {
         List<SliceWriter> writers = List.copyOf(slices);
         List<Long> offsets = writers.stream().map(SliceWriter::getNextOffset).toList();
         RoundId round = RoundId.newBuilder()
                 .setClusterUuid("cluster")
                 .setTerm(2)
-                .setNumber(3)
+                .setNumber(roundNumber)
                 .setIncarnation("a")
                 .build();
         return new Assignment("job-uuid", round, 4, spec, layout, jobSlices, 5, 0, writers, offsets, writers);
@@ -60,10 +68,18 @@ public final class FakeWriter implements Writer {
     }
 
     public void assignSlices(Source source, List<FakeSliceWriter> slices) {
+        assignSlices(source, slices, 3);
+    }
+
+    public void assignSlices(Source source, List<FakeSliceWriter> slices, long roundNumber) {
         source.onAssigned(
                 this,
                 createAssignment(
-                        JobSpec.getDefaultInstance(), TableLayout.getDefaultInstance(), getAddedSlices(), slices));
+                        JobSpec.getDefaultInstance(),
+                        TableLayout.getDefaultInstance(),
+                        getAddedSlices(),
+                        slices,
+                        roundNumber));
     }
 
     public List<Slice> getAddedSlices() {
@@ -104,11 +120,7 @@ public final class FakeWriter implements Writer {
 
     @Override
     public void setSourceError(String message) {
-        sourceError = message;
-    }
-
-    public String getSourceError() {
-        return sourceError;
+        throw new AssertionError("A source must return its errors from findError");
     }
 
     @Override

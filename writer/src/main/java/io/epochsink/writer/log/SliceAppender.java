@@ -143,6 +143,13 @@ public final class SliceAppender {
         firstRead.complete(null);
     }
 
+    /** Returns whether the source has recently confirmed the end of the slice, and has appended nothing since. */
+    public boolean isCaughtUp() {
+        synchronized (log) {
+            return isCaughtUp && log.getNanoTime() - lastCaughtUpNanos <= CAUGHT_UP_VALIDITY.toNanos();
+        }
+    }
+
     /** Returns a future that completes when the slice is first caught up. */
     public CompletableFuture<Void> whenFirstCaughtUp() {
         return firstRead;
@@ -170,10 +177,7 @@ public final class SliceAppender {
     }
 
     boolean isIdle(Duration timeout) {
-        long nowNanos = log.getNanoTime();
-        return isCaughtUp
-                && nowNanos - firstCaughtUpNanos >= timeout.toNanos()
-                && nowNanos - lastCaughtUpNanos <= CAUGHT_UP_VALIDITY.toNanos();
+        return isCaughtUp() && log.getNanoTime() - firstCaughtUpNanos >= timeout.toNanos();
     }
 
     void markSaved(long offset) {

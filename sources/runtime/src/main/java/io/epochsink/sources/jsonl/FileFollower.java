@@ -1,5 +1,7 @@
 package io.epochsink.sources.jsonl;
 
+import java.util.Objects;
+import java.util.Optional;
 import io.epochsink.sources.spi.GracePeriod;
 import io.epochsink.sources.spi.PolledSlices;
 import io.epochsink.sources.spi.PolledSlices.ReadResult;
@@ -27,46 +29,53 @@ final class FileFollower implements PolledSlices.SliceReader {
             long size, FileTime modifiedTime, @Nullable Object key) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(FileFollower.class);
-    private static final int CHECKED_SUFFIX_BYTES = 256;
+    
 
     private final Path path;
     private final SliceWriter slice;
-    private final LineAppender appender;
+    
     private final GracePeriod unreadablePeriod;
     private final GracePeriod unfinishedLinePeriod;
 
-    /** The bytes before the appender's offset; null before the first batch. */
-    private byte @Nullable [] readSuffix;
+    /** Null if the position must be loaded from the slice writer. */
+private @Nullable LineAppender appender;
     /** The version that was read to its end. */
     private @Nullable FileVersion finishedVersion;
 
-    private long warnedOffset = -1;
+    private @Nullable Object fileKey;
+private long warnedOffset = -1;
+private volatile Optional<String> lastError = Optional.empty();
 
     FileFollower(Path path, SliceWriter slice, Duration gracePeriod) {
         this.path = path;
         this.slice = slice;
-        this.appender = new LineAppender(slice);
+        
         this.unreadablePeriod = new GracePeriod(gracePeriod);
         this.unfinishedLinePeriod = new GracePeriod(gracePeriod);
     }
 
     @Override
     public ReadResult readBatch() {
-        try {
-            ReadResult result = readIfChanged();
-            unreadablePeriod.reset();
-            return result;
-        } catch (IOException e) {
-            // A network file system can show a new file late, and an editor that saves by renaming hides it briefly.
-            if (!unreadablePeriod.recordFault()) {
-                return ReadResult.UNAVAILABLE;
-            }
-            throw new SourceException(
-                    e instanceof NoSuchFileException
-                            ? "File " + path + " was deleted or renamed, or is not mounted on every writer's machine"
-                            : "Cannot read file " + path + ": " + e);
-        }
-    }
+try {
+ReadResult result = readIfChanged();
+unreadablePeriod.reset();
+lastError = Optional.empty();
+return result;
+} catch (IOException e) {
+appender = null;
+if (!(e instanceof NoSuchFileException) || !Files.isDirectory(path.resolveSibling("."))) {
+// An I/O error or an unmounted directory can pass without an operator.
+unreadablePeriod.reset();
+} else if (unreadablePeriod.recordFault()) {
+// A network file system can show a new file late, and an editor that saves by renaming hides it briefly.
+throw new SourceException("File " + path + " was deleted or renamed, or is not mounted on every writer's machine");
+}
+lastError = Optional.of("Cannot read file " + path + ": " + e);
+return ReadResult.UNAVAILABLE;
+} }
+
+@Override
+public Optional<String> findError() { return lastError; }
 
     private ReadResult readIfChanged() throws IOException {
         BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
@@ -77,47 +86,20 @@ final class FileFollower implements PolledSlices.SliceReader {
         }
         unfinishedLinePeriod.reset();
         try (FileChannel file = FileChannel.open(path)) {
-            checkUnchanged(file);
-            readSuffix = null;
-            ReadResult result = appender.appendBatch(file);
-            readSuffix = readSuffix(file);
+            if (appender == null || !Objects.equals(version.key, fileKey)) {
+appender = new LineAppender(slice, FilePosition.loadPosition(path, file, slice));
+fileKey = version.key; }
+ReadResult result = appender.appendBatch(file);
+if (result == ReadResult.REFUSED) { appender = null; }
             finishedVersion = result == ReadResult.CAUGHT_UP ? version : null;
             return result;
         }
     }
 
-    private void checkUnchanged(FileChannel file) throws IOException {
-        long offset = appender.getOffset();
-        long size = file.size();
-        if (size < offset) {
-            throw new SourceException(
-                    "File " + path + " was truncated: it has " + size + " bytes, but " + offset + " were read");
-        }
-        if (!FileIdentity.hasIdentity(file, slice.getIdentity())) {
-            throw new SourceException("File " + path + " was replaced: its first bytes have changed");
-        }
-        byte[] suffix = readSuffix(file);
-        if (!(readSuffix == null ? endsAtRecordBoundary(suffix) : Arrays.equals(suffix, readSuffix))) {
-            throw new SourceException("File " + path + " was replaced: the bytes before offset " + offset + " changed");
-        }
-    }
-
-    private byte[] readSuffix(FileChannel file) throws IOException {
-        int length = (int) Math.min(appender.getOffset(), CHECKED_SUFFIX_BYTES);
-        return FileBytes.readRange(file, appender.getOffset() - length, length);
-    }
-
-    /** A saved offset follows a terminator, or an object that had none when it was read. */
-    private static boolean endsAtRecordBoundary(byte[] suffix) {
-        int end = suffix.length;
-        while (end > 0 && Lines.isBlank(suffix, end - 1, end)) {
-            end--;
-        }
-        return end == 0 || suffix[end - 1] == '}' || Lines.isTerminator(suffix[end - 1]);
-    }
+    
 
     private void warnOfUnfinishedLine(long size) {
-        long offset = appender.getOffset();
+        long offset = slice.getNextOffset();
         if (size > offset && warnedOffset != offset && unfinishedLinePeriod.recordFault()) {
             warnedOffset = offset;
             LOG.warn(

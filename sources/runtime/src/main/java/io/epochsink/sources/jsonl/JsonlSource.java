@@ -1,5 +1,8 @@
 package io.epochsink.sources.jsonl;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Optional;
 import io.epochsink.sources.options.JsonlOptions;
 import io.epochsink.sources.spi.PollLoop;
 import io.epochsink.sources.spi.PollLoop.PollResult;
@@ -28,7 +31,8 @@ public final class JsonlSource implements Source {
     private final PolledSlices slices;
     private final DirectoryScanner scanner;
     private final SliceDiscovery discovery = new SliceDiscovery();
-    private volatile long nextScanNanos = System.nanoTime();
+    private final Set<Writer> unverifiedWriters = ConcurrentHashMap.newKeySet();
+private volatile long nextScanNanos = System.nanoTime();
     private volatile boolean isClosed;
 
     public JsonlSource(JsonlOptions options, PollLoop loop, Duration gracePeriod) {
@@ -43,11 +47,23 @@ public final class JsonlSource implements Source {
     public void onAssigned(Writer writer, Assignment assignment) {
         slices.startReaders(
                 writer, assignment.slices(), slice -> new FileFollower(resolveFile(slice), slice, gracePeriod));
-        discovery.onAssigned(writer, assignment);
+        unverifiedWriters.add(writer);
+discovery.onAssigned(writer, assignment);
         nextScanNanos = System.nanoTime();
     }
 
-    @Override
+    /**
+ * Checks every file before its round's first epoch. A rotated copy becomes a slice only in a new round, so the check of
+ * the original stops the job before any line of the copy is saved.
+ */
+@Override
+public void beforeEpochClose(Writer writer) { if (unverifiedWriters.remove(writer)) { slices.pollNow(writer); } }
+
+@Override
+public Optional<String> findError(Writer writer) {
+return slices.findError(writer).or(() -> scanner.findError().filter(unused -> discovery.isDiscovering(writer))); }
+
+@Override
     public String describeRecord(SliceWriter slice, long offset) {
         Path file = resolveFile(slice);
         try {

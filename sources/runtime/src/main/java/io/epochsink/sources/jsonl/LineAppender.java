@@ -15,34 +15,28 @@ final class LineAppender {
 
     private final SliceWriter slice;
     /** The start of the first line that was not appended. */
-    private long offset;
-    /** If higher than {@link #offset}, the file has no terminator between the two. */
+private FilePosition position;
+    /** If higher than the position's offset, the file has no terminator between the two. */
     private long scannedOffset;
 
-    LineAppender(SliceWriter slice) {
-        this.slice = slice;
-        this.offset = slice.getNextOffset();
-    }
+    LineAppender(SliceWriter slice, FilePosition position) { this.slice = slice; this.position = position; }
 
-    long getOffset() {
-        return offset;
-    }
-
-    /** Appends the lines of up to one buffer. */
+    /** Appends the lines of up to one buffer. After a refusal or an exception, this appender must not be used again. */
     ReadResult appendBatch(FileChannel file) throws IOException {
         byte[] buffer = BUFFERS.get();
-        if (scannedOffset > offset) {
+        if (scannedOffset > position.getOffset()) {
             return continueLongLine(file, buffer);
         }
-        long bufferOffset = offset;
-        int length = FileBytes.readInto(file, bufferOffset, buffer, buffer.length);
+        
+        int length = FileBytes.readInto(file, position.getOffset(), buffer, buffer.length);
+position.checkUnchanged(file);
         int start = 0;
         for (int end = Lines.findTerminator(buffer, 0, length);
                 end >= 0;
                 end = Lines.findTerminator(buffer, start, length)) {
             boolean isCrLf = buffer[end] == '\r' && end + 1 < length && buffer[end + 1] == '\n';
             int nextStart = end + (isCrLf ? 2 : 1);
-            if (!appendLine(buffer, start, end, bufferOffset + nextStart)) {
+            if (!appendLine(buffer, start, end, nextStart)) {
                 return ReadResult.REFUSED;
             }
             start = nextStart;
@@ -51,7 +45,7 @@ final class LineAppender {
             return appendUnterminatedLine(buffer, start, length);
         }
         if (start == 0) {
-            scannedOffset = offset + length;
+            scannedOffset = position.getOffset() + length;
         }
         return ReadResult.MORE_AVAILABLE;
     }
@@ -64,49 +58,41 @@ final class LineAppender {
         if (end < 0 && length == buffer.length) {
             return ReadResult.MORE_AVAILABLE;
         }
-        long lineLength = scannedOffset - offset;
+        long offset = position.getOffset();
+long lineLength = scannedOffset - offset;
         long nextOffset = scannedOffset + 1;
         if (end < 0) {
             // A producer that recovers from a crash may rewrite its unfinished line, so it is scanned again.
             scannedOffset = offset;
         }
         if (lineLength <= Payload.MAX_BYTES) {
-            byte[] line = FileBytes.readRange(file, offset, (int) lineLength);
-            if (end < 0) {
-                return appendUnterminatedLine(line, 0, line.length);
-            }
-            return appendLine(line, 0, line.length, nextOffset) ? ReadResult.MORE_AVAILABLE : ReadResult.REFUSED;
-        }
+            byte[] line = FileBytes.readRange(file, offset, (int) lineLength + 1);
+position.checkUnchanged(file);
+int lineEnd = Lines.findTerminator(line, 0, line.length);
+if (lineEnd < 0) { scannedOffset = offset; return appendUnterminatedLine(line, 0, line.length); }
+return appendLine(line, 0, lineEnd, lineEnd + 1) ? ReadResult.MORE_AVAILABLE : ReadResult.REFUSED; }
         if (end < 0) {
             return ReadResult.CAUGHT_UP;
         }
         String reason = "The line has " + lineLength + " bytes; the limit is " + Payload.MAX_BYTES;
         Payload payload =
                 Payload.ofRejected(reason, buffer, 0, FileBytes.readInto(file, offset, buffer, buffer.length));
-        boolean isAppended = moveOffset(slice.tryAppend(offset, nextOffset, payload), nextOffset);
-        return isAppended ? ReadResult.MORE_AVAILABLE : ReadResult.REFUSED;
+        position = position.skipTo(file, nextOffset);
+boolean isAppended = slice.tryAppend(offset, nextOffset, position.getFingerprint(), payload) == AppendResult.APPENDED; return isAppended ? ReadResult.MORE_AVAILABLE : ReadResult.REFUSED;
     }
 
     /** The last line is a record only if it is a complete object. Its terminator later reads as a blank line. */
     private ReadResult appendUnterminatedLine(byte[] bytes, int start, int end) {
         boolean isRefused = start < end
                 && Lines.isCompleteObject(bytes, start, end)
-                && !appendLine(bytes, start, end, offset + end - start);
+                && !appendLine(bytes, start, end, end);
         return isRefused ? ReadResult.REFUSED : ReadResult.CAUGHT_UP;
     }
 
-    private boolean appendLine(byte[] bytes, int start, int end, long nextOffset) {
-        return moveOffset(
-                Lines.isBlank(bytes, start, end)
-                        ? slice.tryAdvance(nextOffset)
-                        : slice.tryAppend(offset, nextOffset, Payload.ofJson(bytes, start, end - start)),
-                nextOffset);
-    }
-
-    private boolean moveOffset(AppendResult result, long nextOffset) {
-        if (result == AppendResult.APPENDED) {
-            offset = nextOffset;
-        }
-        return result == AppendResult.APPENDED;
-    }
+    private boolean appendLine(byte[] bytes, int start, int end, int nextStart) {
+long offset = position.getOffset();
+position.addBytes(bytes, start, nextStart);
+AppendResult result = Lines.isBlank(bytes, start, end) ? slice.tryAdvance(position.getOffset(), position.getFingerprint())
+ : slice.tryAppend(offset, position.getOffset(), position.getFingerprint(), Payload.ofJson(bytes, start, end - start));
+return result == AppendResult.APPENDED; }
 }

@@ -2,10 +2,14 @@ package io.epochsink.sources.kafka;
 
 import io.epochsink.sources.spi.SourceException;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.config.SaslConfigs;
+import org.apache.kafka.common.config.types.Password;
+import org.apache.kafka.common.security.JaasContext;
 
 /** The user's Kafka client properties, combined with the settings on which exactly-once delivery depends. */
 final class ClientProperties {
@@ -33,6 +37,18 @@ final class ClientProperties {
 
     ClientProperties(Map<String, String> userProperties) {
         this.userProperties = Map.copyOf(userProperties);
+        String jaasConfig = userProperties.get(SaslConfigs.SASL_JAAS_CONFIG);
+        String protocol = userProperties.getOrDefault(CommonClientConfigs.SECURITY_PROTOCOL_CONFIG, "");
+        // A config provider's variable is resolved only when a client is created.
+        if (jaasConfig != null
+                && !jaasConfig.contains("${")
+                && protocol.toUpperCase(Locale.ROOT).contains("SASL")) {
+            try {
+                JaasContext.loadClientContext(Map.of(SaslConfigs.SASL_JAAS_CONFIG, new Password(jaasConfig)));
+            } catch (IllegalArgumentException e) {
+                throw new IllegalArgumentException("--kafka-properties: " + KafkaErrors.describeCause(e));
+            }
+        }
     }
 
     /** Returns the job's brokers if it names any, and otherwise those of the process. */

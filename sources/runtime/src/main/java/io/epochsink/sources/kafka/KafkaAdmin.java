@@ -1,8 +1,6 @@
 package io.epochsink.sources.kafka;
 
-import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.epochsink.sources.spi.SourceException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -12,6 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
@@ -24,9 +23,6 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigException;
-import org.apache.kafka.common.errors.CorruptRecordException;
-import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
@@ -45,16 +41,12 @@ final class KafkaAdmin {
         this.config = config;
     }
 
-    /** Returns whether the same request can succeed later without an operator's action. */
-    static boolean isTransient(Throwable error) {
-        // A corrupt record is retriable for a producer only. A failed DNS lookup is reported as a configuration error.
-        return (error instanceof RetriableException && !(error instanceof CorruptRecordException))
-                || (error.getCause() instanceof ConfigException cause
-                        && String.valueOf(cause.getMessage()).startsWith("No resolvable bootstrap urls"));
-    }
-
-    static SourceException describeFailure(String topic, RuntimeException error) {
-        return new SourceException("Cannot read Kafka topic " + topic + ": " + Throwables.getRootCause(error));
+    /** Blocks, and throws the {@link KafkaException} with which the request failed. */
+    int fetchBrokerCount() {
+        return awaitResult(getClient()
+                        .describeCluster(new DescribeClusterOptions().timeoutMs(TIMEOUT_MS))
+                        .nodes())
+                .size();
     }
 
     /** Blocks, and throws the {@link KafkaException} with which the request failed. */

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongSupplier;
 
 /** One process's clients of one Kafka cluster: an admin client, a thread for periodic requests, and a few consumers. */
 final class KafkaCluster implements AutoCloseable {
@@ -18,6 +19,7 @@ final class KafkaCluster implements AutoCloseable {
     private final String bootstrapServers;
     private final ClientProperties properties;
     private final int maxConsumerCount;
+    private final LongSupplier consumerMemory;
     private final KafkaAdmin admin;
     private final ScheduledExecutorService scheduler =
             Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("kafka-monitor"));
@@ -25,7 +27,9 @@ final class KafkaCluster implements AutoCloseable {
     /** For each fetcher, the job for which it reads each topic. */
     private final Map<PartitionFetcher, Map<String, String>> jobsByTopic = new HashMap<>();
 
-    KafkaCluster(String bootstrapServers, ClientProperties properties, int maxConsumerCount) {
+    KafkaCluster(
+            String bootstrapServers, ClientProperties properties, int maxConsumerCount, LongSupplier consumerMemory) {
+        this.consumerMemory = consumerMemory;
         this.bootstrapServers = bootstrapServers;
         this.properties = properties;
         this.maxConsumerCount = maxConsumerCount;
@@ -69,7 +73,10 @@ final class KafkaCluster implements AutoCloseable {
 
     private PartitionFetcher startFetcher() {
         PartitionFetcher fetcher = new PartitionFetcher(
-                "kafka-fetcher-" + fetchers.size(), properties.createConsumerConfig(bootstrapServers), admin);
+                "kafka-fetcher-" + fetchers.size(),
+                properties.createConsumerConfig(bootstrapServers),
+                admin,
+                consumerMemory.getAsLong());
         fetchers.add(fetcher);
         return fetcher;
     }

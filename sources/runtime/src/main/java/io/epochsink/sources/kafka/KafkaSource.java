@@ -2,6 +2,7 @@ package io.epochsink.sources.kafka;
 
 import io.epochsink.protocol.v1.SliceRange;
 import io.epochsink.sources.options.KafkaOptions;
+import io.epochsink.sources.spi.LatestRound;
 import io.epochsink.sources.spi.SliceDiscovery;
 import io.epochsink.sources.spi.Source;
 import io.epochsink.writer.Assignment;
@@ -11,11 +12,11 @@ import io.epochsink.writer.Writer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +32,8 @@ final class KafkaSource implements Source {
     private final PartitionScanner scanner;
     private final OffsetMirror mirror;
     private final PositionLoader positionLoader;
+    private final LeaderEpochFingerprints fingerprints;
+    private final LatestRound latestRound = new LatestRound();
     private final SliceDiscovery discovery = new SliceDiscovery();
     private final Map<Integer, PartitionSlice> slicesByIndex = new ConcurrentHashMap<>();
     private final AtomicBoolean isMonitorRequested = new AtomicBoolean();
@@ -43,6 +46,7 @@ final class KafkaSource implements Source {
         this.scanner = new PartitionScanner(options, cluster.getAdmin());
         this.mirror = new OffsetMirror(options.groupId().orElse("epochsink-" + jobName), jobUuid, cluster.getAdmin());
         this.positionLoader = new PositionLoader(mirror, fetcher);
+        this.fingerprints = new LeaderEpochFingerprints(mirror.getGroupId());
         long intervalMs = MONITOR_INTERVAL.toMillis();
         this.monitorTask = cluster.getScheduler()
                 .scheduleWithFixedDelay(this::monitorTopic, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
@@ -50,15 +54,18 @@ final class KafkaSource implements Source {
 
     @Override
     public void onAssigned(Writer writer, Assignment assignment) {
+        if (!latestRound.tryAdvance(assignment.round())) {
+            return;
+        }
         for (SliceWriter slice : assignment.slices()) {
             PartitionSlice previous = slicesByIndex.get(slice.getSlice());
-            if (previous != null && previous.getSlice().equals(slice) && previous.isActive()) {
+            if (slice.isRevoked() || (previous != null && previous.getSlice().equals(slice) && previous.isActive())) {
                 continue;
             }
             if (previous != null) {
                 previous.stop();
             }
-            PartitionSlice added = new PartitionSlice(writer, slice, options);
+            PartitionSlice added = new PartitionSlice(writer, slice, options, fingerprints);
             slicesByIndex.put(slice.getSlice(), added);
             if (added.tryInheritPosition(previous)) {
                 fetcher.addSlices(List.of(added));
@@ -74,13 +81,22 @@ final class KafkaSource implements Source {
 
     @Override
     public void onSaved(SavedEpoch epoch) {
+
         for (SliceRange range : epoch.ranges()) {
             PartitionSlice slice = slicesByIndex.get(range.getSlice());
             if (slice != null) {
-                slice.findPosition(range.getEndOffset())
-                        .ifPresent(saved -> mirror.recordSavedOffset(slice.getPartition(), saved));
+                slice.findEndPosition(range).ifPresent(saved -> mirror.recordSavedOffset(slice.getPartition(), saved));
             }
         }
+    }
+
+    @Override
+    public Optional<String> findError(Writer writer) {
+        return slicesByIndex.values().stream()
+                .filter(slice -> slice.getWriter().equals(writer) && slice.isActive())
+                .flatMap(slice -> slice.findError().stream())
+                .findFirst()
+                .or(() -> scanner.findError().filter(unused -> discovery.isDiscovering(writer)));
     }
 
     @Override
@@ -92,30 +108,20 @@ final class KafkaSource implements Source {
     public void close() {
         monitorTask.cancel(false);
         slicesByIndex.values().forEach(PartitionSlice::stop);
-        mirror.sendOffsets();
+        var unused = mirror.sendOffsets();
     }
 
     private void monitorTopic() {
         isMonitorRequested.set(false);
         positionLoader.requestPositions();
         try {
-            publishSourceErrors();
+
             markCaughtUpSlices();
             mirror.sendOffsetsIfIdle();
         } catch (RuntimeException e) {
             LOG.warn("Cannot request the offsets of Kafka topic {}: {}", options.topic(), e.toString());
         }
         discovery.discoverSlices(scanner::findNewSlices);
-    }
-
-    private void publishSourceErrors() {
-        slicesByIndex.values().stream()
-                .filter(PartitionSlice::isActive)
-                .collect(Collectors.toMap(
-                        PartitionSlice::getWriter,
-                        PartitionSlice::describeRequestError,
-                        (first, second) -> first.isEmpty() ? second : first))
-                .forEach(Writer::setSourceError);
     }
 
     /**

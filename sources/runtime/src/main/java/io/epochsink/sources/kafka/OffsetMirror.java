@@ -13,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies saved offsets to a consumer group, for lag monitoring and to pass each one's leader epoch to the partition's
- * next owner. The group never decides which records a job saves, so a failed copy is only logged and repeated.
+ * Copies saved offsets to a consumer group, for lag monitoring and for a next owner
+ * that gets no leader epoch from the coordinator. The group never decides which records a job saves, so a failed copy is only logged and repeated.
  */
 final class OffsetMirror {
     private static final Logger LOG = LoggerFactory.getLogger(OffsetMirror.class);
@@ -52,11 +52,12 @@ final class OffsetMirror {
     /** Keeps at most one request in flight, so that a retried older one cannot overtake it. */
     void sendOffsetsIfIdle() {
         if (lastRequest.isDone()) {
-            sendOffsets();
+            var unused = sendOffsets();
         }
     }
 
-    void sendOffsets() {
+    /** Returns the latest request. */
+    Future<Void> sendOffsets() {
         Map<TopicPartition, OffsetAndMetadata> offsets = takeUnsentOffsets();
         if (!offsets.isEmpty()) {
             lastRequest = admin.commitGroupOffsets(groupId, offsets).whenComplete((unused, error) -> {
@@ -69,6 +70,7 @@ final class OffsetMirror {
                 }
             });
         }
+        return lastRequest;
     }
 
     private synchronized void restoreUnsentOffsets(Map<TopicPartition, OffsetAndMetadata> offsets) {

@@ -1,5 +1,6 @@
 package io.epochsink.sources.kafka;
 
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochsink.sources.spi.SourceException;
 import io.epochsink.sources.spi.SourceThreads;
@@ -14,19 +15,20 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
-import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,9 +49,18 @@ final class PartitionFetcher {
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
 
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+    /** An error that does not recur, such as a bit flipped in transit, stops no job. */
+    private static final int MAX_CORRUPTION_COUNT = 3;
+
+    private static final Duration CORRUPTION_WINDOW = Duration.ofMinutes(1);
+
+    private static final int MIN_FETCH_BYTES = 64 << 10;
+    private static final int MAX_FETCH_BYTES = 4 << 20;
 
     private final Map<String, Object> config;
     private final KafkaAdmin admin;
+    private final long memoryBytes;
+    private final BoundedDeserializer deserializer;
     private final TopicIdCheck topicIdCheck;
     private final Thread thread;
     private final Queue<PartitionSlice> addedSlices = new ConcurrentLinkedQueue<>();
@@ -57,13 +68,18 @@ final class PartitionFetcher {
     private final Map<PartitionSlice, CompletableFuture<Void>> pausedSlices = new HashMap<>();
     private final Map<String, PartitionFetcher> fetchersByMovedTopic = new ConcurrentHashMap<>();
     private boolean hasStaleAssignment;
+    private int corruptionCount;
+    private long lastCorruptionNanos;
     private @Nullable KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
     private volatile boolean isClosed;
 
-    PartitionFetcher(String threadName, Map<String, Object> config, KafkaAdmin admin) {
+    /** A quarter of {@code memoryBytes} is for decompressed records, and the rest for fetch responses. */
+    PartitionFetcher(String threadName, Map<String, Object> config, KafkaAdmin admin, long memoryBytes) {
         this.config = config;
         this.admin = admin;
         this.topicIdCheck = new TopicIdCheck(admin);
+        this.memoryBytes = memoryBytes;
+        this.deserializer = new BoundedDeserializer(memoryBytes / 4, topicIdCheck::onMetadataUpdate);
         this.thread = SourceThreads.createThread(threadName, this::fetchUntilClosed);
         thread.start();
     }
@@ -86,7 +102,7 @@ final class PartitionFetcher {
             try {
                 fetchOnce();
             } catch (RuntimeException e) {
-                recoverFrom(e);
+                retrySlices(listTopics(), e);
             }
         }
         if (consumer != null) {
@@ -103,7 +119,7 @@ final class PartitionFetcher {
                 LockSupport.parkNanos(POLL_TIMEOUT.toNanos());
                 return;
             }
-            consumer = new KafkaConsumer<>(config, topicIdCheck.createDeserializer(), new ByteBufferDeserializer());
+            consumer = createConsumer();
         }
         KafkaConsumer<ByteBuffer, ByteBuffer> client = consumer;
         if (hasStaleAssignment || !startedSlices.isEmpty()) {
@@ -115,13 +131,24 @@ final class PartitionFetcher {
             LockSupport.parkNanos(POLL_TIMEOUT.toNanos());
             return;
         }
+        ConsumerRecords<ByteBuffer, ByteBuffer> records;
         try {
-            appendRecords(client, client.poll(POLL_TIMEOUT));
-        } catch (OffsetOutOfRangeException e) {
-            e.offsetOutOfRangePartitions()
-                    .keySet()
-                    .forEach(partition -> updateSlice(partition, slice -> handleOutOfRange(slice, e)));
+            deserializer.startPoll();
+            records = client.poll(POLL_TIMEOUT);
+        } catch (RuntimeException e) {
+            handlePollError(e);
+            return;
         }
+        appendRecords(client, records);
+    }
+
+    /** The consumer holds up to two responses of each broker: one that is being read, and one that is arriving. */
+    private KafkaConsumer<ByteBuffer, ByteBuffer> createConsumer() {
+        long responseBytes = memoryBytes * 3 / 4 / (2L * Math.max(1, admin.fetchBrokerCount()));
+        Map<String, Object> limitedConfig = new HashMap<>(config);
+        limitedConfig.putIfAbsent(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, (int)
+                Longs.constrainToRange(responseBytes, MIN_FETCH_BYTES, MAX_FETCH_BYTES));
+        return new KafkaConsumer<>(limitedConfig, deserializer, deserializer);
     }
 
     /** Returns the slices that were added or became writable since the last call. */
@@ -173,13 +200,19 @@ final class PartitionFetcher {
             update.accept(slice);
         } catch (SourceException e) {
             slice.failJob(e);
+        } catch (KafkaException e) {
+            retrySlices(List.of(partition.topic()), e);
         }
     }
 
     /** The slice starts again at its seek position as soon as its log has space. */
     private void pauseSlice(PartitionSlice slice) {
+        pauseSlice(slice, slice.getSlice().whenWritable());
+    }
+
+    private void pauseSlice(PartitionSlice slice, CompletableFuture<Void> resumption) {
         fetchedSlices.remove(slice.getPartition());
-        pausedSlices.put(slice, slice.getSlice().whenWritable());
+        pausedSlices.put(slice, resumption);
         hasStaleAssignment = true;
     }
 
@@ -205,40 +238,61 @@ final class PartitionFetcher {
                 + ", which the job has reached; an unclean leader election can cause this");
     }
 
-    /** The consumer may be past records that were not appended, so every slice starts again at its next offset. */
-    private void recoverFrom(RuntimeException error) {
-        List<String> topics = fetchedSlices.keySet().stream()
-                .map(TopicPartition::topic)
-                .distinct()
-                .toList();
-        if (KafkaAdmin.isTransient(error)) {
-            LOG.warn("Cannot read from Kafka; retrying: {}", error.toString());
+    private void handlePollError(RuntimeException error) {
+        if (error instanceof OffsetOutOfRangeException outOfRange) {
+            outOfRange
+                    .partitions()
+                    .forEach(partition -> updateSlice(partition, slice -> handleOutOfRange(slice, outOfRange)));
         } else if (error instanceof TopicAuthorizationException denial
                 && !denial.unauthorizedTopics().isEmpty()) {
-            failJobs(denial.unauthorizedTopics(), error);
-        } else if (topics.size() <= 1 || consumer == null || error instanceof AuthenticationException) {
-            failJobs(topics, error);
+            retrySlices(denial.unauthorizedTopics(), error);
         } else {
+            if (KafkaErrors.isCorruption(error)) {
+                isolateCorruption(error);
+            }
+            retrySlices(listTopics(), error);
+        }
+    }
+
+    private void isolateCorruption(RuntimeException error) {
+        List<String> topics = listTopics();
+        if (topics.size() > 1) {
             List<String> movedTopics = topics.subList(0, topics.size() / 2);
             LOG.warn(
                     "Moving the topics {} to another consumer, to find the cause of: {}",
                     movedTopics,
                     error.toString());
-            PartitionFetcher successor =
-                    new PartitionFetcher(thread.getName() + "." + fetchersByMovedTopic.size(), config, admin);
+            PartitionFetcher successor = new PartitionFetcher(
+                    thread.getName() + "." + fetchersByMovedTopic.size(), config, admin, memoryBytes / 2);
             movedTopics.forEach(topic -> fetchersByMovedTopic.put(topic, successor));
+            return;
         }
-        addedSlices.addAll(fetchedSlices.values());
-        fetchedSlices.clear();
-        hasStaleAssignment = true;
-        LockSupport.parkNanos(RETRY_DELAY.toNanos());
+        boolean isRecurring = System.nanoTime() - lastCorruptionNanos < CORRUPTION_WINDOW.toNanos();
+        corruptionCount = isRecurring ? corruptionCount + 1 : 1;
+        lastCorruptionNanos = System.nanoTime();
+        if (corruptionCount >= MAX_CORRUPTION_COUNT) {
+            fetchedSlices.forEach((partition, slice) ->
+                    slice.failJob(new SourceException(KafkaErrors.describeError(partition.topic(), error))));
+        }
     }
 
-    private void failJobs(Collection<String> topics, RuntimeException error) {
-        fetchedSlices.forEach((partition, slice) -> {
-            if (topics.contains(partition.topic())) {
-                slice.failJob(KafkaAdmin.describeFailure(partition.topic(), error));
+    /** The consumer may be past records that were not appended, so each slice starts again at its next offset. */
+    private void retrySlices(Collection<String> topics, RuntimeException error) {
+        LOG.warn("Cannot read the Kafka topics {}; retrying: {}", topics, KafkaErrors.describeCause(error));
+        CompletableFuture<Void> retryTime =
+                new CompletableFuture<Void>().completeOnTimeout(null, RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS);
+        for (PartitionSlice slice : List.copyOf(fetchedSlices.values())) {
+            if (topics.contains(slice.getPartition().topic())) {
+                slice.setFetchError(error);
+                pauseSlice(slice, retryTime);
             }
-        });
+        }
+    }
+
+    private List<String> listTopics() {
+        return fetchedSlices.keySet().stream()
+                .map(TopicPartition::topic)
+                .distinct()
+                .toList();
     }
 }

@@ -7,13 +7,13 @@ import io.epochsink.sources.spi.SourceException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,15 +27,23 @@ final class PartitionScanner {
     /** A broker whose metadata lags may not know a topic that exists. */
     private final GracePeriod missingPeriod = new GracePeriod(Duration.ofSeconds(10));
 
+    private volatile Optional<String> lastError = Optional.empty();
+
     PartitionScanner(KafkaOptions options, KafkaAdmin admin) {
         this.options = options;
         this.admin = admin;
+    }
+
+    /** Returns why the latest scan failed. */
+    Optional<String> findError() {
+        return lastError;
     }
 
     List<Slice> findNewSlices(List<Slice> jobSlices) {
         try {
             TopicDescription topic = admin.describeTopic(options.topic());
             missingPeriod.reset();
+            lastError = Optional.empty();
             return createNewSlices(topic, jobSlices);
         } catch (UnknownTopicOrPartitionException e) {
             if (missingPeriod.recordFault()) {
@@ -43,21 +51,21 @@ final class PartitionScanner {
                         "Kafka topic " + options.topic() + (jobSlices.isEmpty() ? " does not exist" : " was deleted"));
             }
         } catch (KafkaException e) {
-            // A job that has never reached its brokers probably has the wrong address or security settings.
-            if (!KafkaAdmin.isTransient(e) || (jobSlices.isEmpty() && missingPeriod.recordFault())) {
-                throw KafkaAdmin.describeFailure(options.topic(), e);
+            String message = KafkaErrors.describeError(options.topic(), e);
+            if (!jobSlices.isEmpty()) {
+                missingPeriod.reset();
+            } else if (missingPeriod.recordFault()) {
+                // A job that has never reached its brokers probably has the wrong address or security settings.
+                throw new SourceException(message);
             }
-            LOG.warn("Cannot describe Kafka topic {}; retrying: {}", options.topic(), e.toString());
+            lastError = Optional.of(message);
+            LOG.warn("{}; retrying", message);
         }
         return List.of();
     }
 
     private List<Slice> createNewSlices(TopicDescription topic, List<Slice> jobSlices) {
-        if (Uuid.ZERO_UUID.equals(topic.topicId())) {
-            throw new SourceException("Kafka topic " + topic.name() + " has no topic id, without which a recreated"
-                    + " topic cannot be detected; the brokers must be Kafka 3.1 or later");
-        }
-        String topicId = topic.topicId().toString();
+        String topicId = TopicIdCheck.getTopicId(topic);
         jobSlices.forEach(slice -> TopicIdCheck.checkTopicId(topic.name(), slice.getIdentity(), topicId));
         Set<String> knownNames = jobSlices.stream().map(Slice::getName).collect(Collectors.toSet());
         List<TopicPartition> newPartitions = topic.partitions().stream()

@@ -1,5 +1,6 @@
 package io.epochsink.sources.kafka;
 
+import io.epochsink.protocol.v1.SliceRange;
 import io.epochsink.sources.options.KafkaOptions;
 import io.epochsink.sources.spi.JobFailures;
 import io.epochsink.sources.spi.SourceException;
@@ -8,6 +9,7 @@ import io.epochsink.writer.Payload;
 import io.epochsink.writer.SliceWriter;
 import io.epochsink.writer.Writer;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -24,23 +26,31 @@ final class PartitionSlice {
     private static final String TOMBSTONE_REASON =
             "The record is a tombstone, whose key is shown as its bytes; set source.on_tombstone: skip to ignore these";
 
+    /** A fetch without records has no result, so an error counts until it has not recurred for this long. */
+    private static final Duration FETCH_ERROR_LIFETIME = Duration.ofSeconds(5);
+
+    private record FetchError(String message, long timeNanos) {}
+
     private final Writer writer;
     private final SliceWriter slice;
     private final TopicPartition partition;
     private final KafkaOptions options;
+    private final LeaderEpochFingerprints fingerprints;
     private volatile boolean isStopped;
+    private volatile @Nullable FetchError fetchError;
     private volatile @Nullable Throwable requestError;
     /** Why the slice waits for its mirrored position; empty if it does not. */
     private volatile String groupError = "";
 
-    /** Null until the slice is given to a fetcher. */
+    /** Used only while the slice has no leader epoch in its fingerprint; null until {@link PositionLoader} has set it. */
     private volatile @Nullable ReadPosition position;
 
-    PartitionSlice(Writer writer, SliceWriter slice, KafkaOptions options) {
+    PartitionSlice(Writer writer, SliceWriter slice, KafkaOptions options, LeaderEpochFingerprints fingerprints) {
         this.writer = writer;
         this.slice = slice;
         this.partition = parseSliceName(options.topic(), slice.getName());
         this.options = options;
+        this.fingerprints = fingerprints;
     }
 
     static String formatSliceName(TopicPartition partition) {
@@ -64,10 +74,23 @@ final class PartitionSlice {
         requestError = error;
     }
 
-    /** Returns why the latest request failed; empty if it succeeded. */
-    String describeRequestError() {
-        Throwable error = requestError;
-        return error == null ? groupError : "Kafka partition " + partition + " is unavailable: " + error.getMessage();
+    void setFetchError(RuntimeException error) {
+        fetchError = new FetchError(KafkaErrors.describeError(partition.topic(), error), System.nanoTime());
+    }
+
+    /** Returns why the partition cannot be read at present. */
+    Optional<String> findError() {
+        FetchError recentError = fetchError;
+        if (recentError != null && System.nanoTime() - recentError.timeNanos < FETCH_ERROR_LIFETIME.toNanos()) {
+            return Optional.of(recentError.message);
+        }
+        return Optional.ofNullable(requestError)
+                .map(error -> "Kafka partition " + partition + " is unavailable: " + error.getMessage())
+                .or(() -> Optional.of(groupError).filter(message -> !message.isEmpty()));
+    }
+
+    boolean hasLeaderEpoch() {
+        return fingerprints.decodeEpoch(slice.getFingerprint()).isPresent();
     }
 
     void setGroupError(String message) {
@@ -94,11 +117,20 @@ final class PartitionSlice {
 
     /** Returns where the consumer starts. That is before the slice's next offset if only there the leader epoch is known. */
     OffsetAndMetadata getSeekPosition() {
+        Optional<Integer> leaderEpoch = fingerprints.decodeEpoch(slice.getFingerprint());
+        if (leaderEpoch.isPresent()) {
+            return new OffsetAndMetadata(slice.getNextOffset(), leaderEpoch, "");
+        }
         return Objects.requireNonNull(position).limitOffset(slice.getNextOffset());
     }
 
-    /** Returns {@code offset} with its leader epoch, or nothing if this process has not read that far. */
-    Optional<OffsetAndMetadata> findPosition(long offset) {
+    /** Returns the end of {@code range} with its leader epoch, or nothing if this process has not read that far. */
+    Optional<OffsetAndMetadata> findEndPosition(SliceRange range) {
+        long offset = range.getEndOffset();
+        Optional<Integer> leaderEpoch = fingerprints.decodeEpoch(range.getEndFingerprint());
+        if (leaderEpoch.isPresent()) {
+            return Optional.of(new OffsetAndMetadata(offset, leaderEpoch, ""));
+        }
         ReadPosition known = position;
         return known == null || known.offset() < offset ? Optional.empty() : Optional.of(known.limitOffset(offset));
     }
@@ -134,15 +166,21 @@ final class PartitionSlice {
      * @return false if the slice writer refused a record
      */
     boolean appendRecords(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, OffsetAndMetadata next) {
-        position = ReadPosition.fromOffset(next);
+        fetchError = null;
         long startOffset = slice.getNextOffset();
         for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
             boolean isSkipped = record.offset() < startOffset || (record.value() == null && options.skipsTombstones());
-            if (!isSkipped && slice.tryAppend(record.offset(), createPayload(record)) != AppendResult.APPENDED) {
+            if (!isSkipped
+                    && slice.tryAppend(
+                                    record.offset(),
+                                    record.offset() + 1,
+                                    fingerprints.encodeEpoch(record.leaderEpoch()),
+                                    createPayload(record))
+                            != AppendResult.APPENDED) {
                 return false;
             }
         }
-        return slice.tryAdvance(next.offset()) == AppendResult.APPENDED;
+        return slice.tryAdvance(next.offset(), fingerprints.encodeEpoch(next.leaderEpoch())) == AppendResult.APPENDED;
     }
 
     /**

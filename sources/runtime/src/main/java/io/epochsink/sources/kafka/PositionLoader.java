@@ -9,10 +9,16 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
+import org.apache.kafka.common.errors.GroupIdNotFoundException;
+import org.apache.kafka.common.errors.InvalidGroupIdException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gives a slice the {@link ReadPosition} that its previous owner mirrored, and then passes it to the fetcher. */
+/**
+ * Passes slices to the fetcher. One whose offset was saved without a leader epoch, as version 0.1.0 did, first gets the
+ * {@link ReadPosition} that its previous owner mirrored.
+ */
 final class PositionLoader {
     private static final Logger LOG = LoggerFactory.getLogger(PositionLoader.class);
 
@@ -26,7 +32,7 @@ final class PositionLoader {
     }
 
     void addSlice(PartitionSlice slice) {
-        if (slice.getSlice().getNextOffset() == 0) {
+        if (slice.hasLeaderEpoch() || slice.getSlice().getNextOffset() == 0) {
             startSlices(List.of(slice), Map.of());
         } else {
             waitingSlices.add(slice);
@@ -63,7 +69,9 @@ final class PositionLoader {
 
     private void handleFailure(List<PartitionSlice> slices, Throwable error) {
         String message = "Cannot read the leader epochs in consumer group " + mirror.getGroupId() + ": " + error;
-        if (KafkaAdmin.isTransient(error)) {
+        if (!(error instanceof GroupAuthorizationException
+                || error instanceof GroupIdNotFoundException
+                || error instanceof InvalidGroupIdException)) {
             slices.forEach(slice -> slice.setGroupError(message));
             waitingSlices.addAll(slices);
         } else {

@@ -3,9 +3,8 @@ package io.epochsink.sources.kafka;
 import io.epochsink.sources.spi.SourceException;
 import java.util.HashMap;
 import java.util.Map;
-import org.apache.kafka.common.ClusterResource;
-import org.apache.kafka.common.ClusterResourceListener;
-import org.apache.kafka.common.serialization.ByteBufferDeserializer;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.Uuid;
 
 /**
  * Proves that fetched records are not from a topic that was recreated under the same name.
@@ -22,6 +21,14 @@ final class TopicIdCheck {
         this.admin = admin;
     }
 
+    static String getTopicId(TopicDescription topic) {
+        if (Uuid.ZERO_UUID.equals(topic.topicId())) {
+            throw new SourceException("Kafka topic " + topic.name() + " has no topic id, without which a recreated"
+                    + " topic cannot be detected; the brokers must be Kafka 3.1 or later");
+        }
+        return topic.topicId().toString();
+    }
+
     static void checkTopicId(String topic, String expectedId, String actualId) {
         if (!actualId.equals(expectedId)) {
             throw new SourceException("Kafka topic " + topic + " was deleted and recreated: the job's offsets belong to"
@@ -29,9 +36,8 @@ final class TopicIdCheck {
         }
     }
 
-    /** Returns the deserializer through which the consumer reports its metadata updates. */
-    ByteBufferDeserializer createDeserializer() {
-        return new UpdateListener();
+    void onMetadataUpdate() {
+        topicIdsSinceUpdate.clear();
     }
 
     /** Call it after a poll and before using its result. It blocks if the topic id must be looked up. */
@@ -39,16 +45,9 @@ final class TopicIdCheck {
         String topic = slice.getPartition().topic();
         String expectedId = slice.getSlice().getIdentity();
         if (!expectedId.equals(topicIdsSinceUpdate.get(topic))) {
-            String actualId = admin.describeTopic(topic).topicId().toString();
+            String actualId = getTopicId(admin.describeTopic(topic));
             topicIdsSinceUpdate.put(topic, actualId);
             checkTopicId(topic, expectedId, actualId);
-        }
-    }
-
-    private final class UpdateListener extends ByteBufferDeserializer implements ClusterResourceListener {
-        @Override
-        public void onUpdate(ClusterResource cluster) {
-            topicIdsSinceUpdate.clear();
         }
     }
 }

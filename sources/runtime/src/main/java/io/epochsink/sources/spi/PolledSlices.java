@@ -1,5 +1,6 @@
 package io.epochsink.sources.spi;
 
+import java.util.Optional;
 import io.epochsink.sources.spi.PollLoop.PollResult;
 import io.epochsink.writer.SliceWriter;
 import io.epochsink.writer.Writer;
@@ -27,6 +28,9 @@ public final class PolledSlices implements AutoCloseable {
     public interface SliceReader {
         /** Appends a bounded batch of records. An exception stops the job. */
         ReadResult readBatch();
+
+/** Returns why the latest batch was unavailable. Any thread may call it. */
+default Optional<String> findError() { return Optional.empty(); }
     }
 
     private final PollLoop loop;
@@ -52,10 +56,11 @@ public final class PolledSlices implements AutoCloseable {
         tasksByWriter.put(writer, tasks);
     }
 
-    /** Reads one batch of each slice of {@code writer} on the calling thread. */
-    public void pollNow(Writer writer) {
-        tasksByWriter.getOrDefault(writer, List.of()).forEach(SliceTask::poll);
-    }
+    /** Reads one batch of each slice of {@code writer} on the calling thread, also under backpressure. */
+public void pollNow(Writer writer) { tasksByWriter.getOrDefault(writer, List.of()).forEach(task -> task.readBatch(true)); }
+
+public Optional<String> findError(Writer writer) {
+return tasksByWriter.getOrDefault(writer, List.of()).stream().flatMap(task -> task.reader.findError().stream()).findFirst(); }
 
     /** No reader appends after this returns. */
     @Override
@@ -83,11 +88,13 @@ public final class PolledSlices implements AutoCloseable {
         }
 
         @Override
-        public synchronized PollResult poll() {
+        public PollResult poll() { return readBatch(false); }
+
+synchronized PollResult readBatch(boolean isForced) {
             if (isStopped || slice.isRevoked()) {
                 return PollResult.FINISHED;
             }
-            if (writable != null && !writable.isDone()) {
+            if (!isForced && writable != null && !writable.isDone()) {
                 return PollResult.IDLE;
             }
             try {

@@ -4,6 +4,7 @@ import io.epochsink.writer.Assignment;
 import io.epochsink.writer.SavedEpoch;
 import io.epochsink.writer.SliceWriter;
 import io.epochsink.writer.Writer;
+import java.util.Optional;
 
 /**
  * Feeds the writers of one job in one process. Its methods are called on the writer client's callback thread, so they
@@ -17,6 +18,11 @@ public interface Source extends AutoCloseable {
     default void beforeEpochClose(Writer writer) {}
 
     default void onSaved(SavedEpoch epoch) {}
+
+    /** Returns why some input of {@code writer} is not being read while the source retries. Any thread may call it. */
+    default Optional<String> findError(Writer writer) {
+        return Optional.empty();
+    }
 
     /** Returns where a bad record is, in the terms of the source. */
     default String describeRecord(SliceWriter slice, long offset) {

@@ -37,7 +37,7 @@ final class KafkaFixture implements AutoCloseable {
 
     KafkaFixture(KafkaBroker broker, Map<String, String> clientProperties) {
         this.broker = broker;
-        this.clusters = new KafkaClusters(clientProperties, 1);
+        this.clusters = new KafkaClusters(clientProperties, 1, 32 << 20);
     }
 
     static List<String> createValues(int startId, int endId) {

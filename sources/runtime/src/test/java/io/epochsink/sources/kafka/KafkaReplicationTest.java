@@ -79,7 +79,7 @@ class KafkaReplicationTest {
             reader.waitForOffset(200);
             assertThat(reader.slice.getTexts()).isEqualTo(createValues(0, 200));
         }
-        kafka.saveOffset(moved.source, "moved", 200);
+        // No offset was mirrored, so only the saved fingerprint has the leader epoch.
         moved.source.close();
 
         // The former leader lacks the offsets from 100 on, and gives them to other records.
@@ -91,13 +91,20 @@ class KafkaReplicationTest {
         live.writer.assignSlices(live.source, List.of(live.slice));
         live.assertTruncationIsReported(2);
 
-        Reader successor = new Reader(
-                kafka.openSource("moved", false, false), moved.writer, moved.writer.createSliceWriter(0, 200));
-        successor.writer.assignSlices(successor.source, List.of(successor.slice));
-        successor.assertTruncationIsReported(1);
+        try (KafkaFixture otherProcess =
+                new KafkaFixture(leader, Map.of("bootstrap.servers", leader.getBootstrapServers()))) {
+            Reader successor = new Reader(
+                    otherProcess.openSource(
+                            "moved",
+                            new KafkaOptions(kafka.topic, Optional.empty(), Optional.empty(), false, false, false)),
+                    moved.writer,
+                    moved.slice.createSuccessor());
+            successor.writer.assignSlices(successor.source, List.of(successor.slice));
+            successor.assertTruncationIsReported(1);
+        }
 
         // The documented way to continue.
-        FakeSliceWriter resumed = moved.writer.createSliceWriter(0, 200);
+        FakeSliceWriter resumed = moved.slice.createSuccessor();
         new FakeWriter()
                 .assignSlices(
                         kafka.openSource(

@@ -3,14 +3,21 @@ package io.epochsink.sources.kafka;
 import static io.epochsink.sources.kafka.KafkaFixture.createValues;
 import static io.epochsink.writer.FakeWriter.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsink.kafkabroker.KafkaBroker;
+import io.epochsink.sources.options.KafkaOptions;
 import io.epochsink.sources.spi.Source;
 import io.epochsink.writer.FakeSliceWriter;
 import io.epochsink.writer.FakeWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import javax.security.auth.Subject;
+import javax.security.auth.callback.CallbackHandler;
+import org.apache.kafka.common.security.plain.PlainLoginModule;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -87,7 +94,60 @@ class KafkaSecurityTest {
         }
     }
 
+    @Test
+    void continuesAfterRefusedAuthenticationsAndNamesThemMeanwhile() throws Exception {
+        try (KafkaFixture kafka = createFixture("right-password");
+                KafkaFixture refused = createFixtureWithJaas(
+                        RotatingLoginModule.class.getName() + " required username=sink password=expired;")) {
+            kafka.createTopic(1);
+            kafka.produceValues(0, createValues(0, 10));
+            List<FakeSliceWriter> slices = writer.discoverSlices(kafka.openSource(), 1);
+            Source source = refused.openSource(
+                    "parcels", new KafkaOptions(kafka.topic, Optional.empty(), Optional.empty(), false, false, false));
+            writer.assignSlices(source, slices);
+            waitUntil(() -> source.findError(writer).orElse("").contains("Invalid username or password")
+                    || !writer.getFailures().isEmpty());
+            assertThat(writer.getFailures()).isEmpty();
+
+            RotatingLoginModule.setPassword("right-password");
+
+            waitUntil(() -> slices.get(0).getNextOffset() == 10
+                    && source.findError(writer).isEmpty());
+            assertThat(writer.getFailures()).isEmpty();
+        }
+    }
+
+    @Test
+    void refusesAnInvalidJaasConfigWithoutQuotingIt() {
+        assertThatThrownBy(() -> createFixture("first\"remainder"))
+                .hasMessageContaining("sasl.jaas.config is not of the form")
+                .hasMessageNotContaining("remainder")
+                .hasNoCause();
+    }
+
+    /** Lets a test replace the password of running clients. */
+    public static final class RotatingLoginModule extends PlainLoginModule {
+        private static final List<Subject> SUBJECTS = new CopyOnWriteArrayList<>();
+
+        static void setPassword(String password) {
+            for (Subject subject : SUBJECTS) {
+                subject.getPrivateCredentials().add(password);
+                subject.getPrivateCredentials().retainAll(List.of(password));
+            }
+        }
+
+        @Override
+        public void initialize(Subject subject, CallbackHandler handler, Map<String, ?> state, Map<String, ?> options) {
+            super.initialize(subject, handler, state, options);
+            SUBJECTS.add(subject);
+        }
+    }
+
     private static KafkaFixture createFixture(String password) {
+        return createFixtureWithJaas(LOGIN_MODULE + "username=\"sink\" password=\"" + password + "\";");
+    }
+
+    private static KafkaFixture createFixtureWithJaas(String jaasConfig) {
         return new KafkaFixture(
                 broker,
                 Map.of(
@@ -98,7 +158,7 @@ class KafkaSecurityTest {
                         "sasl.mechanism",
                         "PLAIN",
                         "sasl.jaas.config",
-                        LOGIN_MODULE + "username=\"sink\" password=\"" + password + "\";",
+                        jaasConfig,
                         "ssl.truststore.location",
                         keyStore,
                         "ssl.truststore.password",

@@ -3,10 +3,13 @@ package io.epochsink.sources.kafka;
 import static io.epochsink.sources.kafka.KafkaFixture.createValues;
 import static io.epochsink.writer.FakeWriter.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.epochsink.kafkabroker.KafkaBroker;
 import io.epochsink.sources.options.KafkaOptions;
 import io.epochsink.sources.spi.Source;
+import io.epochsink.sources.spi.SourceException;
 import io.epochsink.writer.FakeSliceWriter;
 import io.epochsink.writer.FakeSliceWriter.Appended;
 import io.epochsink.writer.FakeWriter;
@@ -15,12 +18,20 @@ import java.io.RandomAccessFile;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.ConsumerInterceptor;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
@@ -37,11 +48,16 @@ class KafkaSourceTest {
 
     private final KafkaFixture kafka = new KafkaFixture(
             broker,
-            // The source must override these two.
+            // The source must override these three.
             Map.of(
-                    "bootstrap.servers", broker.getBootstrapServers(),
-                    "isolation.level", "read_uncommitted",
-                    "auto.offset.reset", "latest"));
+                    "bootstrap.servers",
+                    broker.getBootstrapServers(),
+                    "isolation.level",
+                    "read_uncommitted",
+                    "check.crcs",
+                    "false",
+                    "auto.offset.reset",
+                    "latest"));
     private final FakeWriter writer = new FakeWriter();
 
     @BeforeAll
@@ -367,17 +383,107 @@ class KafkaSourceTest {
     void continuesAfterTheBrokerIsKilledAndRestarted() throws Exception {
         kafka.createTopic(1);
         kafka.produceValues(0, createValues(0, 100));
-        FakeSliceWriter slice = readTopic(kafka.openSource(), 1).get(0);
+        Source source = kafka.openSource();
+        FakeSliceWriter slice = readTopic(source, 1).get(0);
         waitForValues(slice, createValues(0, 100));
         broker.kill();
         try {
-            waitUntil(() -> writer.getSourceError().contains(kafka.topic + "-0 is unavailable"));
+            waitUntil(() -> source.findError(writer).orElse("").contains(kafka.topic + "-0 is unavailable"));
         } finally {
             broker.restart();
         }
         kafka.produceValues(0, createValues(100, 200));
         waitForValues(slice, createValues(0, 200));
-        waitUntil(() -> writer.getSourceError().isEmpty());
+        waitUntil(() -> source.findError(writer).isEmpty());
+    }
+
+    @Test
+    void lateAssignmentOfAnEarlierRoundStopsNoReader() throws Exception {
+        kafka.createTopic(1);
+        Source source = kafka.openSource();
+        List<FakeSliceWriter> staleSlices = writer.discoverSlices(source, 1);
+        FakeSliceWriter slice = writer.createSliceWriter(0, 0);
+        new FakeWriter().assignSlices(source, List.of(slice), 5);
+
+        writer.assignSlices(source, staleSlices, 4);
+        staleSlices.get(0).revoke();
+
+        kafka.produceValues(0, createValues(0, 10));
+        waitForValues(slice, createValues(0, 10));
+    }
+
+    @Test
+    void pollHoldsOnlyAFewRecordsThatCompressWell() throws Exception {
+        kafka.createTopic(1);
+        List<String> values = Collections.nCopies(60, "x".repeat(900_000));
+        kafka.produceValues(0, values);
+        try (KafkaFixture measured = new KafkaFixture(
+                broker,
+                Map.of(
+                        "bootstrap.servers",
+                        broker.getBootstrapServers(),
+                        "interceptor.classes",
+                        PollCounter.class.getName()))) {
+            Source source = measured.openSource(
+                    "parcels", new KafkaOptions(kafka.topic, Optional.empty(), Optional.empty(), false, false, false));
+            FakeSliceWriter slice = readTopic(source, 1).get(0);
+
+            waitUntil(() -> slice.getNextOffset() == values.size());
+            assertThat(slice.getTexts().equals(values)).isTrue();
+            // The fixture's budget leaves 6 MiB for a poll, which ends with the record that exceeds them.
+            assertThat(PollCounter.MAX_RECORD_COUNT.get()).isEqualTo(7);
+        }
+    }
+
+    /** Measures the polls of the source's consumer. */
+    public static final class PollCounter implements ConsumerInterceptor<Object, Object> {
+        static final AtomicInteger MAX_RECORD_COUNT = new AtomicInteger();
+
+        @Override
+        public ConsumerRecords<Object, Object> onConsume(ConsumerRecords<Object, Object> records) {
+            MAX_RECORD_COUNT.accumulateAndGet(records.count(), Math::max);
+            return records;
+        }
+
+        @Override
+        public void onCommit(Map<TopicPartition, OffsetAndMetadata> offsets) {}
+
+        @Override
+        public void configure(Map<String, ?> config) {}
+
+        @Override
+        public void close() {}
+    }
+
+    @Test
+    void repeatsAFailedCopyOfTheSavedOffsets() throws Exception {
+        KafkaAdmin admin = new KafkaAdmin(Map.of("bootstrap.servers", broker.getBootstrapServers()));
+        try {
+            OffsetMirror mirror = new OffsetMirror("repeated", "uuid", admin);
+            TopicPartition partition = new TopicPartition(kafka.topic, 0);
+            mirror.recordSavedOffset(partition, new OffsetAndMetadata(7));
+            assertThatThrownBy(mirror.sendOffsets()::get).isInstanceOf(ExecutionException.class);
+
+            kafka.createTopic(1);
+
+            await().atMost(Duration.ofMinutes(2)).ignoreExceptions().until(() -> {
+                mirror.sendOffsetsIfIdle();
+                return mirror.requestOffsets(List.of(partition))
+                                .get()
+                                .get(partition)
+                                .offset()
+                        == 7;
+            });
+        } finally {
+            admin.close(Duration.ZERO);
+        }
+    }
+
+    @Test
+    void refusesBrokersWithoutTopicIds() {
+        assertThatThrownBy(() -> TopicIdCheck.getTopicId(new TopicDescription("parcels", false, List.of())))
+                .isInstanceOf(SourceException.class)
+                .hasMessageContaining("must be Kafka 3.1 or later");
     }
 
     private List<FakeSliceWriter> readTopic(Source source, int partitionCount) {

@@ -1,0 +1,93 @@
+package io.epochsink.sources.jsonl;
+
+import io.epochsink.writer.SliceWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.nio.channels.FileChannel;
+import io.epochsink.sources.spi.SourceException;
+/** How far a file was read, with checksums that prove that it still has the same content before that offset. */
+final class FilePosition {
+    /** Part of the format of saved fingerprints. */
+    private static final int SAVED_BLOCK_BYTES = 256 << 10;
+
+    private static final int RECENT_BLOCK_BYTES = 4 << 10;
+
+    private final Path path;
+    private final String identity;
+    /** Compared when a reader starts, and when the name belongs to another inode. */
+    private final SuffixChecksum savedChecksum;
+    /** Compared for each batch. */
+    private final SuffixChecksum recentChecksum;
+
+    private long offset;
+
+    private FilePosition(Path path, String identity, FileChannel file, long offset) throws IOException {
+        this.path = path;
+        this.identity = identity;
+        this.offset = offset;
+        recentChecksum = SuffixChecksum.readChecksum(file, offset, RECENT_BLOCK_BYTES);
+        savedChecksum = SuffixChecksum.readChecksum(file, offset, SAVED_BLOCK_BYTES);
+    }
+
+    /** Returns the position of {@code slice}, or throws {@link SourceException} if {@code file} has other content. */
+    static FilePosition loadPosition(Path path, FileChannel file, SliceWriter slice) throws IOException {
+        FilePosition position = new FilePosition(path, slice.getIdentity(), file, slice.getNextOffset());
+        position.checkUnchanged(file);
+        long fingerprint = slice.getFingerprint();
+        if (fingerprint == 0 ? !position.isAtRecordBoundary(file) : fingerprint != position.getFingerprint()) {
+            throw position.createReplacementError();
+        }
+        return position;
+    }
+
+    long getOffset() {
+        return offset;
+    }
+
+    long getFingerprint() {
+        return savedChecksum.getFingerprint();
+    }
+
+    void addBytes(byte[] bytes, int start, int end) {
+        savedChecksum.addBytes(bytes, start, end);
+        recentChecksum.addBytes(bytes, start, end);
+        offset += end - start;
+    }
+
+    /** Returns the position at {@code nextOffset}, without reading everything before it. */
+    FilePosition skipTo(FileChannel file, long nextOffset) throws IOException {
+        FilePosition next = new FilePosition(path, identity, file, nextOffset);
+        checkUnchanged(file);
+        return next;
+    }
+
+    /** Call it after a read and before its bytes are used, so that a rewrite between the two is seen. */
+    void checkUnchanged(FileChannel file) throws IOException {
+        long size = file.size();
+        if (size < offset) {
+            throw new SourceException(
+                    "File " + path + " was truncated: it has " + size + " bytes, but " + offset + " were read");
+        }
+        if (!FileIdentity.hasIdentity(file, identity)) {
+            throw new SourceException("File " + path + " was replaced: its first bytes have changed");
+        }
+        if (SuffixChecksum.readChecksum(file, offset, RECENT_BLOCK_BYTES).getFingerprint() != recentChecksum.getFingerprint()) {
+            throw createReplacementError();
+        }
+    }
+
+    private SourceException createReplacementError() {
+        return new SourceException("File " + path + " was replaced: the bytes before offset " + offset + " changed");
+    }
+
+    /** Version 0.1.0 saved no fingerprints. Its offsets follow a terminator, or an object that had none yet. */
+    private boolean isAtRecordBoundary(FileChannel file) throws IOException {
+        int length = (int) Math.min(offset, RECENT_BLOCK_BYTES);
+        byte[] suffix = FileBytes.readRange(file, offset - length, length);
+        int end = suffix.length;
+        while (end > 0 && Lines.isBlank(suffix, end - 1, end)) {
+            end--;
+        }
+        return end == 0 || suffix[end - 1] == '}' || Lines.isTerminator(suffix[end - 1]);
+    }
+}

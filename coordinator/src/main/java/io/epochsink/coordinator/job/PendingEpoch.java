@@ -1,5 +1,6 @@
 package io.epochsink.coordinator.job;
 
+import java.util.stream.LongStream;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochsink.coordinator.state.Jobs;
@@ -23,7 +24,10 @@ import org.jspecify.annotations.Nullable;
 
 /** An epoch from its close until it is saved. */
 final class PendingEpoch {
-    final long number;
+    /** Exceeds every time zone offset, because an event time column may hold local times. */
+private static final Duration MAX_SOURCE_TIME_LEAD = Duration.ofHours(15);
+
+final long number;
     final long closedNanos;
     final ReportMemory.Reservation reservation;
     private final EventLoop loop;
@@ -129,14 +133,7 @@ final class PendingEpoch {
         if (Arrays.stream(endFingerprints).anyMatch(fingerprint -> fingerprint != 0)) {
             Arrays.stream(endFingerprints).forEach(checkpoint::addEndFingerprints);
         }
-        // The watermark never moves back, and it stays where it is while every slice is idle.
-        long sourceTimeMicros = Math.max(
-                previous.hasSourceTimeMicros() ? previous.getSourceTimeMicros() : Long.MIN_VALUE,
-                reportsByMember.values().stream()
-                        .filter(Report::hasSourceTimeMicros)
-                        .mapToLong(Report::getSourceTimeMicros)
-                        .min()
-                        .orElse(Long.MIN_VALUE));
+        long sourceTimeMicros = computeSourceTime(previous);
         if (sourceTimeMicros != Long.MIN_VALUE) {
             checkpoint.setSourceTimeMicros(sourceTimeMicros);
         }
@@ -144,7 +141,17 @@ final class PendingEpoch {
                 job, previous, checkpoint.build(), closedUnixMillis, List.copyOf(reportsByMember.values()));
     }
 
-    /** Returns the epoch's PREPARED record; null until its manifest and ledger entry are stored. */
+    /**
+ * Returns the minimum long if there is no watermark. It stays where it is while every slice is idle, and moves back only
+ * from a time in the future, which version 0.1.0 could report and store.
+ */
+private long computeSourceTime(Checkpoint previous) {
+long limitMicros = TimeUnit.MILLISECONDS.toMicros(closedUnixMillis + MAX_SOURCE_TIME_LEAD.toMillis());
+long reportedMicros = reportsByMember.values().stream().filter(Report::hasSourceTimeMicros).mapToLong(Report::getSourceTimeMicros).min().orElse(Long.MIN_VALUE);
+return LongStream.of(previous.hasSourceTimeMicros() ? previous.getSourceTimeMicros() : Long.MIN_VALUE, reportedMicros).filter(micros -> micros <= limitMicros).max().orElse(Long.MIN_VALUE);
+}
+
+/** Returns the epoch's PREPARED record; null until its manifest and ledger entry are stored. */
     @Nullable
     PreparedEpoch getWritten() {
         return written;

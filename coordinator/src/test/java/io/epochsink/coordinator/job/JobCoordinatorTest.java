@@ -1,5 +1,7 @@
 package io.epochsink.coordinator.job;
 
+import java.time.temporal.ChronoUnit;
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
@@ -60,6 +62,15 @@ class JobCoordinatorTest {
     }
 
     @Test
+void sourceTimeInTheFutureIsNotSaved() {
+    long micros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse("2146-01-01T00:00:00Z"));
+    job.first.sendReport(job.first.createReport().setSourceTimeMicros(micros));
+    job.second.sendReport(job.second.createReport().setSourceTimeMicros(micros));
+
+    assertThat(job.getJob().getPrepared(0).getCheckpoint().hasSourceTimeMicros()).isFalse();
+}
+
+@Test
     void sourceTimeIsUnknownWhileOneSliceHasNoEventTime() {
         job.first.sendReport(job.first.createReport().setSourceTimeMicros(500));
         job.second.sendReport(job.second.createReport().setSourceTimeMicros(Long.MIN_VALUE));

@@ -4,8 +4,22 @@
 
 A slice moves between machines, and its saved offset must not be applied to another file. An inode number differs
 between copies and is reused after a delete; a hash of everything read so far costs a full read at each move. The
-identity is a hash of up to the first 4 KiB, stored with the slice. A running reader also compares the 256 bytes before
-its position. An edit that keeps both, and the length, is not detected.
+identity is a hash of up to the first 4 KiB, stored with the slice. That alone let a file with the same first line replace another while its
+writer was down. So each offset is saved with a CRC-32C of the 256 to 512 KiB before it. The window starts at a block boundary, so
+two running CRCs give the value after any line, and a new owner recomputes it with one read. An edit between the first 4 KiB and
+that window which keeps the length is not detected; it loses and repeats no line.
+
+## Copies
+
+Between the copy and the truncation of a rotation, the copy looks like a new file, and its lines were saved twice.
+
+| Option | Assessment |
+|---|---|
+| Refuse a file with a known identity | Refuses different files that start with the same header |
+| Wait a few seconds before adding a file | A copy can take any time, and every file pays the delay |
+| **Leave a file out while it and a known file are prefixes of one another** | Chosen. It needs no timing. Two files that are identical on purpose need an operator, whom status tells. |
+
+Files are kept sorted by content, so a new one costs a logarithmic number of comparisons even if all start alike.
 
 A file is opened by name for each batch, so that a replacement is seen and 20,000 idle files hold no descriptors.
 

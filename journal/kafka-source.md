@@ -27,13 +27,31 @@ and had grown again was then read from the old offset, and the new records befor
 
 | Option | Assessment |
 |---|---|
-| The leader epoch in each report and checkpoint | Exact, but it changes the writer log, the session protocol, the replicated state and the ledger for one source. Not built. |
+| **The leader epoch in each report and checkpoint** | Chosen, as a fingerprint that JSON Lines uses too. Exact. It changed the writer log, the session protocol, the replicated state and the ledger. |
 | The leader epoch in the high bits of the offset | Offsets in dead letters and in the ledger would no longer be Kafka's |
 | Commit a new leader epoch to the group before its first record is appended | Exact, but a late commit of a former owner would stop a healthy job for good |
-| **Mirror each saved offset with its leader epoch** | Chosen. Every stored pair is true, so there is no false alarm. It lags by up to 2 s. |
+| Mirror each saved offset with its leader epoch | Built first. Every stored pair is true, so there is no false alarm. It lags by up to 2 s, and a truncation in that window was missed. It remains for offsets without a fingerprint. |
 
-A new owner seeks to the mirrored pair, and discards the records up to its own offset. That costs one `OffsetFetch` request
-per assignment.
+The fingerprint is logged with every record, at 4 bytes each, because an epoch can end at any record and a restarted writer
+replays records that no running source has seen. Asking the source at the cut would have left that replay unchecked.
+
+## A poll that decompresses gigabytes
+
+3,000 records of 900 KB compress to 316 KB, so one fetch held them all and one poll decompressed them all.
+
+| Option | Assessment |
+|---|---|
+| A small `max.poll.records` | The bound is still that count times an unknown size, and small records pay for many polls |
+| Append from the deserializer | It receives no partition or offset |
+| **Throw from the deserializer at a byte limit** | Chosen. `CompletedFetch` returns the records so far and retries that record in the next poll, without a fetch. It logs an error each time, so its logger is off. |
+
+Two cases remain: the client allocates one record whole, whatever its size, and calls no deserializer for a record that has
+only headers. Bounding those needs a fetch client of our own.
+
+## Which errors stop a job
+
+Only `RetriableException` used to be retried. Now the list is of permanent errors: corruption that recurs three times, lost or
+truncated offsets, and a deleted topic. A retry pauses only the affected topics, so that it delays no other job of the consumer.
 
 ## Offsets that retention has deleted
 

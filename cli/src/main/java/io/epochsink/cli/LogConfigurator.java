@@ -46,6 +46,9 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
         // These print stack traces for a failed start, which the command then reports in one line.
         loggers.getLogger("org.apache.ratis.util.LifeCycle").setLevel(Level.OFF);
         loggers.getLogger("org.apache.ratis.grpc.server.GrpcServicesImpl").setLevel(Level.OFF);
+        // The Kafka source ends a poll at its memory limit with an exception, which the consumer logs.
+        loggers.getLogger("org.apache.kafka.clients.consumer.internals.CompletedFetch")
+                .setLevel(Level.OFF);
         // With a JDBC catalog, each hedged request that loses its race would log a stack trace.
         loggers.getLogger("org.apache.iceberg.util.Tasks").setLevel(Level.ERROR);
         String levels = "info," + Objects.requireNonNullElse(System.getenv("EPOCHSINK_LOG_LEVEL"), "");

@@ -1,6 +1,5 @@
 package io.epochsink.coordinator.job;
 
-import java.util.stream.LongStream;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochsink.coordinator.state.Jobs;
@@ -20,14 +19,15 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** An epoch from its close until it is saved. */
 final class PendingEpoch {
     /** Exceeds every time zone offset, because an event time column may hold local times. */
-private static final Duration MAX_SOURCE_TIME_LEAD = Duration.ofHours(15);
+    private static final Duration MAX_SOURCE_TIME_LEAD = Duration.ofHours(15);
 
-final long number;
+    final long number;
     final long closedNanos;
     final ReportMemory.Reservation reservation;
     private final EventLoop loop;
@@ -142,16 +142,25 @@ final long number;
     }
 
     /**
- * Returns the minimum long if there is no watermark. It stays where it is while every slice is idle, and moves back only
- * from a time in the future, which version 0.1.0 could report and store.
- */
-private long computeSourceTime(Checkpoint previous) {
-long limitMicros = TimeUnit.MILLISECONDS.toMicros(closedUnixMillis + MAX_SOURCE_TIME_LEAD.toMillis());
-long reportedMicros = reportsByMember.values().stream().filter(Report::hasSourceTimeMicros).mapToLong(Report::getSourceTimeMicros).min().orElse(Long.MIN_VALUE);
-return LongStream.of(previous.hasSourceTimeMicros() ? previous.getSourceTimeMicros() : Long.MIN_VALUE, reportedMicros).filter(micros -> micros <= limitMicros).max().orElse(Long.MIN_VALUE);
-}
+     * Returns the minimum long if there is no watermark. It stays where it is while every slice is idle, and moves back only
+     * from a time in the future, which version 0.1.0 could report and store.
+     */
+    private long computeSourceTime(Checkpoint previous) {
+        long limitMicros = TimeUnit.MILLISECONDS.toMicros(closedUnixMillis + MAX_SOURCE_TIME_LEAD.toMillis());
+        long reportedMicros = reportsByMember.values().stream()
+                .filter(Report::hasSourceTimeMicros)
+                .mapToLong(Report::getSourceTimeMicros)
+                .min()
+                .orElse(Long.MIN_VALUE);
+        return LongStream.of(
+                        previous.hasSourceTimeMicros() ? previous.getSourceTimeMicros() : Long.MIN_VALUE,
+                        reportedMicros)
+                .filter(micros -> micros <= limitMicros)
+                .max()
+                .orElse(Long.MIN_VALUE);
+    }
 
-/** Returns the epoch's PREPARED record; null until its manifest and ledger entry are stored. */
+    /** Returns the epoch's PREPARED record; null until its manifest and ledger entry are stored. */
     @Nullable
     PreparedEpoch getWritten() {
         return written;

@@ -1,7 +1,5 @@
 package io.epochsink.coordinator.job;
 
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
@@ -16,6 +14,8 @@ import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.protocol.v1.WriterMessage;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -62,15 +62,16 @@ class JobCoordinatorTest {
     }
 
     @Test
-void sourceTimeInTheFutureIsNotSaved() {
-    long micros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse("2146-01-01T00:00:00Z"));
-    job.first.sendReport(job.first.createReport().setSourceTimeMicros(micros));
-    job.second.sendReport(job.second.createReport().setSourceTimeMicros(micros));
+    void sourceTimeInTheFutureIsNotSaved() {
+        long micros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse("2146-01-01T00:00:00Z"));
+        job.first.sendReport(job.first.createReport().setSourceTimeMicros(micros));
+        job.second.sendReport(job.second.createReport().setSourceTimeMicros(micros));
 
-    assertThat(job.getJob().getPrepared(0).getCheckpoint().hasSourceTimeMicros()).isFalse();
-}
+        assertThat(job.getJob().getPrepared(0).getCheckpoint().hasSourceTimeMicros())
+                .isFalse();
+    }
 
-@Test
+    @Test
     void sourceTimeIsUnknownWhileOneSliceHasNoEventTime() {
         job.first.sendReport(job.first.createReport().setSourceTimeMicros(500));
         job.second.sendReport(job.second.createReport().setSourceTimeMicros(Long.MIN_VALUE));

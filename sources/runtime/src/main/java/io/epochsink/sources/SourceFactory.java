@@ -13,6 +13,7 @@ import io.epochsink.sources.spi.PollLoop;
 import io.epochsink.sources.spi.Source;
 import io.epochsink.sources.spi.SourceException;
 import io.epochsink.writer.Assignment;
+import io.epochsink.writer.staging.MemoryBudget;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Map;
@@ -28,7 +29,7 @@ final class SourceFactory implements AutoCloseable {
         this.generatorLoop = new PollLoop("generator", threadCount, GeneratorSource.POLL_INTERVAL);
         this.fileLoop = new PollLoop("jsonl", threadCount, JsonlSource.POLL_INTERVAL);
         this.kafkaClusters = new KafkaClusters(
-                kafkaProperties, threadCount, Runtime.getRuntime().maxMemory() / 8);
+                kafkaProperties, threadCount, MemoryBudget.ofProcess().getFetchBytes());
     }
 
     /** Returns the loop that publishes the errors of the sources. */

@@ -1,18 +1,19 @@
 package io.epochsink.sources.jsonl;
 
-import java.util.List;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.nio.channels.FileChannel;
 import java.io.UncheckedIOException;
-import java.util.TreeMap;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Optional;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
 /**
  * Orders files by their content, to find copies. Two files are copies of each other while one is a prefix of the other:
  * a copy may be incomplete, and the original may have grown since. Appends do not change the order of other files.

@@ -1,7 +1,5 @@
 package io.epochsink.sources.jsonl;
 
-import java.util.Objects;
-import java.util.Optional;
 import io.epochsink.sources.spi.GracePeriod;
 import io.epochsink.sources.spi.PolledSlices;
 import io.epochsink.sources.spi.PolledSlices.ReadResult;
@@ -15,7 +13,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,53 +28,57 @@ final class FileFollower implements PolledSlices.SliceReader {
             long size, FileTime modifiedTime, @Nullable Object key) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(FileFollower.class);
-    
 
     private final Path path;
     private final SliceWriter slice;
-    
+
     private final GracePeriod unreadablePeriod;
     private final GracePeriod unfinishedLinePeriod;
 
     /** Null if the position must be loaded from the slice writer. */
-private @Nullable LineAppender appender;
+    private @Nullable LineAppender appender;
     /** The version that was read to its end. */
     private @Nullable FileVersion finishedVersion;
 
     private @Nullable Object fileKey;
-private long warnedOffset = -1;
-private volatile Optional<String> lastError = Optional.empty();
+    private long warnedOffset = -1;
+    private volatile Optional<String> lastError = Optional.empty();
 
     FileFollower(Path path, SliceWriter slice, Duration gracePeriod) {
         this.path = path;
         this.slice = slice;
-        
+
         this.unreadablePeriod = new GracePeriod(gracePeriod);
         this.unfinishedLinePeriod = new GracePeriod(gracePeriod);
     }
 
     @Override
     public ReadResult readBatch() {
-try {
-ReadResult result = readIfChanged();
-unreadablePeriod.reset();
-lastError = Optional.empty();
-return result;
-} catch (IOException e) {
-appender = null;
-if (!(e instanceof NoSuchFileException) || !Files.isDirectory(path.resolveSibling("."))) {
-// An I/O error or an unmounted directory can pass without an operator.
-unreadablePeriod.reset();
-} else if (unreadablePeriod.recordFault()) {
-// A network file system can show a new file late, and an editor that saves by renaming hides it briefly.
-throw new SourceException("File " + path + " was deleted or renamed, or is not mounted on every writer's machine");
-}
-lastError = Optional.of("Cannot read file " + path + ": " + e);
-return ReadResult.UNAVAILABLE;
-} }
+        try {
+            ReadResult result = readIfChanged();
+            unreadablePeriod.reset();
+            lastError = Optional.empty();
+            return result;
+        } catch (IOException e) {
+            appender = null;
+            if (!(e instanceof NoSuchFileException) || !Files.isDirectory(path.resolveSibling("."))) {
+                // An I/O error or an unmounted directory can pass without an operator.
+                unreadablePeriod.reset();
+            } else if (unreadablePeriod.recordFault()) {
+                // A network file system can show a new file late, and an editor that saves by renaming hides it
+                // briefly.
+                throw new SourceException(
+                        "File " + path + " was deleted or renamed, or is not mounted on every writer's machine");
+            }
+            lastError = Optional.of("Cannot read file " + path + ": " + e);
+            return ReadResult.UNAVAILABLE;
+        }
+    }
 
-@Override
-public Optional<String> findError() { return lastError; }
+    @Override
+    public Optional<String> findError() {
+        return lastError;
+    }
 
     private ReadResult readIfChanged() throws IOException {
         BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
@@ -87,16 +90,17 @@ public Optional<String> findError() { return lastError; }
         unfinishedLinePeriod.reset();
         try (FileChannel file = FileChannel.open(path)) {
             if (appender == null || !Objects.equals(version.key, fileKey)) {
-appender = new LineAppender(slice, FilePosition.loadPosition(path, file, slice));
-fileKey = version.key; }
-ReadResult result = appender.appendBatch(file);
-if (result == ReadResult.REFUSED) { appender = null; }
+                appender = new LineAppender(slice, FilePosition.loadPosition(path, file, slice));
+                fileKey = version.key;
+            }
+            ReadResult result = appender.appendBatch(file);
+            if (result == ReadResult.REFUSED) {
+                appender = null;
+            }
             finishedVersion = result == ReadResult.CAUGHT_UP ? version : null;
             return result;
         }
     }
-
-    
 
     private void warnOfUnfinishedLine(long size) {
         long offset = slice.getNextOffset();

@@ -1,10 +1,11 @@
 package io.epochsink.sources.jsonl;
 
+import io.epochsink.sources.spi.SourceException;
 import io.epochsink.writer.SliceWriter;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.nio.channels.FileChannel;
-import io.epochsink.sources.spi.SourceException;
+import java.nio.file.Path;
+
 /** How far a file was read, with checksums that prove that it still has the same content before that offset. */
 final class FilePosition {
     /** Part of the format of saved fingerprints. */
@@ -71,7 +72,8 @@ final class FilePosition {
         if (!FileIdentity.hasIdentity(file, identity)) {
             throw new SourceException("File " + path + " was replaced: its first bytes have changed");
         }
-        if (SuffixChecksum.readChecksum(file, offset, RECENT_BLOCK_BYTES).getFingerprint() != recentChecksum.getFingerprint()) {
+        if (SuffixChecksum.readChecksum(file, offset, RECENT_BLOCK_BYTES).getFingerprint()
+                != recentChecksum.getFingerprint()) {
             throw createReplacementError();
         }
     }

@@ -1,8 +1,5 @@
 package io.epochsink.sources.jsonl;
 
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Optional;
 import io.epochsink.sources.options.JsonlOptions;
 import io.epochsink.sources.spi.PollLoop;
 import io.epochsink.sources.spi.PollLoop.PollResult;
@@ -16,6 +13,9 @@ import io.epochsink.writer.Writer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The JSON Lines source of one job. */
 public final class JsonlSource implements Source {
@@ -32,7 +32,7 @@ public final class JsonlSource implements Source {
     private final DirectoryScanner scanner;
     private final SliceDiscovery discovery = new SliceDiscovery();
     private final Set<Writer> unverifiedWriters = ConcurrentHashMap.newKeySet();
-private volatile long nextScanNanos = System.nanoTime();
+    private volatile long nextScanNanos = System.nanoTime();
     private volatile boolean isClosed;
 
     public JsonlSource(JsonlOptions options, PollLoop loop, Duration gracePeriod) {
@@ -48,22 +48,27 @@ private volatile long nextScanNanos = System.nanoTime();
         slices.startReaders(
                 writer, assignment.slices(), slice -> new FileFollower(resolveFile(slice), slice, gracePeriod));
         unverifiedWriters.add(writer);
-discovery.onAssigned(writer, assignment);
+        discovery.onAssigned(writer, assignment);
         nextScanNanos = System.nanoTime();
     }
 
     /**
- * Checks every file before its round's first epoch. A rotated copy becomes a slice only in a new round, so the check of
- * the original stops the job before any line of the copy is saved.
- */
-@Override
-public void beforeEpochClose(Writer writer) { if (unverifiedWriters.remove(writer)) { slices.pollNow(writer); } }
+     * Checks every file before its round's first epoch. A rotated copy becomes a slice only in a new round, so the check of
+     * the original stops the job before any line of the copy is saved.
+     */
+    @Override
+    public void beforeEpochClose(Writer writer) {
+        if (unverifiedWriters.remove(writer)) {
+            slices.pollNow(writer);
+        }
+    }
 
-@Override
-public Optional<String> findError(Writer writer) {
-return slices.findError(writer).or(() -> scanner.findError().filter(unused -> discovery.isDiscovering(writer))); }
+    @Override
+    public Optional<String> findError(Writer writer) {
+        return slices.findError(writer).or(() -> scanner.findError().filter(unused -> discovery.isDiscovering(writer)));
+    }
 
-@Override
+    @Override
     public String describeRecord(SliceWriter slice, long offset) {
         Path file = resolveFile(slice);
         try {

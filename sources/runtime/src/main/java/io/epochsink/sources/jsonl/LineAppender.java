@@ -15,11 +15,14 @@ final class LineAppender {
 
     private final SliceWriter slice;
     /** The start of the first line that was not appended. */
-private FilePosition position;
+    private FilePosition position;
     /** If higher than the position's offset, the file has no terminator between the two. */
     private long scannedOffset;
 
-    LineAppender(SliceWriter slice, FilePosition position) { this.slice = slice; this.position = position; }
+    LineAppender(SliceWriter slice, FilePosition position) {
+        this.slice = slice;
+        this.position = position;
+    }
 
     /** Appends the lines of up to one buffer. After a refusal or an exception, this appender must not be used again. */
     ReadResult appendBatch(FileChannel file) throws IOException {
@@ -27,9 +30,9 @@ private FilePosition position;
         if (scannedOffset > position.getOffset()) {
             return continueLongLine(file, buffer);
         }
-        
+
         int length = FileBytes.readInto(file, position.getOffset(), buffer, buffer.length);
-position.checkUnchanged(file);
+        position.checkUnchanged(file);
         int start = 0;
         for (int end = Lines.findTerminator(buffer, 0, length);
                 end >= 0;
@@ -59,7 +62,7 @@ position.checkUnchanged(file);
             return ReadResult.MORE_AVAILABLE;
         }
         long offset = position.getOffset();
-long lineLength = scannedOffset - offset;
+        long lineLength = scannedOffset - offset;
         long nextOffset = scannedOffset + 1;
         if (end < 0) {
             // A producer that recovers from a crash may rewrite its unfinished line, so it is scanned again.
@@ -67,10 +70,14 @@ long lineLength = scannedOffset - offset;
         }
         if (lineLength <= Payload.MAX_BYTES) {
             byte[] line = FileBytes.readRange(file, offset, (int) lineLength + 1);
-position.checkUnchanged(file);
-int lineEnd = Lines.findTerminator(line, 0, line.length);
-if (lineEnd < 0) { scannedOffset = offset; return appendUnterminatedLine(line, 0, line.length); }
-return appendLine(line, 0, lineEnd, lineEnd + 1) ? ReadResult.MORE_AVAILABLE : ReadResult.REFUSED; }
+            position.checkUnchanged(file);
+            int lineEnd = Lines.findTerminator(line, 0, line.length);
+            if (lineEnd < 0) {
+                scannedOffset = offset;
+                return appendUnterminatedLine(line, 0, line.length);
+            }
+            return appendLine(line, 0, lineEnd, lineEnd + 1) ? ReadResult.MORE_AVAILABLE : ReadResult.REFUSED;
+        }
         if (end < 0) {
             return ReadResult.CAUGHT_UP;
         }
@@ -78,21 +85,28 @@ return appendLine(line, 0, lineEnd, lineEnd + 1) ? ReadResult.MORE_AVAILABLE : R
         Payload payload =
                 Payload.ofRejected(reason, buffer, 0, FileBytes.readInto(file, offset, buffer, buffer.length));
         position = position.skipTo(file, nextOffset);
-boolean isAppended = slice.tryAppend(offset, nextOffset, position.getFingerprint(), payload) == AppendResult.APPENDED; return isAppended ? ReadResult.MORE_AVAILABLE : ReadResult.REFUSED;
+        boolean isAppended =
+                slice.tryAppend(offset, nextOffset, position.getFingerprint(), payload) == AppendResult.APPENDED;
+        return isAppended ? ReadResult.MORE_AVAILABLE : ReadResult.REFUSED;
     }
 
     /** The last line is a record only if it is a complete object. Its terminator later reads as a blank line. */
     private ReadResult appendUnterminatedLine(byte[] bytes, int start, int end) {
-        boolean isRefused = start < end
-                && Lines.isCompleteObject(bytes, start, end)
-                && !appendLine(bytes, start, end, end);
+        boolean isRefused =
+                start < end && Lines.isCompleteObject(bytes, start, end) && !appendLine(bytes, start, end, end);
         return isRefused ? ReadResult.REFUSED : ReadResult.CAUGHT_UP;
     }
 
     private boolean appendLine(byte[] bytes, int start, int end, int nextStart) {
-long offset = position.getOffset();
-position.addBytes(bytes, start, nextStart);
-AppendResult result = Lines.isBlank(bytes, start, end) ? slice.tryAdvance(position.getOffset(), position.getFingerprint())
- : slice.tryAppend(offset, position.getOffset(), position.getFingerprint(), Payload.ofJson(bytes, start, end - start));
-return result == AppendResult.APPENDED; }
+        long offset = position.getOffset();
+        position.addBytes(bytes, start, nextStart);
+        AppendResult result = Lines.isBlank(bytes, start, end)
+                ? slice.tryAdvance(position.getOffset(), position.getFingerprint())
+                : slice.tryAppend(
+                        offset,
+                        position.getOffset(),
+                        position.getFingerprint(),
+                        Payload.ofJson(bytes, start, end - start));
+        return result == AppendResult.APPENDED;
+    }
 }

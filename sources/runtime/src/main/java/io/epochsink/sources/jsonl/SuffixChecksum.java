@@ -1,8 +1,9 @@
 package io.epochsink.sources.jsonl;
 
-import java.util.zip.CRC32C;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.util.zip.CRC32C;
+
 /**
  * A CRC-32C of the bytes before an offset, from the start of the previous block. It depends only on the offset and the
  * content, so any reader can recompute it from at most two blocks.

@@ -1,5 +1,7 @@
 package io.epochsink.sources.kafka;
 
+import com.google.common.collect.Maps;
+import io.epochsink.runtime.Secrets;
 import io.epochsink.sources.spi.SourceException;
 import java.util.HashMap;
 import java.util.Locale;
@@ -37,6 +39,7 @@ final class ClientProperties {
 
     ClientProperties(Map<String, String> userProperties) {
         this.userProperties = Map.copyOf(userProperties);
+        Secrets.registerProperties(userProperties);
         String jaasConfig = userProperties.get(SaslConfigs.SASL_JAAS_CONFIG);
         String protocol = userProperties.getOrDefault(CommonClientConfigs.SECURITY_PROTOCOL_CONFIG, "");
         // A config provider's variable is resolved only when a client is created.
@@ -44,7 +47,10 @@ final class ClientProperties {
                 && !jaasConfig.contains("${")
                 && protocol.toUpperCase(Locale.ROOT).contains("SASL")) {
             try {
-                JaasContext.loadClientContext(Map.of(SaslConfigs.SASL_JAAS_CONFIG, new Password(jaasConfig)));
+                JaasContext.loadClientContext(Map.of(SaslConfigs.SASL_JAAS_CONFIG, new Password(jaasConfig)))
+                        .configurationEntries()
+                        .forEach(entry ->
+                                Secrets.registerProperties(Maps.transformValues(entry.getOptions(), String::valueOf)));
             } catch (IllegalArgumentException e) {
                 throw new IllegalArgumentException("--kafka-properties: " + KafkaErrors.describeCause(e));
             }

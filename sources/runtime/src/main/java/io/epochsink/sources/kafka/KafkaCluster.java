@@ -11,9 +11,12 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One process's clients of one Kafka cluster: an admin client, a thread for periodic requests, and a few consumers. */
 final class KafkaCluster implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(KafkaCluster.class);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
     private final String bootstrapServers;
@@ -34,6 +37,7 @@ final class KafkaCluster implements AutoCloseable {
         this.properties = properties;
         this.maxConsumerCount = maxConsumerCount;
         this.admin = new KafkaAdmin(properties.createAdminConfig(bootstrapServers));
+        scheduler.execute(KafkaCluster::loadSnappyLibrary);
     }
 
     KafkaAdmin getAdmin() {
@@ -65,6 +69,15 @@ final class KafkaCluster implements AutoCloseable {
         scheduler.shutdownNow();
         fetchers.forEach(fetcher -> fetcher.close(CLOSE_TIMEOUT));
         admin.close(CLOSE_TIMEOUT);
+    }
+
+    /** Snappy unpacks its native library at first use, and fails for good if the disk is full at that time. */
+    private static void loadSnappyLibrary() {
+        try {
+            Class.forName("org.xerial.snappy.Snappy");
+        } catch (ClassNotFoundException | LinkageError e) {
+            LOG.warn("Cannot load Snappy; the process will exit at the first batch that needs it: {}", e.toString());
+        }
     }
 
     private Map<String, String> getJobsByTopic(PartitionFetcher fetcher) {

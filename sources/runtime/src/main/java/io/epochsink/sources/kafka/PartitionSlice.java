@@ -128,7 +128,7 @@ final class PartitionSlice {
     Optional<OffsetAndMetadata> findEndPosition(SliceRange range) {
         long offset = range.getEndOffset();
         Optional<Integer> leaderEpoch = fingerprints.decodeEpoch(range.getEndFingerprint());
-        if (leaderEpoch.isPresent()) {
+        if (leaderEpoch.isPresent() || offset > range.getStartOffset()) {
             return Optional.of(new OffsetAndMetadata(offset, leaderEpoch, ""));
         }
         ReadPosition known = position;

@@ -1,6 +1,5 @@
 package io.epochsink.sources.spi;
 
-import java.util.Optional;
 import io.epochsink.sources.spi.PollLoop.PollResult;
 import io.epochsink.writer.SliceWriter;
 import io.epochsink.writer.Writer;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -29,8 +29,10 @@ public final class PolledSlices implements AutoCloseable {
         /** Appends a bounded batch of records. An exception stops the job. */
         ReadResult readBatch();
 
-/** Returns why the latest batch was unavailable. Any thread may call it. */
-default Optional<String> findError() { return Optional.empty(); }
+        /** Returns why the latest batch was unavailable. Any thread may call it. */
+        default Optional<String> findError() {
+            return Optional.empty();
+        }
     }
 
     private final PollLoop loop;
@@ -57,10 +59,15 @@ default Optional<String> findError() { return Optional.empty(); }
     }
 
     /** Reads one batch of each slice of {@code writer} on the calling thread, also under backpressure. */
-public void pollNow(Writer writer) { tasksByWriter.getOrDefault(writer, List.of()).forEach(task -> task.readBatch(true)); }
+    public void pollNow(Writer writer) {
+        tasksByWriter.getOrDefault(writer, List.of()).forEach(task -> task.readBatch(true));
+    }
 
-public Optional<String> findError(Writer writer) {
-return tasksByWriter.getOrDefault(writer, List.of()).stream().flatMap(task -> task.reader.findError().stream()).findFirst(); }
+    public Optional<String> findError(Writer writer) {
+        return tasksByWriter.getOrDefault(writer, List.of()).stream()
+                .flatMap(task -> task.reader.findError().stream())
+                .findFirst();
+    }
 
     /** No reader appends after this returns. */
     @Override
@@ -88,9 +95,11 @@ return tasksByWriter.getOrDefault(writer, List.of()).stream().flatMap(task -> ta
         }
 
         @Override
-        public PollResult poll() { return readBatch(false); }
+        public PollResult poll() {
+            return readBatch(false);
+        }
 
-synchronized PollResult readBatch(boolean isForced) {
+        synchronized PollResult readBatch(boolean isForced) {
             if (isStopped || slice.isRevoked()) {
                 return PollResult.FINISHED;
             }

@@ -134,7 +134,7 @@ class JsonlSourceTest {
         Files.writeString(directory.resolve("notes.txt"), FIRST);
         followFile(FIRST);
         Files.writeString(directory.resolve("B.JSONL"), SECOND);
-        Files.writeString(directory.resolve("c.ndjson"), SECOND);
+        Files.writeString(directory.resolve("c.ndjson"), "{}");
         writer.waitForSlices(3);
         assertThat(writer.getAddedSlices())
                 .extracting(Slice::getName)
@@ -223,9 +223,9 @@ class JsonlSourceTest {
         List<Slice> slices = scanner.findNewSlices(List.of());
         Files.copy(file, directory.resolve("a.1.jsonl"));
         assertThat(scanner.findNewSlices(slices)).isEmpty();
-Files.writeString(file, SECOND + "\n", APPEND);
-assertThat(scanner.findNewSlices(slices)).isEmpty();
-assertThat(scanner.findError().orElseThrow()).contains("a.1.jsonl is not read while it is a copy of a.jsonl");
+        Files.writeString(file, SECOND + "\n", APPEND);
+        assertThat(scanner.findNewSlices(slices)).isEmpty();
+        assertThat(scanner.findError().orElseThrow()).contains("a.1.jsonl is not read while it is a copy of a.jsonl");
 
         replaceFile(SECOND + "\n");
 
@@ -238,87 +238,89 @@ assertThat(scanner.findError().orElseThrow()).contains("a.1.jsonl is not read wh
     }
 
     @Test
-void ignoresAHardLink() throws IOException {
-    DirectoryScanner scanner = new DirectoryScanner(directory, Duration.ZERO);
-    Files.writeString(file, FIRST + "\n");
-    Files.createLink(directory.resolve("b.jsonl"), file);
-    List<Slice> slices = scanner.findNewSlices(List.of());
-    assertThat(slices).extracting(Slice::getName).containsExactly("a.jsonl");
+    void ignoresAHardLink() throws IOException {
+        DirectoryScanner scanner = new DirectoryScanner(directory, Duration.ZERO);
+        Files.writeString(file, FIRST + "\n");
+        Files.createLink(directory.resolve("b.jsonl"), file);
+        List<Slice> slices = scanner.findNewSlices(List.of());
+        assertThat(slices).extracting(Slice::getName).containsExactly("a.jsonl");
 
-    Files.createLink(directory.resolve("0.jsonl"), file);
+        Files.createLink(directory.resolve("0.jsonl"), file);
 
-    assertThat(scanner.findNewSlices(slices)).isEmpty();
-    assertThat(scanner.findError()).isEmpty();
-}
-
-@Test
-void addsAFileThatStartsLikeAnotherOnceItDiffers() throws IOException {
-    DirectoryScanner scanner = new DirectoryScanner(directory, Duration.ZERO);
-    String header = createLine(300_000) + "\n";
-    Files.writeString(file, header + FIRST + "\n");
-    Path other = Files.writeString(directory.resolve("0.jsonl"), header);
-    List<Slice> slices = scanner.findNewSlices(List.of());
-    assertThat(slices).extracting(Slice::getName).containsExactly("a.jsonl");
-
-    Files.writeString(other, SECOND + "\n", APPEND);
-
-    assertThat(scanner.findNewSlices(slices)).extracting(Slice::getName).containsExactly("0.jsonl");
-    assertThat(scanner.findError()).isEmpty();
-}
-
-@Test
-void stopsTheJobBeforeItsFirstEpochIfAFileWithTheSameStartReplacedAnUnownedOne() throws IOException {
-    FakeSliceWriter slice = followFile(FIRST + "\n");
-    appendText(slice, (SECOND + "\n").repeat(199));
-    FakeSliceWriter successor = slice.createSuccessor();
-    replaceFile((FIRST + "\n").repeat(500));
-
-    writer.assignSlices(source, List.of(successor));
-    source.beforeEpochClose(writer);
-
-    assertThat(writer.getFailures()).containsExactly("File " + file + " was replaced: the bytes before offset 1800 changed");
-    assertThat(successor.getRecords()).isEmpty();
-}
-
-@Test
-void everyOwnerAcceptsTheFingerprintOfThePreviousOne() throws IOException {
-    FakeSliceWriter slice = followFile(FIRST + "\n");
-    for (int length : List.of(262_133, 20, 600_000, 4_000, 5 << 20, 30)) {
-        slice = slice.createSuccessor();
-        writer.assignSlices(source, List.of(slice));
-        appendText(slice, createLine(length) + "\r\n");
-        assertThat(slice.getRecords()).hasSize(1);
-        assertThat(slice.getFingerprint()).isPositive();
+        assertThat(scanner.findNewSlices(slices)).isEmpty();
+        assertThat(scanner.findError()).isEmpty();
     }
-}
 
-@Test
-void lateAssignmentOfAnEarlierRoundDoesNotTakeOverDiscovery() throws IOException {
-    writer.assignSlices(source, List.of(), 5);
-    FakeWriter staleWriter = new FakeWriter();
-    staleWriter.assignSlices(source, List.of(), 4);
+    @Test
+    void addsAFileThatStartsLikeAnotherOnceItDiffers() throws IOException {
+        DirectoryScanner scanner = new DirectoryScanner(directory, Duration.ZERO);
+        String header = createLine(300_000) + "\n";
+        Files.writeString(file, header + FIRST + "\n");
+        Path other = Files.writeString(directory.resolve("0.jsonl"), header);
+        List<Slice> slices = scanner.findNewSlices(List.of());
+        assertThat(slices).extracting(Slice::getName).containsExactly("a.jsonl");
 
-    Files.writeString(file, FIRST);
+        Files.writeString(other, SECOND + "\n", APPEND);
 
-    waitUntil(() -> !writer.getAddedSlices().isEmpty() || !staleWriter.getAddedSlices().isEmpty());
-    assertThat(writer.getAddedSlices()).hasSize(1);
-}
+        assertThat(scanner.findNewSlices(slices)).extracting(Slice::getName).containsExactly("0.jsonl");
+        assertThat(scanner.findError()).isEmpty();
+    }
 
-@Test
-void waitsWhileTheDirectoryIsUnmounted() throws IOException {
-    source.close();
-    source = new JsonlSource(new JsonlOptions(directory), loop, Duration.ofMillis(1));
-    FakeSliceWriter slice = followFile(FIRST + "\n");
-    Path unmounted = Files.move(directory, directory.resolveSibling("unmounted"));
-    waitUntil(() -> source.findError(writer).orElse("").startsWith("Cannot read file " + file));
-    Files.move(unmounted, directory);
+    @Test
+    void stopsTheJobBeforeItsFirstEpochIfAFileWithTheSameStartReplacedAnUnownedOne() throws IOException {
+        FakeSliceWriter slice = followFile(FIRST + "\n");
+        appendText(slice, (SECOND + "\n").repeat(199));
+        FakeSliceWriter successor = slice.createSuccessor();
+        replaceFile((FIRST + "\n").repeat(500));
 
-    appendText(slice, SECOND + "\n");
+        writer.assignSlices(source, List.of(successor));
+        source.beforeEpochClose(writer);
 
-    assertThat(slice.getTexts()).containsExactly(FIRST, SECOND);
-}
+        assertThat(writer.getFailures())
+                .containsExactly("File " + file + " was replaced: the bytes before offset 1800 changed");
+        assertThat(successor.getRecords()).isEmpty();
+    }
 
-private FakeSliceWriter followFile(String content) throws IOException {
+    @Test
+    void everyOwnerAcceptsTheFingerprintOfThePreviousOne() throws IOException {
+        FakeSliceWriter slice = followFile(FIRST + "\n");
+        for (int length : List.of(262_133, 20, 600_000, 4_000, 5 << 20, 30)) {
+            slice = slice.createSuccessor();
+            writer.assignSlices(source, List.of(slice));
+            appendText(slice, createLine(length) + "\r\n");
+            assertThat(slice.getRecords()).hasSize(1);
+            assertThat(slice.getFingerprint()).isPositive();
+        }
+    }
+
+    @Test
+    void lateAssignmentOfAnEarlierRoundDoesNotTakeOverDiscovery() throws IOException {
+        writer.assignSlices(source, List.of(), 5);
+        FakeWriter staleWriter = new FakeWriter();
+        staleWriter.assignSlices(source, List.of(), 4);
+
+        Files.writeString(file, FIRST);
+
+        waitUntil(() -> !writer.getAddedSlices().isEmpty()
+                || !staleWriter.getAddedSlices().isEmpty());
+        assertThat(writer.getAddedSlices()).hasSize(1);
+    }
+
+    @Test
+    void waitsWhileTheDirectoryIsUnmounted() throws IOException {
+        source.close();
+        source = new JsonlSource(new JsonlOptions(directory), loop, Duration.ofMillis(1));
+        FakeSliceWriter slice = followFile(FIRST + "\n");
+        Path unmounted = Files.move(directory, directory.resolveSibling("unmounted"));
+        waitUntil(() -> source.findError(writer).orElse("").startsWith("Cannot read file " + file));
+        Files.move(unmounted, directory);
+
+        appendText(slice, SECOND + "\n");
+
+        assertThat(slice.getTexts()).containsExactly(FIRST, SECOND);
+    }
+
+    private FakeSliceWriter followFile(String content) throws IOException {
         Files.writeString(file, content, CREATE);
         FakeSliceWriter slice = writer.discoverSlices(source, 1).get(0);
         writer.assignSlices(source, List.of(slice));

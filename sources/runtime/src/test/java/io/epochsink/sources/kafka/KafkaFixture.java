@@ -68,7 +68,10 @@ final class KafkaFixture implements AutoCloseable {
 
     /** Reports {@code offset} of partition 0 as saved, and returns the consumer group's entry once it has that offset. */
     OffsetAndMetadata saveOffset(Source source, String jobName, long offset) {
-        SliceRange range = SliceRange.newBuilder().setEndOffset(offset).build();
+        SliceRange range = SliceRange.newBuilder()
+                .setEndOffset(offset)
+                .setEndFingerprint(new LeaderEpochFingerprints("epochsink-" + jobName).encodeEpoch(Optional.of(0)))
+                .build();
         source.onSaved(new SavedEpoch(RoundId.getDefaultInstance(), 1, List.of(range), Instant.EPOCH));
         return await().atMost(Duration.ofMinutes(2))
                 .until(

@@ -38,11 +38,11 @@ class ArchitectureTest {
             storage             | ''
             parquet             | storage
             table               | storage parquet
-            table.api           | ''
+            table.api           | table.v1
             compaction          | table storage
             coordinator.state   | ''
             coordinator.job     | coordinator.state table.api
-            coordinator.table   | coordinator.state table.api
+            coordinator.table   | coordinator.state table.api table.v1
             coordinator.pool    | coordinator.state
             coordinator.node    | coordinator.pool coordinator.job coordinator.table coordinator.state table.api
             coordinator.raft    | coordinator.state

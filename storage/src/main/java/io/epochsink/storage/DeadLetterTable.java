@@ -25,8 +25,4 @@ public final class DeadLetterTable {
     public static String getTableName(String table) {
         return table + NAME_SUFFIX;
     }
-
-    public static boolean isDeadLetterTable(String table) {
-        return table.endsWith(NAME_SUFFIX);
-    }
 }

@@ -78,7 +78,7 @@ final class LocalStorage implements ObjectStorage {
     }
 
     @Override
-    public Iterator<StoredObject> listObjects(String prefix) {
+    public Iterator<StoredObject> listObjects(String prefix, String startAfter) {
         String directoryLocation = prefix.substring(0, prefix.lastIndexOf('/') + 1);
         Path directory = convertToPath(directoryLocation);
         List<StoredObject> objects = new ArrayList<>();
@@ -95,7 +95,9 @@ final class LocalStorage implements ObjectStorage {
                 @Override
                 public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
                     String location = directoryLocation + directory.relativize(file);
-                    if (location.startsWith(prefix) && !location.endsWith(LocalUpload.TEMPORARY_SUFFIX)) {
+                    if (location.startsWith(prefix)
+                            && location.compareTo(startAfter) > 0
+                            && !location.endsWith(LocalUpload.TEMPORARY_SUFFIX)) {
                         objects.add(new StoredObject(
                                 location,
                                 attributes.size(),

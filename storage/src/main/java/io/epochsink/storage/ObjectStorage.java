@@ -70,7 +70,12 @@ public interface ObjectStorage extends AutoCloseable {
     OptionalLong getObjectSize(String location);
 
     /** Lists, page by page, every object whose location starts with {@code prefix}, in lexicographic order. */
-    Iterator<StoredObject> listObjects(String prefix);
+    default Iterator<StoredObject> listObjects(String prefix) {
+        return listObjects(prefix, "");
+    }
+
+    /** Lists only the objects after the location {@code startAfter}, which is empty or starts with {@code prefix}. */
+    Iterator<StoredObject> listObjects(String prefix, String startAfter);
 
     /** Deletes the objects in as few requests as possible. A missing object is not an error. */
     void deleteObjects(Collection<String> locations);

@@ -85,8 +85,8 @@ final class RoutingStorage implements ObjectStorage {
     }
 
     @Override
-    public Iterator<StoredObject> listObjects(String prefix) {
-        return selectStorage(prefix).listObjects(prefix);
+    public Iterator<StoredObject> listObjects(String prefix, String startAfter) {
+        return selectStorage(prefix).listObjects(prefix, startAfter);
     }
 
     @Override

@@ -166,8 +166,8 @@ final class S3Storage implements ObjectStorage {
     }
 
     @Override
-    public Iterator<StoredObject> listObjects(String prefix) {
-        return getSdkStorage().listObjects(prefix);
+    public Iterator<StoredObject> listObjects(String prefix, String startAfter) {
+        return getSdkStorage().listObjects(prefix, startAfter);
     }
 
     @Override

@@ -169,13 +169,18 @@ final class SdkS3Storage implements ObjectStorage {
     }
 
     @Override
-    public Iterator<StoredObject> listObjects(String prefix) {
+    public Iterator<StoredObject> listObjects(String prefix, String startAfter) {
         S3Location root = S3Location.parseLocation(prefix);
         var objects = callService(
                 "list",
                 prefix,
-                () -> client.listObjectsV2Paginator(
-                                request -> request.bucket(root.bucket()).prefix(root.key()))
+                () -> client.listObjectsV2Paginator(request -> request.bucket(root.bucket())
+                                .prefix(root.key())
+                                .startAfter(
+                                        startAfter.isEmpty()
+                                                ? null
+                                                : S3Location.parseLocation(startAfter)
+                                                        .key()))
                         .contents()
                         .iterator());
         return new Iterator<>() {

@@ -41,6 +41,13 @@ final class BlockingCalls implements Executor, AutoCloseable {
         return result.orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
+    CompletableFuture<Void> submitAction(Runnable action) {
+        return submitCall(() -> {
+            action.run();
+            return null;
+        });
+    }
+
     @Override
     public void execute(Runnable task) {
         threads.execute(task);

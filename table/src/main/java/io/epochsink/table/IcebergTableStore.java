@@ -1,13 +1,16 @@
 package io.epochsink.table;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CallOutcome;
-import io.epochsink.table.api.CommitBatch;
-import io.epochsink.table.api.CommitBatch.JobEpochs;
+import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.CommitIntent.JobEpochs;
 import io.epochsink.table.api.CommitRequest;
 import io.epochsink.table.api.JobPosition;
+import io.epochsink.table.api.MaintenanceStore;
 import io.epochsink.table.api.TableStore;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
@@ -19,56 +22,56 @@ import io.epochsink.table.commit.MissingTable;
 import io.epochsink.table.commit.PinnedRequest;
 import io.epochsink.table.commit.RequestBuilder;
 import io.epochsink.table.commit.TableClient;
-import io.epochsink.table.deadletter.DeadLetterPublisher;
+import io.epochsink.table.deadletter.DeadLetterAppender;
 import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.ledger.PositionReader;
+import io.epochsink.table.maintenance.MetadataFiles;
+import io.epochsink.table.maintenance.RewriteFiles;
 import io.epochsink.table.maintenance.SharedResources;
-import io.epochsink.table.maintenance.TableMaintenance;
+import io.epochsink.table.metadata.DamagedFileException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.iceberg.exceptions.NotFoundException;
 
-/** One Iceberg table for the duration of a committer's term. */
+/** The I/O of one Iceberg table for the duration of a sequencer's term. */
 final class IcebergTableStore implements TableStore {
+    private final CatalogClient catalog;
     private final TableClient client;
     private final SharedResources resources;
     private final BlockingCalls calls;
     private final EpochVerifier verifier;
-    private final DeadLetterPublisher deadLetters;
-    private final TableMaintenance maintenance;
+    private final DeadLetterAppender deadLetters;
+    private final IcebergMaintenanceStore maintenance;
 
     IcebergTableStore(String table, CatalogClient catalog, BlockingCalls calls, SharedResources resources) {
+        this.catalog = catalog;
         this.resources = resources;
         this.calls = calls;
         client = new TableClient(catalog, resources.storage(), table);
         verifier = new EpochVerifier(resources.storage(), calls);
-        deadLetters = new DeadLetterPublisher(
-                catalog,
-                client,
-                resources,
-                main -> new TableCreator(catalog).linkDeadLetterTable(TableDefinition.parseIdentifier(table), main));
-        maintenance = new TableMaintenance(client, resources, deadLetters::getFirstNeededEpoch);
+        deadLetters = new DeadLetterAppender(resources.storage(), calls);
+        maintenance = new IcebergMaintenanceStore(client, calls, resources);
     }
 
     @Override
     public CompletableFuture<TableView> loadTable() {
         return calls.submitCall(() -> {
             TableView view = client.loadTable();
-            if (view instanceof LoadedTable table) {
-                maintenance.observeView(table);
-                deadLetters.observeMainTable(table);
-            }
+            // Here, so that an invalid location fails the load, and the event loop finds the version computed.
+            var unused = view.findVersion();
             return view;
         });
     }
 
     @Override
-    public CompletableFuture<BuildResult> buildRequest(TableView base, CommitBatch batch) {
+    public CompletableFuture<BuildResult> buildRequest(TableView base, List<CommitIntent> intents) {
         return calls.submitCall(() -> {
             if (base instanceof MissingTable missing) {
                 throw missing.createException();
             }
-            return buildOnTable((LoadedTable) base, batch);
+            return buildOnTable((LoadedTable) base, intents);
         });
     }
 
@@ -85,61 +88,73 @@ final class IcebergTableStore implements TableStore {
     }
 
     @Override
-    public boolean hasPendingMaintenance() {
-        return maintenance.needsOwnRequest();
+    public String getDeadLetterTableName() {
+        return DeadLetterTable.getTableName(client.getName());
     }
 
     @Override
-    public boolean isExternalCommitWaiting() {
-        return maintenance.isExternalCommitWaiting();
+    public CompletableFuture<Void> linkDeadLetterTable(TableView view) {
+        return calls.submitAction(() -> new TableCreator(catalog)
+                .linkDeadLetterTable(
+                        TableDefinition.parseIdentifier(client.getName()), ((LoadedTable) view).getMetadata()));
+    }
+
+    @Override
+    public MaintenanceStore getMaintenanceStore() {
+        return maintenance;
     }
 
     @Override
     public void close() {
         verifier.close();
-        maintenance.close();
-        deadLetters.close();
+        maintenance.cancelOperations();
     }
 
-    private BuildResult buildOnTable(LoadedTable base, CommitBatch batch) {
-        if (batch instanceof CommitBatch.Epochs epochs) {
-            return buildEpochs(base, epochs.jobs());
-        }
-        RequestBuilder request = client.startRequest(base);
-        if (batch instanceof CommitBatch.Fence fence) {
-            EpochAppender.appendFence(request, fence.newJobUuids());
-        } else {
-            maintenance.addOwnSnapshot(request);
-        }
-        return finishRequest(request);
-    }
-
-    private BuildResult buildEpochs(LoadedTable base, List<JobEpochs> jobs) {
+    private BuildResult buildOnTable(LoadedTable base, List<CommitIntent> intents) {
+        List<JobEpochs> jobs = intents.stream()
+                .flatMap(intent ->
+                        intent instanceof CommitIntent.Epochs epochs ? epochs.jobs().stream() : Stream.empty())
+                .toList();
         for (JobEpochs job : jobs) {
             Optional<String> reason = EpochAppender.findObstacle(base, job);
             if (reason.isPresent()) {
                 return new BuildResult.Uncommittable(job.job(), reason.get());
             }
         }
-        List<EpochVerifier.Result> results = verifier.awaitResults(base, jobs);
+        List<EpochVerifier.Result> results = jobs.isEmpty() ? List.of() : verifier.awaitResults(base, jobs);
         for (EpochVerifier.Result result : results) {
             if (result.missingFile().isPresent()) {
                 return new BuildResult.MissingFile(
                         result.job().job(), result.missingFile().get());
             }
         }
-        RequestBuilder request = client.startRequest(base);
-        maintenance.chainRewrites(request);
-        EpochAppender.appendEpochs(
-                request, results.stream().map(EpochVerifier.Result::job).toList());
-        return finishRequest(request);
+        return encodeIntents(client.startRequest(base), intents, Lists.transform(results, EpochVerifier.Result::job));
     }
 
-    private BuildResult finishRequest(RequestBuilder request) {
-        if (request.getSnapshotCount() == 0) {
-            return new BuildResult.NothingToCommit();
+    private BuildResult encodeIntents(
+            RequestBuilder request, List<CommitIntent> intents, List<JobEpochs> verifiedJobs) {
+        for (CommitIntent intent : intents) {
+            if (intent instanceof CommitIntent.Epochs) {
+                EpochAppender.appendEpochs(request, verifiedJobs);
+            } else if (intent instanceof CommitIntent.Fence fence) {
+                EpochAppender.appendFence(request, fence.newJobUuids());
+            } else if (intent instanceof CommitIntent.DeadLetters letters) {
+                deadLetters.appendDeadLetters(request, letters.jobs());
+            } else if (intent instanceof CommitIntent.Rewrites rewrites) {
+                RewriteFiles.appendRewrites(request, rewrites.rewrites());
+            } else if (intent instanceof CommitIntent.GuardTag) {
+                request.addGuardTag();
+            } else if (intent instanceof CommitIntent.RestoreReference reference) {
+                try {
+                    request.restoreReference(
+                            MetadataFiles.readReference(resources.storage(), request.getBase(), reference));
+                } catch (NotFoundException | DamagedFileException e) {
+                    return new BuildResult.Unrestorable(reference.name(), String.valueOf(e.getMessage()));
+                }
+            } else {
+                request.expireSnapshots(((CommitIntent.Expiry) intent).snapshotIds());
+            }
         }
-        maintenance.addExpiry(request);
-        return new BuildResult.Built(request.buildRequest(resources.uploader()));
+        return request.buildRequest(resources.uploader());
     }
 }

@@ -7,10 +7,10 @@ import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.api.MaintenanceSettings;
 import io.epochsink.table.catalog.CatalogClient;
 import io.epochsink.table.catalog.CatalogException;
 import io.epochsink.table.catalog.CatalogTable;
-import io.epochsink.table.definition.MaintenanceSettings;
 import io.epochsink.table.definition.TableChecks;
 import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.metadata.TableLocations;
@@ -43,7 +43,11 @@ final class TableCreator {
         TableChecks.checkWritable(job.getTable(), table);
         TableChecks.checkJobColumns(definition, table);
         TableChecks.checkEventTimeColumn(job, table.schema());
-        TableLocations.readFrom(table);
+        try {
+            TableLocations.readFrom(table);
+        } catch (IllegalArgumentException e) {
+            throw new InvalidJobException(String.valueOf(e.getMessage()));
+        }
         // Otherwise the default retention would delete what the job asks to keep. The table's own values win.
         setProperties(
                 definition.identifier(),

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.SliceRange;
+import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CompletedEpoch;
 import io.epochsink.table.audit.AuditCommand;
 import io.epochsink.table.catalog.CatalogClient;
 import io.epochsink.table.commit.LoadedTable;
+import io.epochsink.table.commit.PinnedRequest;
 import io.epochsink.table.commit.RequestBuilder;
 import io.epochsink.table.commit.SnapshotChange;
 import io.epochsink.table.commit.TableClient;
@@ -112,7 +114,7 @@ class AuditTest extends SimulatedTableTest {
                     0,
                     0,
                     Map.of()));
-            client.sendRequest(request.buildRequest(uploader));
+            client.sendRequest((PinnedRequest) ((BuildResult.Built) request.buildRequest(uploader)).request());
         }
         committer.commitEpoch(job);
 

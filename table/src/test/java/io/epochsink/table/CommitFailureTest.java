@@ -7,7 +7,7 @@ import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CallOutcome;
-import io.epochsink.table.api.CommitBatch;
+import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CommitRequest;
 import io.epochsink.table.api.Watermark;
 import io.epochsink.tablesim.api.Fault;
@@ -51,7 +51,7 @@ class CommitFailureTest extends SimulatedTableTest {
         };
 
         releaseAt.accept(RecoveryStep.BEFORE_LOAD);
-        CommitRequest fence = committer.buildRequest(new CommitBatch.Fence(Map.of()));
+        CommitRequest fence = committer.buildRequest(new CommitIntent.Fence(Map.of()));
         releaseAt.accept(RecoveryStep.AFTER_FENCE_BUILT);
         committer.sendRequest(fence);
         releaseAt.accept(RecoveryStep.AFTER_FENCE_SENT);
@@ -216,7 +216,7 @@ class CommitFailureTest extends SimulatedTableTest {
     @Test
     void recreatedTableRefusesOldRequestsAndHasNoWatermark() {
         TestJob job = startJob();
-        CommitBatch batch = job.toBatch(job.prepareEpoch());
+        CommitIntent batch = job.toBatch(job.prepareEpoch());
         CommitRequest request = committer.buildRequest(batch);
         fixture.externalCatalog.dropTable(TableIdentifier.parse(TableFixture.TABLE), false);
         assertThatThrownBy(() -> committer.loadTable().getLayout(job.getState().getSpec()))
@@ -227,7 +227,7 @@ class CommitFailureTest extends SimulatedTableTest {
         assertThat(committer.sendRequest(request)).isEqualTo(new CallOutcome.Conflict());
         assertThat(committer.loadTable().findWatermark(job.getName())).isEmpty();
         committer.commitBatch(
-                new CommitBatch.Fence(Map.of(job.getName(), job.getState().getUuid())));
+                new CommitIntent.Fence(Map.of(job.getName(), job.getState().getUuid())));
         assertThat(committer.buildResult(batch).toString()).contains("was recreated");
     }
 

@@ -11,7 +11,7 @@ import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.SliceRange;
 import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.table.api.BuildResult;
-import io.epochsink.table.api.CommitBatch;
+import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CompletedEpoch;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.commit.LoadedTable;
@@ -80,7 +80,7 @@ public final class CommitPathBenchmark {
         for (int epoch = 1; epoch <= epochCount; epoch++) {
             long dueMillis = System.currentTimeMillis() + intervalMillis;
             List<Report> reports = createReports(epoch);
-            List<CommitBatch.JobEpochs> batch = new ArrayList<>();
+            List<CommitIntent.JobEpochs> batch = new ArrayList<>();
             for (TestJob job : jobs) {
                 Checkpoint next = Checkpoint.newBuilder()
                         .setEpoch(epoch)
@@ -95,7 +95,7 @@ public final class CommitPathBenchmark {
                     "buildRequest",
                     () -> committer
                             .store()
-                            .buildRequest(base, new CommitBatch.Epochs(batch))
+                            .buildRequest(base, List.of(new CommitIntent.Epochs(batch)))
                             .join());
             measureStep("sendRequest", () -> committer.sendRequest(((BuildResult.Built) built).request()));
             view = measureStep("loadTable", committer::loadTable);

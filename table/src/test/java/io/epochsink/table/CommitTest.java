@@ -8,7 +8,7 @@ import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CallOutcome;
-import io.epochsink.table.api.CommitBatch;
+import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CommitRequest;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.Watermark;
@@ -111,7 +111,7 @@ class CommitTest extends SimulatedTableTest {
         TestJob vehicles = fixture.startJob(committer, TestJob.createSpec("vehicles"));
         int callCount = fixture.simulator.getHistory(0).size();
 
-        committer.commitBatch(new CommitBatch.Epochs(List.of(
+        committer.commitBatch(new CommitIntent.Epochs(List.of(
                 parcels.toJobEpochs(parcels.prepareEpoch(), parcels.prepareEpoch()),
                 vehicles.toJobEpochs(vehicles.prepareEpoch()))));
 
@@ -129,7 +129,7 @@ class CommitTest extends SimulatedTableTest {
     @Test
     void appliesOneOfManyConcurrentCallsOnOneBase() {
         TestJob job = startJob();
-        CommitBatch batch = job.toBatch(job.prepareEpoch());
+        CommitIntent batch = job.toBatch(job.prepareEpoch());
         List<CommitRequest> requests = List.of(committer.buildRequest(batch), committer.buildRequest(batch));
 
         List<CompletableFuture<CallOutcome>> calls = IntStream.range(0, 8)
@@ -222,7 +222,7 @@ class CommitTest extends SimulatedTableTest {
                 .set("epochsink.watermark.other", "{\"version\": 2, \"epoch\": 9}")
                 .commit();
 
-        committer.commitBatch(new CommitBatch.Fence(Map.of("other", "uuid")));
+        committer.commitBatch(new CommitIntent.Fence(Map.of("other", "uuid")));
         committer.commitEpoch(job);
 
         assertThatThrownBy(() -> committer.loadTable().findWatermark("other"))

@@ -19,12 +19,16 @@ abstract class SimulatedTableTest {
     @BeforeEach
     void startService(@TempDir Path directory) throws IOException {
         fixture = new TableFixture(directory, this::selectExecutor);
-        committer = fixture.openCommitter();
+        committer = openCommitter();
     }
 
     @AfterEach
     void stopService() throws IOException {
         fixture.close();
+    }
+
+    TestCommitter openCommitter() {
+        return fixture.openCommitter();
     }
 
     RewriteExecutor selectExecutor(RewriteExecutor local) {
@@ -39,7 +43,7 @@ abstract class SimulatedTableTest {
     /** Ends the committer's term and starts another, which has none of its memory. */
     void replaceCommitter() {
         committer.store().close();
-        committer = fixture.openCommitter();
+        committer = openCommitter();
     }
 
     /** Asserts that the table has each of the job's rows and of {@code otherIds} once, and passes the audit. */

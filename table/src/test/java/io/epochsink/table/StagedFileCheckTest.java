@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsink.table.api.BuildResult;
-import io.epochsink.table.api.CommitBatch;
-import io.epochsink.table.api.CommitBatch.JobEpochs;
+import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.CommitIntent.JobEpochs;
 import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.Target;
 import java.util.Arrays;
@@ -47,7 +47,7 @@ class StagedFileCheckTest extends SimulatedTableTest {
     @ParameterizedTest
     @CsvSource({".parquet, true", ".parquet, false", ".avro, true", ".avro, false", ".pb.gz, true", ".pb.gz, false"})
     void fileThatIsTruncatedAfterAnEarlierCheckIsStagedAgain(String extension, boolean isEmptied) {
-        CommitBatch batch = createBatch(prepareOldEpoch(stalledJob));
+        CommitIntent batch = createBatch(prepareOldEpoch(stalledJob));
         committer.buildRequest(batch);
         String tableLocation = fixture.loadTable().location();
         String location = fixture.listObjects(tableLocation.substring(0, tableLocation.lastIndexOf('/') + 1)).stream()
@@ -63,7 +63,7 @@ class StagedFileCheckTest extends SimulatedTableTest {
 
     @Test
     void failedCheckCommitsNothingAndIsRepeated() {
-        CommitBatch batch = createBatch(prepareOldEpoch(stalledJob));
+        CommitIntent batch = createBatch(prepareOldEpoch(stalledJob));
         String removed = stalledJob.getLastStagedLocations().get(0);
         fixture.storage.deleteObjects(List.of(removed));
         fixture.simulator.addFault(Fault.error(Target.HEAD, 403));
@@ -79,7 +79,7 @@ class StagedFileCheckTest extends SimulatedTableTest {
                 job.prepareEpoch().toBuilder().setClosedAtUnixMs(0).build());
     }
 
-    private static CommitBatch createBatch(JobEpochs... jobs) {
-        return new CommitBatch.Epochs(List.of(jobs));
+    private static CommitIntent createBatch(JobEpochs... jobs) {
+        return new CommitIntent.Epochs(List.of(jobs));
     }
 }

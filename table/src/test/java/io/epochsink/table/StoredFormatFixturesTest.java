@@ -70,7 +70,7 @@ class StoredFormatFixturesTest {
 
     @Test
     void jobResumesFromAVersion1Ledger() {
-        Watermark watermark = new Watermark(JOB_UUID, 3, HEAD.getDigest(), ledger.getEntryLocation(HEAD), 3);
+        Watermark watermark = new Watermark(JOB_UUID, 3, HEAD.getDigest(), ledger.getEntryLocation(HEAD), 3, 0);
 
         Checkpoint checkpoint = PositionReader.readPosition(storage, watermark, Checkpoint.getDefaultInstance())
                 .checkpoint();

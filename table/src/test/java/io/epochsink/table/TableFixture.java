@@ -72,7 +72,11 @@ final class TableFixture implements AutoCloseable {
 
     /** Starts a committer's term. */
     TestCommitter openCommitter() {
-        TableStore store = warehouse.openTable(TABLE);
+        return openCommitter(UnaryOperator.identity());
+    }
+
+    TestCommitter openCommitter(UnaryOperator<TableStore> decorator) {
+        TableStore store = decorator.apply(warehouse.openTable(TABLE));
         stores.add(store);
         return new TestCommitter(store);
     }
@@ -147,6 +151,10 @@ final class TableFixture implements AutoCloseable {
         try (CatalogClient catalog = new CatalogClient(properties)) {
             return new TableAuditor(catalog, storage, line -> {}).auditTable(TABLE);
         }
+    }
+
+    static void waitUntil(String description, BooleanSupplier condition) {
+        repeatUntil(description, () -> {}, condition);
     }
 
     /** Calls {@code step} until {@code condition} holds. */

@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CallOutcome;
-import io.epochsink.table.api.CommitBatch;
+import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CommitRequest;
 import io.epochsink.table.api.TableStore;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
+import java.util.List;
 import java.util.Map;
 
 /** Drives a {@link TableStore} synchronously. */
@@ -22,11 +23,11 @@ record TestCommitter(TableStore store) {
         return loadTable().findWatermark(job.getName()).orElseThrow();
     }
 
-    BuildResult buildResult(CommitBatch batch) {
-        return store.buildRequest(loadTable(), batch).join();
+    BuildResult buildResult(CommitIntent batch) {
+        return store.buildRequest(loadTable(), List.of(batch)).join();
     }
 
-    CommitRequest buildRequest(CommitBatch batch) {
+    CommitRequest buildRequest(CommitIntent batch) {
         BuildResult result = buildResult(batch);
         assertThat(result).isInstanceOf(BuildResult.Built.class);
         return ((BuildResult.Built) result).request();
@@ -36,12 +37,19 @@ record TestCommitter(TableStore store) {
         return store.sendRequest(request).join();
     }
 
-    void commitBatch(CommitBatch batch) {
+    void commitBatch(CommitIntent batch) {
         assertThat(sendRequest(buildRequest(batch))).isEqualTo(new CallOutcome.Acknowledged());
     }
 
     void commitFence() {
-        commitBatch(new CommitBatch.Fence(Map.of()));
+        commitBatch(new CommitIntent.Fence(Map.of()));
+    }
+
+    /** Commits a fence even if a request of another committer is in flight. */
+    void settleFence() {
+        TableFixture.waitUntil(
+                "a fence is committed",
+                () -> sendRequest(buildRequest(new CommitIntent.Fence(Map.of()))) instanceof CallOutcome.Acknowledged);
     }
 
     /** Prepares and commits the job's next epoch. */

@@ -18,7 +18,7 @@ import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.storage.ObjectStorage;
-import io.epochsink.table.api.CommitBatch;
+import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CompletedEpoch;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Warehouse;
@@ -81,7 +81,7 @@ final class TestJob {
     static TestJob startJob(Warehouse warehouse, ObjectStorage storage, TestCommitter committer, JobSpec spec) {
         warehouse.createOrValidateTable(spec).join();
         String uuid = UUID.randomUUID().toString();
-        committer.commitBatch(new CommitBatch.Fence(Map.of(spec.getName(), uuid)));
+        committer.commitBatch(new CommitIntent.Fence(Map.of(spec.getName(), uuid)));
         return new TestJob(
                 warehouse,
                 storage,
@@ -122,7 +122,11 @@ final class TestJob {
     }
 
     void updateLayout(TableView view) {
-        state = state.toBuilder().setLayout(view.getLayout(state.getSpec())).build();
+        setLayout(view.getLayout(state.getSpec()));
+    }
+
+    void setLayout(TableLayout layout) {
+        state = state.toBuilder().setLayout(layout).build();
     }
 
     /** Discards the epochs after {@code position}. */
@@ -131,12 +135,12 @@ final class TestJob {
         ids.subList((int) position.getTotalRowCount(), ids.size()).clear();
     }
 
-    CommitBatch.JobEpochs toJobEpochs(PreparedEpoch... epochs) {
-        return new CommitBatch.JobEpochs(getName(), state.getUuid(), List.of(epochs));
+    CommitIntent.JobEpochs toJobEpochs(PreparedEpoch... epochs) {
+        return new CommitIntent.JobEpochs(getName(), state.getUuid(), List.of(epochs));
     }
 
-    CommitBatch toBatch(PreparedEpoch... epochs) {
-        return new CommitBatch.Epochs(List.of(toJobEpochs(epochs)));
+    CommitIntent toBatch(PreparedEpoch... epochs) {
+        return new CommitIntent.Epochs(List.of(toJobEpochs(epochs)));
     }
 
     PreparedEpoch prepareEpoch() {

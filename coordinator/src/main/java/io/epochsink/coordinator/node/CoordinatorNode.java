@@ -8,6 +8,7 @@ import io.epochsink.coordinator.job.ReportMemory;
 import io.epochsink.coordinator.pool.PoolStatus;
 import io.epochsink.coordinator.pool.Pools;
 import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.coordinator.state.DeadLetterDrains;
 import io.epochsink.coordinator.state.FormatVersions;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.coordinator.table.TableCommitter;
@@ -74,6 +75,7 @@ public final class CoordinatorNode {
                 state.getLastTerm(),
                 routing.state().getLastTerm());
         SortedMap<String, List<JobState>> jobsByTable = Jobs.groupByTable(state);
+        state.getDeadLetterDrainsMap().keySet().forEach(table -> jobsByTable.putIfAbsent(table, List.of()));
         for (String job : List.copyOf(coordinators.keySet())) {
             if (!state.containsJobs(job)) {
                 closeCoordinator(job);
@@ -85,7 +87,7 @@ public final class CoordinatorNode {
             }
         }
         jobsByTable.forEach((table, jobs) -> {
-            updateCommitter(state, table, state.getTablesOrDefault(table, Ownership.getDefaultInstance()), jobs);
+            updateCommitter(state, table, DeadLetterDrains.getTableOwner(state, table), jobs);
             jobs.forEach(job -> updateCoordinator(state, job, jobs.size() > 1));
         });
         updatePools(current -> current.onClusterState(state));
@@ -228,9 +230,12 @@ public final class CoordinatorNode {
                                 "committer of table " + table, environment, TableCommitter::close, () -> {}))
                 .onGrant(new TermSupervisor.Grant<>(
                         owner.getTerm(),
-                        FormatVersions.isLatest(state),
+                        FormatVersions.isLatest(state) && state.containsTables(table),
                         loop -> new TableCommitter(environment.createCommitEnvironment(loop), table, owner.getTerm()),
-                        committer -> committer.onJobStates(jobs)));
+                        committer -> {
+                            committer.onJobStates(jobs);
+                            committer.onDrainId(state.getDeadLetterDrainsOrDefault(table, 0));
+                        }));
     }
 
     /** Placement has no term: after a failure it starts empty, and the next offers restore it. */

@@ -78,6 +78,7 @@ public final class ClusterTransitions {
             case ALTER_JOB -> Placement.assignOwners(alterJob(state, record.getAlterJob()));
             case COORDINATOR_RECORD -> applyCoordinatorRecord(state, record.getCoordinatorRecord());
             case COMMITTER_RECORD -> applyCommitterRecord(state, record.getCommitterRecord());
+            case FINISH_DRAIN -> DeadLetterDrains.finishDrain(state, record.getFinishDrain());
             case BODY_NOT_SET -> throw new RejectedRecordException("The record has no body");
         };
     }
@@ -148,7 +149,9 @@ public final class ClusterTransitions {
             case PAUSED -> putJob(state, record.getPaused() ? JobTransitions.pause(job) : JobTransitions.resume(job));
             case DELETE -> {
                 require(job.getUuid().equals(record.getDelete()), "The job's UUID is not " + record.getDelete());
-                yield state.toBuilder().removeJobs(record.getJob()).build();
+                yield DeadLetterDrains.startDrain(state, job).toBuilder()
+                        .removeJobs(record.getJob())
+                        .build();
             }
             case ACTION_NOT_SET -> throw new RejectedRecordException("The record has no action");
         };

@@ -150,7 +150,7 @@ final class Placement {
         }
     }
 
-    private static boolean isAvoided(NodeState node) {
+    static boolean isAvoided(NodeState node) {
         return node.getDraining() || node.getStoreAccess() == StoreAccess.STORE_ACCESS_ISOLATED;
     }
 

@@ -5,11 +5,12 @@ import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.runtime.ExponentialBackoff;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CallOutcome;
-import io.epochsink.table.api.CommitBatch;
-import io.epochsink.table.api.CommitRequest;
+import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.TableView;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +33,8 @@ final class CallScheduler {
 
     private static final Duration SLOW_ATTEMPT = Duration.ofSeconds(1);
 
-    private record BuiltRequest(TableView base, CommitBatch batch, CommitRequest request, long builtNanos) {}
+    private record BuiltRequest(
+            TableView base, List<CommitIntent> intents, BuildResult.Built result, long builtNanos) {}
 
     /** The calls on one base. */
     private static final class Attempt {
@@ -60,14 +62,16 @@ final class CallScheduler {
 
     private final CommitContext context;
     private final CallPolicy policy;
+    private final CatalogCapabilities capabilities;
     private final Consumer<BuildResult> onUnbuilt;
     private @Nullable Attempt attempt;
     private long throttledUntilNanos;
     private String error = "";
 
-    /** {@code onUnbuilt} receives the reason for which a batch gave no request. */
-    CallScheduler(CommitContext context, Consumer<BuildResult> onUnbuilt) {
+    /** {@code onUnbuilt} receives the reason for which intents gave no request. */
+    CallScheduler(CommitContext context, CatalogCapabilities capabilities, Consumer<BuildResult> onUnbuilt) {
         this.context = context;
+        this.capabilities = capabilities;
         this.onUnbuilt = onUnbuilt;
         policy = new CallPolicy(context.loop, context.environment.settings());
         throttledUntilNanos = context.loop.getNanoTime();
@@ -98,8 +102,8 @@ final class CallScheduler {
         return attempt == null || (!attempt.building && attempt.callsInFlight == 0);
     }
 
-    /** Sends {@code batch} on {@code view} and returns true, if a call is due. */
-    boolean sendIfDue(TableView view, CommitBatch batch) {
+    /** Sends the intents of {@code composer} on {@code view} and returns true, if a call is due. */
+    boolean sendIfDue(TableView view, Supplier<List<CommitIntent>> composer) {
         if (attempt == null || (isIdle() && attempt.endedCount == 0)) {
             attempt = new Attempt(view.getHeadSnapshotId(), context.loop.getNanoTime());
         }
@@ -107,20 +111,21 @@ final class CallScheduler {
         if (!isCallDue(current)) {
             return false;
         }
+        List<CommitIntent> intents = composer.get();
         BuiltRequest last = current.lastRequest;
         // A commit to another branch takes the request's sequence number without moving the head.
         if (last != null
                 && last.base().equals(view)
-                && last.batch().equals(batch)
+                && last.intents().equals(intents)
                 && context.loop.getElapsed(last.builtNanos()).compareTo(MAX_REQUEST_AGE) < 0) {
-            sendRequest(current, last.request());
+            sendRequest(current, last);
         } else {
-            buildRequest(current, view, batch);
+            buildRequest(current, view, intents);
         }
         return true;
     }
 
-    void describe(TableStatus.Builder status) {
+    void populateStatus(TableStatus.Builder status) {
         status.setCallsInFlight(policy.getCallsInFlight())
                 .setRequestCount(policy.getCallCount())
                 .setPolicy(policy.describe())
@@ -159,18 +164,17 @@ final class CallScheduler {
                 policy.findHedgeDelay(current.callsInFlight).orElse(LOST_CALL_TIMEOUT));
     }
 
-    private void buildRequest(Attempt current, TableView view, CommitBatch batch) {
+    private void buildRequest(Attempt current, TableView view, List<CommitIntent> intents) {
         current.building = true;
         context.loop.whenComplete(
-                context.store.buildRequest(view, batch),
+                context.store.buildRequest(view, intents),
                 result -> {
                     current.building = false;
                     if (!(result instanceof BuildResult.Built built)) {
                         onUnbuilt.accept(result);
                     } else if (attempt == current) {
-                        current.lastRequest =
-                                new BuiltRequest(view, batch, built.request(), context.loop.getNanoTime());
-                        sendRequest(current, built.request());
+                        current.lastRequest = new BuiltRequest(view, intents, built, context.loop.getNanoTime());
+                        sendRequest(current, current.lastRequest);
                     }
                     context.alarm.wakeNow();
                 },
@@ -181,14 +185,20 @@ final class CallScheduler {
                 });
     }
 
-    private void sendRequest(Attempt current, CommitRequest request) {
+    private void sendRequest(Attempt current, BuiltRequest request) {
+        Runnable recordEnd = capabilities.recordCall(
+                request.base(), request.intents(), request.result().snapshotId());
         CallPolicy.Call call = policy.startCall(current.callsInFlight > 0);
         current.lastCallNanos = call.startNanos();
         current.callsInFlight++;
+        Consumer<CallOutcome> onOutcome = outcome -> {
+            recordEnd.run();
+            endCall(current, call, outcome);
+        };
         context.loop.whenComplete(
-                context.store.sendRequest(request),
-                outcome -> endCall(current, call, outcome),
-                failure -> endCall(current, call, new CallOutcome.Failed(failure.toString())));
+                context.store.sendRequest(request.result().request()),
+                onOutcome,
+                failure -> onOutcome.accept(new CallOutcome.Failed(failure.toString())));
         context.alarm.wakeNow();
     }
 
@@ -219,7 +229,7 @@ final class CallScheduler {
         retryAfterLoad(current);
     }
 
-    /** A retry is built again, so that the store can leave out what the catalog has refused. */
+    /** A retry is built again, without the optional features that the catalog may have refused. */
     private void retryAfterLoad(Attempt current) {
         current.lastRequest = null;
 

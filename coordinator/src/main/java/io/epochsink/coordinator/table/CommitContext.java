@@ -1,6 +1,7 @@
 package io.epochsink.coordinator.table;
 
 import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.coordinator.table.plan.PlannerContext;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.CommitterRecord;
 import io.epochsink.protocol.v1.JobUpdate;
@@ -10,7 +11,7 @@ import io.epochsink.runtime.EventLoop;
 import io.epochsink.table.api.TableStore;
 import java.util.List;
 
-/** What the parts of one table committer share. */
+/** What the parts of one table sequencer share. */
 final class CommitContext {
     final CommitEnvironment environment;
     final EventLoop loop;
@@ -20,14 +21,18 @@ final class CommitContext {
     final TableStore store;
     final TableLoader loader;
 
-    CommitContext(CommitEnvironment environment, String table, long term, Runnable advance) {
+    CommitContext(CommitEnvironment environment, String table, long term, Alarm alarm) {
         this.environment = environment;
         this.table = table;
         this.term = term;
         loop = environment.loop();
-        alarm = new Alarm(loop, advance);
+        this.alarm = alarm;
         store = environment.warehouse().openTable(table);
         loader = new TableLoader(table, store, loop, alarm);
+    }
+
+    PlannerContext createPlannerContext() {
+        return new PlannerContext(table, loop, alarm, store.getMaintenanceStore());
     }
 
     /** Omits the last updates if they exceed a record, as several adoptions can. The next plan holds them again. */

@@ -1,7 +1,7 @@
 package io.epochsink.coordinator.table;
 
 import io.epochsink.protocol.v1.JobUpdate;
-import io.epochsink.table.api.CommitBatch;
+import io.epochsink.table.api.CommitIntent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -11,15 +11,16 @@ import java.util.TreeMap;
 /** What the jobs of a table need, given one view: updates for the log, and the content of the next request. */
 final class CommitPlan {
     private final List<JobUpdate> updates = new ArrayList<>();
-    private final List<CommitBatch.JobEpochs> epochs = new ArrayList<>();
+    private final List<CommitIntent.JobEpochs> epochs = new ArrayList<>();
     private final SortedMap<String, String> newJobUuids = new TreeMap<>();
     private boolean fenceRequired;
+    private String rollback = "";
 
     void addUpdate(JobUpdate update) {
         updates.add(update);
     }
 
-    void addEpochs(CommitBatch.JobEpochs jobEpochs) {
+    void addEpochs(CommitIntent.JobEpochs jobEpochs) {
         epochs.add(jobEpochs);
     }
 
@@ -31,15 +32,24 @@ final class CommitPlan {
         newJobUuids.put(job, jobUuid);
     }
 
+    void setRollback(String reason) {
+        rollback = reason;
+    }
+
+    /** Returns which saved epoch the view lacks; empty if it has all. */
+    String getRollback() {
+        return rollback;
+    }
+
     List<JobUpdate> getUpdates() {
         return updates;
     }
 
     /** Epochs move the branch as well as an empty snapshot does, but only a fence creates watermarks. */
-    Optional<CommitBatch> findBatch() {
+    Optional<CommitIntent> findIntent() {
         if (!newJobUuids.isEmpty() || (fenceRequired && epochs.isEmpty())) {
-            return Optional.of(new CommitBatch.Fence(newJobUuids));
+            return Optional.of(new CommitIntent.Fence(newJobUuids));
         }
-        return epochs.isEmpty() ? Optional.empty() : Optional.of(new CommitBatch.Epochs(epochs));
+        return epochs.isEmpty() ? Optional.empty() : Optional.of(new CommitIntent.Epochs(epochs));
     }
 }

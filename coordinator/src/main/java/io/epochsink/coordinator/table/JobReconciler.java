@@ -8,7 +8,7 @@ import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobUpdate;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.TableLayout;
-import io.epochsink.table.api.CommitBatch;
+import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.TableView;
 import java.util.List;
@@ -93,6 +93,8 @@ final class JobReconciler {
         Comparison comparison = Comparison.compare(job, view);
         if (comparison instanceof Comparison.Consistent consistent) {
             recordCommit(consistent.inTable(), plan);
+        } else if (comparison instanceof Comparison.TableBehind behind) {
+            plan.setRollback(behind.reason());
         }
         if (Jobs.isFailed(job) || failure != null) {
             return;
@@ -162,7 +164,7 @@ final class JobReconciler {
         }
         if (!remaining.isEmpty()) {
             int epochCount = Math.min(remaining.size(), job.getSpec().getMaxSnapshotsPerRequest());
-            plan.addEpochs(new CommitBatch.JobEpochs(getName(), job.getUuid(), remaining.subList(0, epochCount)));
+            plan.addEpochs(new CommitIntent.JobEpochs(getName(), job.getUuid(), remaining.subList(0, epochCount)));
         }
     }
 

@@ -32,6 +32,7 @@ final class TableLoader {
     private final Alarm alarm;
     private @Nullable TableView view;
     private long viewNumber;
+    private long viewStartNanos;
     private long startedNumber;
     private long requestedNumber = 1;
     private long lastStartNanos;
@@ -53,6 +54,11 @@ final class TableLoader {
     @Nullable
     TableView getView() {
         return view;
+    }
+
+    /** Returns the time since the load of the view started. */
+    Duration getViewAge() {
+        return loop.getElapsed(viewStartNanos);
     }
 
     /** Returns whether the view comes from the load with this number or a later one. */
@@ -84,8 +90,9 @@ final class TableLoader {
             return;
         }
         long number = ++startedNumber;
-        lastStartNanos = loop.getNanoTime();
-        nextStartNanos = lastStartNanos + OVERLAP_DELAY.toNanos();
+        long startNanos = loop.getNanoTime();
+        lastStartNanos = startNanos;
+        nextStartNanos = startNanos + OVERLAP_DELAY.toNanos();
         alarm.wakeAt(nextStartNanos);
         loop.whenComplete(
                 store.loadTable(),
@@ -97,6 +104,7 @@ final class TableLoader {
                     if (number > viewNumber) {
                         view = loaded;
                         viewNumber = number;
+                        viewStartNanos = startNanos;
                         error = null;
                     }
                     finishLoad(number, Duration.ZERO);

@@ -3,6 +3,7 @@ package io.epochsink.coordinator.table;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import io.epochsink.coordinator.state.ReplicatedLog;
 import io.epochsink.protocol.v1.ApplyResult;
@@ -14,11 +15,13 @@ import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CallOutcome;
-import io.epochsink.table.api.CommitBatch;
+import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CommitRequest;
 import io.epochsink.table.api.CompletedEpoch;
 import io.epochsink.table.api.JobPosition;
+import io.epochsink.table.api.MaintenanceStore;
 import io.epochsink.table.api.TableStore;
+import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Warehouse;
 import io.epochsink.table.api.Watermark;
@@ -46,7 +49,12 @@ class AdoptionTest {
 
         @Override
         public Optional<Watermark> findWatermark(String job) {
-            return Optional.of(new Watermark("uuid", epoch, ByteString.EMPTY, "", epoch));
+            return Optional.of(new Watermark("uuid", epoch, ByteString.EMPTY, "", epoch, 0));
+        }
+
+        @Override
+        public Optional<TableVersion> findVersion() {
+            return Optional.empty();
         }
 
         @Override
@@ -78,7 +86,7 @@ class AdoptionTest {
         }
 
         @Override
-        public CompletableFuture<BuildResult> buildRequest(TableView base, CommitBatch batch) {
+        public CompletableFuture<BuildResult> buildRequest(TableView base, List<CommitIntent> intents) {
             return new CompletableFuture<>();
         }
 
@@ -93,13 +101,20 @@ class AdoptionTest {
         }
 
         @Override
-        public boolean isExternalCommitWaiting() {
-            return false;
+        public String getDeadLetterTableName() {
+            throw new UnsupportedOperationException();
         }
 
         @Override
-        public boolean hasPendingMaintenance() {
-            return false;
+        public CompletableFuture<Void> linkDeadLetterTable(TableView view) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public MaintenanceStore getMaintenanceStore() {
+            return Reflection.newProxy(MaintenanceStore.class, (proxy, method, arguments) -> {
+                throw new UnsupportedOperationException();
+            });
         }
 
         @Override

@@ -2,7 +2,8 @@ package io.epochsink.table.api;
 
 /** The result of {@link TableStore#buildRequest}. */
 public sealed interface BuildResult {
-    record Built(CommitRequest request) implements BuildResult {}
+    /** A view has the snapshot {@code snapshotId} only if the request was applied. It is the new head, if main moves. */
+    record Built(CommitRequest request, long snapshotId) implements BuildResult {}
 
     /** A file of the job's epoch no longer exists, so the epoch must be discarded and staged again. */
     record MissingFile(String job, String location) implements BuildResult {}
@@ -10,6 +11,9 @@ public sealed interface BuildResult {
     /** The job's epoch can never be committed to this table. */
     record Uncommittable(String job, String reason) implements BuildResult {}
 
-    /** No pending rewrite is valid on this base. */
+    /** The tag or branch {@code name} can never be restored. */
+    record Unrestorable(String name, String reason) implements BuildResult {}
+
+    /** The intents add no snapshot, because no rewrite among them is valid on this base. */
     record NothingToCommit() implements BuildResult {}
 }

@@ -1,18 +1,20 @@
 package io.epochsink.table.api;
 
 import io.epochsink.protocol.v1.Checkpoint;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** One table, for the duration of one committer term. Calls may overlap. */
+/** The I/O of one table's sequencer, for one term. Calls may overlap, and none has an effect beyond the one it names. */
 public interface TableStore extends AutoCloseable {
-    /** Reads the table from the catalog. The view includes every commit that was applied before this call. */
+    /** Reads the table from the catalog. */
     CompletableFuture<TableView> loadTable();
 
     /**
-     * Writes the metadata files of a request that can be applied only while {@code main} is where it is in base. Jobs
-     * whose files are still being checked are left out, unless that would be all of them.
+     * Writes the metadata files of a request that can be applied only while {@code main} is where it is in base, and the
+     * table has no later sequence number. Jobs whose files are still being checked are left out, unless that would be
+     * all of them.
      */
-    CompletableFuture<BuildResult> buildRequest(TableView base, CommitBatch batch);
+    CompletableFuture<BuildResult> buildRequest(TableView base, List<CommitIntent> intents);
 
     /** Sends one catalog call. A request may be sent several times, also concurrently. The future never fails. */
     CompletableFuture<CallOutcome> sendRequest(CommitRequest request);
@@ -24,16 +26,15 @@ public interface TableStore extends AutoCloseable {
      */
     CompletableFuture<JobPosition> readPosition(Watermark watermark, Checkpoint ancestor);
 
-    /** Returns whether a {@link CommitBatch.Maintenance} request has anything to commit. It performs no I/O. */
-    boolean hasPendingMaintenance();
+    String getDeadLetterTableName();
 
-    /**
-     * Returns whether another client keeps losing to our commits, so that none should start now. Loads bring the answer
-     * up to date, and it is true for a bounded time. It performs no I/O.
-     */
-    boolean isExternalCommitWaiting();
+    /** Creates this table's dead-letter table if it is missing, and sets {@link TableVersion#DEAD_LETTER_PROPERTY}. */
+    CompletableFuture<Void> linkDeadLetterTable(TableView view);
 
-    /** Stops the store's background work. */
+    /** Performs no I/O. */
+    MaintenanceStore getMaintenanceStore();
+
+    /** Cancels the rewrites and long reads that are in progress. */
     @Override
     void close();
 }

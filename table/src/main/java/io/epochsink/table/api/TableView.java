@@ -28,4 +28,12 @@ public interface TableView {
     default Optional<JobSourceTime> findSourceTime(String job) {
         return Optional.empty();
     }
+
+    /** Returns nothing if the table does not exist. */
+    Optional<TableVersion> findVersion();
+
+    /** Requires that the table exists. */
+    default TableVersion getVersion() {
+        return findVersion().orElseThrow();
+    }
 }

@@ -9,8 +9,15 @@ import io.epochsink.protocol.v1.Checkpoint;
  * @param ledgerLocation where the epoch's offsets are; empty at epoch 0
  * @param lastEpochOnMain {@code epoch} if {@code main} descends from the snapshot that added it. After a rollback,
  *     the last epoch that {@code main} is known to hold, which is lower.
+ * @param deadLetterCount the dead letters of all epochs up to this one
  */
-public record Watermark(String jobUuid, long epoch, ByteString digest, String ledgerLocation, long lastEpochOnMain) {
+public record Watermark(
+        String jobUuid,
+        long epoch,
+        ByteString digest,
+        String ledgerLocation,
+        long lastEpochOnMain,
+        long deadLetterCount) {
     public boolean matches(Checkpoint checkpoint) {
         return epoch == checkpoint.getEpoch() && digest.equals(checkpoint.getDigest());
     }

@@ -3,6 +3,7 @@ package io.epochsink.table.audit;
 import com.google.common.collect.Lists;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
+import io.epochsink.table.api.ManifestCounts;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.TableClient;
 import io.epochsink.table.metadata.JobWatermark;
@@ -49,9 +50,9 @@ final class LiveFileAuditor {
         checkFiles(manifests, location -> {
             throw new DiscrepancyException("data file " + location + " is in the table twice");
         });
-        long rowCount = Manifests.sumDataManifests(manifests, Manifests::countLiveRows);
+        long rowCount = Manifests.sumDataManifests(manifests, ManifestCounts::countLiveRows);
         return new Result(
-                Manifests.sumDataManifests(manifests, Manifests::countLiveFiles),
+                Manifests.sumDataManifests(manifests, ManifestCounts::countLiveFiles),
                 rowCount,
                 checkRowCount(table, rowCount));
     }

@@ -1,7 +1,7 @@
 package io.epochsink.table.audit;
 
+import io.epochsink.table.api.MaintenanceSettings;
 import io.epochsink.table.commit.LoadedTable;
-import io.epochsink.table.definition.MaintenanceSettings;
 import io.epochsink.table.metadata.Summaries;
 import java.util.LongSummaryStatistics;
 import java.util.OptionalLong;

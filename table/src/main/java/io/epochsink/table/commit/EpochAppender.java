@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.PreparedEpoch;
-import io.epochsink.table.api.CommitBatch.JobEpochs;
+import io.epochsink.table.api.CommitIntent.JobEpochs;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.Watermark;
 import io.epochsink.table.definition.TableChecks;

@@ -2,7 +2,7 @@ package io.epochsink.table.commit;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import io.epochsink.storage.ObjectStorage;
-import io.epochsink.table.api.CommitBatch.JobEpochs;
+import io.epochsink.table.api.CommitIntent.JobEpochs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -7,6 +7,7 @@ import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobSourceTime;
+import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
 import io.epochsink.table.catalog.StorageConfig;
@@ -40,6 +41,8 @@ public final class LoadedTable implements TableView {
     private final Map<String, JobWatermark> watermarks = new TreeMap<>();
     private final Map<String, String> watermarkErrors = new TreeMap<>();
     private final Supplier<TableLocations> locations;
+    private final Supplier<TableVersion> version =
+            Suppliers.memoize(() -> TableVersions.describeTable(this, watermarkErrors))::get;
     private final Supplier<TableLayout> layout = Suppliers.memoize(this::createLayout)::get;
     private final Supplier<TableLayout> layoutWithDeadLetters =
             Suppliers.memoize(this::createLayoutWithDeadLetters)::get;
@@ -86,7 +89,8 @@ public final class LoadedTable implements TableView {
                         watermark.epoch(),
                         watermark.decodeDigest(),
                         watermark.ledger(),
-                        findLastEpochOnMain(job, watermark)));
+                        findLastEpochOnMain(job, watermark),
+                        watermark.deadLetterCount()));
     }
 
     @Override
@@ -107,6 +111,11 @@ public final class LoadedTable implements TableView {
                 .map(watermark -> new JobSourceTime(
                         watermark.parseSourceTime(),
                         SourceTimeEdits.readFrom(metadata, job).isRetiredAt(watermark.epoch())));
+    }
+
+    @Override
+    public Optional<TableVersion> findVersion() {
+        return Optional.of(version.get());
     }
 
     /** Returns the layout without the dead-letter table. Throws {@link InvalidJobException} if it is not writable. */
@@ -178,14 +187,15 @@ public final class LoadedTable implements TableView {
 
     private TableLayout createLayout() {
         TableChecks.checkWritable(name, metadata);
+        TableLocations staging = getLocations().getStagingLocations();
         TableLayout.Builder result = TableLayout.newBuilder()
                 .setTableUuid(metadata.uuid())
                 .addAllStorageProperties(storageConfig.getValidProperties(name))
                 .setFormatVersion(metadata.formatVersion())
                 .setSchemaJson(SchemaParser.toJson(metadata.schema()))
                 .setPartitionSpecJson(PartitionSpecParser.toJson(metadata.spec()))
-                .setDataLocation(getLocations().data())
-                .putWriteProperties(TableLocations.LAYOUT_KEY, getLocations().toJson());
+                .setDataLocation(staging.data())
+                .putWriteProperties(TableLocations.LAYOUT_KEY, staging.toJson());
         new TreeMap<>(metadata.properties()).forEach((key, value) -> {
             if (key.startsWith("write.parquet.")
                     || key.startsWith("write.metadata.metrics.")
@@ -203,10 +213,11 @@ public final class LoadedTable implements TableView {
                     "Table %s has no property %s: the table was recreated, or the property was removed"
                             .formatted(name, TableLocations.DEAD_LETTER_PROPERTY));
         }
+        TableLocations staging = TableLocations.parseJson(TableLocations.DEAD_LETTER_PROPERTY, json)
+                .getStagingLocations();
         return layout.get().toBuilder()
-                .setDeadLetterDataLocation(TableLocations.parseJson(TableLocations.DEAD_LETTER_PROPERTY, json)
-                        .data())
-                .putWriteProperties(TableLocations.DEAD_LETTER_PROPERTY, json)
+                .setDeadLetterDataLocation(staging.data())
+                .putWriteProperties(TableLocations.DEAD_LETTER_PROPERTY, staging.toJson())
                 .build();
     }
 }

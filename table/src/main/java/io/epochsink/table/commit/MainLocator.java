@@ -1,5 +1,6 @@
 package io.epochsink.table.commit;
 
+import io.epochsink.table.api.ManifestCounts;
 import io.epochsink.table.metadata.Lineage;
 import io.epochsink.table.metadata.ManifestLists;
 import io.epochsink.table.metadata.Manifests;
@@ -67,7 +68,7 @@ final class MainLocator {
                 .sorted(Comparator.comparingLong(ManifestInfo::getSequenceNumber)
                         .reversed())
                 .toList();
-        boolean hasAllRows = Manifests.sumDataManifests(manifests, Manifests::countLiveRows) >= lineage.rowCount();
+        boolean hasAllRows = Manifests.sumDataManifests(manifests, ManifestCounts::countLiveRows) >= lineage.rowCount();
         AtomicLong highest = new AtomicLong();
         for (ManifestInfo manifest : manifests) {
             if (highest.get() >= Math.min(manifest.getSequenceNumber(), lineage.dataSequenceNumber())) {

@@ -3,6 +3,7 @@ package io.epochsink.table.commit;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
 import java.util.Optional;
@@ -22,6 +23,11 @@ public record MissingTable(String name) implements TableView {
     @Override
     public TableLayout getLayout(JobSpec spec) {
         throw createException();
+    }
+
+    @Override
+    public Optional<TableVersion> findVersion() {
+        return Optional.empty();
     }
 
     public InvalidJobException createException() {

@@ -10,5 +10,4 @@ import org.apache.iceberg.SnapshotRef;
  *
  * @param manifests those of {@code snapshot}
  */
-public record RemovedReference(
-        String name, SnapshotRef reference, Snapshot snapshot, List<ManifestInfo> manifests, long removedUnixMillis) {}
+public record RemovedReference(String name, SnapshotRef reference, Snapshot snapshot, List<ManifestInfo> manifests) {}

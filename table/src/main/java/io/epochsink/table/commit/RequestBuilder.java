@@ -4,7 +4,11 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import io.epochsink.table.api.BuildResult;
+import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.ManifestCounts;
 import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.metadata.JobWatermark;
 import io.epochsink.table.metadata.Lineage;
@@ -22,14 +26,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.IntConsumer;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.HistoryEntry;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.SnapshotRef;
-import org.apache.iceberg.SnapshotRefType;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.UpdateRequirement;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
@@ -42,8 +44,6 @@ import org.jspecify.annotations.Nullable;
  * properties are never undone by it.
  */
 public final class RequestBuilder {
-    /** A catalog scans all snapshots for each removal, so one request for a long history would time out at every attempt. */
-    private static final int MAX_REMOVALS = 256;
 
     private final LoadedTable base;
     private final ManifestLists manifestLists;
@@ -53,10 +53,8 @@ public final class RequestBuilder {
     private final TableSourceTime sourceTime;
     private final Map<Snapshot, List<ManifestInfo>> snapshots = new LinkedHashMap<>();
     private final Map<String, JobWatermark> watermarks = new TreeMap<>();
-    private final Map<String, SnapshotRef> restoredReferences = new TreeMap<>();
-    private List<Snapshot> expiredSnapshots = List.of();
-    private @Nullable String headTag;
-    private @Nullable IntConsumer onRefusal;
+    private final Map<String, SnapshotRef> otherReferences = new TreeMap<>();
+    private List<Long> expiredSnapshotIds = List.of();
     private @Nullable Snapshot head;
     private List<ManifestInfo> headManifests;
     private long dataSequenceNumber;
@@ -85,14 +83,6 @@ public final class RequestBuilder {
         return baseManifests;
     }
 
-    public long getTimestampMillis() {
-        return timestampMillis;
-    }
-
-    public int getSnapshotCount() {
-        return snapshots.size();
-    }
-
     /** Adds a snapshot to the end of the chain. */
     public Snapshot addSnapshot(SnapshotChange change) {
         long snapshotId = createSnapshotId();
@@ -108,7 +98,7 @@ public final class RequestBuilder {
         }
         for (ManifestInfo manifest : headManifests) {
             // A manifest without live files only records what its own snapshot removed.
-            if (Manifests.countLiveFiles(manifest) > 0 && !change.removed().contains(manifest.getLocation())) {
+            if (ManifestCounts.countLiveFiles(manifest) > 0 && !change.removed().contains(manifest.getLocation())) {
                 manifests.add(manifest);
             }
         }
@@ -138,13 +128,8 @@ public final class RequestBuilder {
         watermarks.put(job, watermark);
     }
 
-    /** Removes the first {@value #MAX_REMOVALS} of {@code expired}. */
-    public void expireSnapshots(List<Snapshot> expired) {
-        expiredSnapshots = expired.subList(0, Math.min(expired.size(), MAX_REMOVALS));
-    }
-
-    public boolean hasExpiredSnapshots() {
-        return !expiredSnapshots.isEmpty();
+    public void expireSnapshots(List<Long> snapshotIds) {
+        expiredSnapshotIds = snapshotIds;
     }
 
     /**
@@ -152,6 +137,8 @@ public final class RequestBuilder {
      * the original cannot be added again; the manifests keep theirs, so the copy has the same rows.
      */
     public void restoreReference(RemovedReference removed) {
+        checkState(
+                base.getMetadata().ref(removed.name()) == null, "The reference %s to restore exists", removed.name());
         Snapshot original = removed.snapshot();
         Map<String, String> summary = new SnapshotChange(DataOperations.REPLACE, List.of(), Set.of(), 0, 0, Map.of())
                 .computeSummary(original, removed.manifests());
@@ -159,66 +146,71 @@ public final class RequestBuilder {
                 Summaries.RESTORED_SEQUENCE_NUMBER,
                 Long.toString(Summaries.findRestoredSequenceNumber(original).orElse(original.sequenceNumber())));
         Snapshot copy = appendSnapshot(createSnapshotId(), original, summary, removed.manifests());
-        restoredReferences.put(
+        otherReferences.put(
                 removed.name(),
                 SnapshotRef.builderFrom(removed.reference(), copy.snapshotId()).build());
     }
 
-    /** Creates or moves a tag, which never expires, to the last snapshot of the chain. */
-    public void tagHead(String name) {
-        headTag = name;
-    }
-
-    /**
-     * Sets what to call with the HTTP status of an error that may mean that the catalog refuses the request's form. Only
-     * the first listener is called, so that optional forms are given up one at a time.
-     */
-    public void setRefusalListenerIfAbsent(IntConsumer listener) {
-        if (onRefusal == null) {
-            onRefusal = listener;
-        }
+    /** Creates or moves the guard tag, on a new snapshot beside the chain that has no parent and no files. */
+    public void addGuardTag() {
+        Map<String, String> summary = SnapshotChange.createAppend(List.of(), Map.of(Summaries.HISTORY_GUARD, "true"))
+                .computeSummary(null, List.of());
+        Snapshot empty = appendSnapshot(createSnapshotId(), null, summary, List.of());
+        otherReferences.put(
+                CommitIntent.GuardTag.TAG,
+                SnapshotRef.tagBuilder(empty.snapshotId())
+                        .maxRefAgeMs(Long.MAX_VALUE)
+                        .build());
     }
 
     /** Blocks until the manifest lists are stored. */
-    public PinnedRequest buildRequest(MetadataUploader uploader) {
-        // A request that does not move main would not be invalidated by a later fence.
-        checkState(!snapshots.isEmpty(), "Cannot build a request without a snapshot");
-        Snapshot last = requireNonNull(head);
+    public BuildResult buildRequest(MetadataUploader uploader) {
+        if (snapshots.isEmpty()) {
+            return new BuildResult.NothingToCommit();
+        }
         Map<String, byte[]> lists = new HashMap<>();
         snapshots.forEach((snapshot, manifests) ->
                 lists.put(snapshot.manifestListLocation(), manifestLists.encodeList(snapshot, manifests)));
         uploader.storeObjects(lists);
 
-        SnapshotRef main = base.getMetadata().ref(SnapshotRef.MAIN_BRANCH);
-        SnapshotRef newMain = (main == null
-                        ? SnapshotRef.branchBuilder(last.snapshotId())
-                        : SnapshotRef.builderFrom(main, last.snapshotId()))
-                .build();
         List<MetadataUpdate> updates = new ArrayList<>();
-        snapshots.keySet().forEach(snapshot -> updates.add(new MetadataUpdate.AddSnapshot(snapshot)));
-        updates.add(createReferenceUpdate(SnapshotRef.MAIN_BRANCH, newMain));
-        restoredReferences.forEach((name, reference) -> updates.add(createReferenceUpdate(name, reference)));
-        if (headTag != null) {
-            updates.add(new MetadataUpdate.SetSnapshotRef(
-                    headTag, last.snapshotId(), SnapshotRefType.TAG, null, null, Long.MAX_VALUE));
-        }
-        updates.add(new MetadataUpdate.SetProperties(createProperties(last)));
-        sourceTime.findPropertyRemoval().ifPresent(updates::add);
-        // One id in each update, because older catalogs accept no more.
-        expiredSnapshots.forEach(snapshot -> updates.add(new MetadataUpdate.RemoveSnapshots(snapshot.snapshotId())));
         List<UpdateRequirement> requirements = Lists.newArrayList(
                 new UpdateRequirement.AssertTableUUID(base.getMetadata().uuid()),
-                new UpdateRequirement.AssertRefSnapshotID(
-                        SnapshotRef.MAIN_BRANCH, main == null ? null : main.snapshotId()));
+                createReferenceAssertion(SnapshotRef.MAIN_BRANCH));
         if (requiresBaseSchema) {
             requirements.add(new UpdateRequirement.AssertCurrentSchemaID(
                     base.getMetadata().currentSchemaId()));
         }
-        restoredReferences
-                .keySet()
-                .forEach(name -> requirements.add(new UpdateRequirement.AssertRefSnapshotID(name, null)));
-        return new PinnedRequest(
-                new UpdateTableRequest(requirements, updates), onRefusal == null ? status -> {} : onRefusal);
+        snapshots.keySet().forEach(snapshot -> updates.add(new MetadataUpdate.AddSnapshot(snapshot)));
+        otherReferences.forEach((name, reference) -> {
+            updates.add(createReferenceUpdate(name, reference));
+            requirements.add(createReferenceAssertion(name));
+        });
+        Snapshot last = requireNonNull(Iterables.getLast(snapshots.keySet()));
+        if (head != null && snapshots.containsKey(head)) {
+            last = head;
+            addMainUpdates(head, updates);
+        }
+        return new BuildResult.Built(
+                new PinnedRequest(new UpdateTableRequest(requirements, updates)), last.snapshotId());
+    }
+
+    private void addMainUpdates(Snapshot last, List<MetadataUpdate> updates) {
+        SnapshotRef main = base.getMetadata().ref(SnapshotRef.MAIN_BRANCH);
+        SnapshotRef.Builder newMain = main == null
+                ? SnapshotRef.branchBuilder(last.snapshotId())
+                : SnapshotRef.builderFrom(main, last.snapshotId());
+        updates.add(createReferenceUpdate(SnapshotRef.MAIN_BRANCH, newMain.build()));
+        updates.add(new MetadataUpdate.SetProperties(createProperties(last)));
+        sourceTime.findPropertyRemoval().ifPresent(updates::add);
+        // One id in each update, because older catalogs accept no more.
+        expiredSnapshotIds.forEach(snapshotId -> updates.add(new MetadataUpdate.RemoveSnapshots(snapshotId)));
+    }
+
+    /** Asserts that the reference is as in the base, or absent if the base lacks it. */
+    private UpdateRequirement createReferenceAssertion(String name) {
+        SnapshotRef reference = base.getMetadata().ref(name);
+        return new UpdateRequirement.AssertRefSnapshotID(name, reference == null ? null : reference.snapshotId());
     }
 
     private static MetadataUpdate createReferenceUpdate(String name, SnapshotRef reference) {
@@ -285,10 +277,10 @@ public final class RequestBuilder {
                 last.snapshotId(),
                 last.sequenceNumber(),
                 dataSequenceNumber,
-                Manifests.sumDataManifests(headManifests, Manifests::countLiveRows),
+                Manifests.sumDataManifests(headManifests, ManifestCounts::countLiveRows),
                 sumRowCounts(allWatermarks),
                 previous.computeExternalRowCount(
-                        Manifests.sumDataManifests(baseManifests, Manifests::countLiveRows),
+                        Manifests.sumDataManifests(baseManifests, ManifestCounts::countLiveRows),
                         sumRowCounts(base.getWatermarks())),
                 previous.equals(Lineage.EMPTY) ? timestampMillis : previous.firstCommitUnixMs(),
                 forks);

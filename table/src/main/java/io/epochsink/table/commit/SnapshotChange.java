@@ -1,6 +1,7 @@
 package io.epochsink.table.commit;
 
 import com.google.common.primitives.Longs;
+import io.epochsink.table.api.ManifestCounts;
 import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.v1.EpochManifest;
 import io.epochsink.table.v1.ManifestInfo;
@@ -65,10 +66,10 @@ public record SnapshotChange(
         putIfPositive(result, SnapshotSummary.REMOVED_FILE_SIZE_PROP, removedBytes);
         result.put(
                 SnapshotSummary.TOTAL_RECORDS_PROP,
-                Long.toString(Manifests.sumDataManifests(manifests, Manifests::countLiveRows)));
+                Long.toString(Manifests.sumDataManifests(manifests, ManifestCounts::countLiveRows)));
         result.put(
                 SnapshotSummary.TOTAL_DATA_FILES_PROP,
-                Long.toString(Manifests.sumDataManifests(manifests, Manifests::countLiveFiles)));
+                Long.toString(Manifests.sumDataManifests(manifests, ManifestCounts::countLiveFiles)));
         putTotal(result, parent, SnapshotSummary.TOTAL_FILE_SIZE_PROP, addedBytes - removedBytes);
         putTotal(result, parent, SnapshotSummary.TOTAL_DELETE_FILES_PROP, 0);
         putTotal(result, parent, SnapshotSummary.TOTAL_POS_DELETES_PROP, 0);

@@ -3,6 +3,7 @@ package io.epochsink.table.commit;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochsink.protocol.v1.SourceTimeEdit;
+import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobSourceTime;
@@ -46,7 +47,8 @@ public final class SourceTimeEditor {
                     attempt,
                     client.getName(),
                     outcome);
-            outcome = client.sendRequest(buildRequest(edit, base).buildRequest(uploader));
+            outcome = client.sendRequest((PinnedRequest)
+                    ((BuildResult.Built) buildRequest(edit, base).buildRequest(uploader)).request());
             base = loadTable();
         }
     }

@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 public final class TableClient {
     private static final int CONFLICT = 409;
     private static final Set<Integer> THROTTLING_STATUSES = Set.of(429, 503);
-    private static final Set<Integer> REFUSAL_STATUSES = Set.of(400, 403, 406, 422, 500, 501);
 
     private final CatalogClient catalog;
     private final TableIdentifier identifier;
@@ -81,7 +80,7 @@ public final class TableClient {
 
     public CallOutcome sendRequest(PinnedRequest request) {
         try {
-            catalog.updateTable(identifier, request.getBody());
+            catalog.updateTable(identifier, request.body());
             return new CallOutcome.Acknowledged();
         } catch (CatalogException e) {
             if (e.getHttpStatus() == CONFLICT) {
@@ -91,9 +90,7 @@ public final class TableClient {
                 // Iceberg's HTTP client has already waited for any Retry-After, and sent the request again.
                 return new CallOutcome.Throttled(Duration.ZERO);
             }
-            if (REFUSAL_STATUSES.contains(e.getHttpStatus())) {
-                request.markRefused(e.getHttpStatus());
-            }
+
             return new CallOutcome.Failed(String.valueOf(e.getMessage()));
         }
     }

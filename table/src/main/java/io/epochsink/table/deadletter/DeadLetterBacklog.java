@@ -4,11 +4,12 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
 import io.epochsink.storage.ObjectStorage;
+import io.epochsink.table.api.Watermark;
 import io.epochsink.table.ledger.Ledger;
-import io.epochsink.table.metadata.JobWatermark;
 import io.epochsink.table.v1.EntryReference;
 import io.epochsink.table.v1.EpochManifest;
 import io.epochsink.table.v1.LedgerEntry;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,8 +19,10 @@ final class DeadLetterBacklog {
     private static final int CACHE_SIZE = 100_000;
 
     private final ObjectStorage storage;
-    private final Cache<EntryReference, Epoch> epochs =
-            CacheBuilder.newBuilder().maximumSize(CACHE_SIZE).build();
+    private final Cache<EntryReference, Epoch> epochs = CacheBuilder.newBuilder()
+            .maximumSize(CACHE_SIZE)
+            .expireAfterAccess(Duration.ofMinutes(10))
+            .build();
 
     /** An epoch with dead letters. {@code totalCount} includes those of all earlier epochs. */
     record Epoch(
@@ -34,11 +37,10 @@ final class DeadLetterBacklog {
     }
 
     /** Returns, oldest first, the epochs after {@code publishedEpoch} and up to {@code committed} that have any. */
-    List<Epoch> readEpochs(JobWatermark committed, long publishedEpoch) {
-        Ledger ledger = Ledger.openAt(storage, committed.ledger());
-        LedgerEntry head = ledger.readEntry(Ledger.createReference(committed.epoch(), committed.decodeDigest()));
-        EntryReference next =
-                Ledger.computeState(head, committed.decodeDigest()).getLastDeadLetters();
+    List<Epoch> readEpochs(Watermark committed, long publishedEpoch) {
+        Ledger ledger = Ledger.openAt(storage, committed.ledgerLocation());
+        LedgerEntry head = ledger.readEntry(Ledger.createReference(committed.epoch(), committed.digest()));
+        EntryReference next = Ledger.computeState(head, committed.digest()).getLastDeadLetters();
         long lastExcludedEpoch = publishedEpoch > 0 ? publishedEpoch : ledger.readFloor() - 1;
         List<Epoch> newestFirst = new ArrayList<>();
         while (next.getEpoch() > lastExcludedEpoch) {
@@ -58,9 +60,5 @@ final class DeadLetterBacklog {
             next = epoch.previous();
         }
         return Lists.reverse(newestFirst);
-    }
-
-    void clearCache() {
-        epochs.invalidateAll();
     }
 }

@@ -1,2 +1,2 @@
-/** Publishes the dead letters of committed epochs to the dead-letter table. */
+/** Reads the dead letters of committed epochs from the ledger, for a request to the dead-letter table. */
 package io.epochsink.table.deadletter;

@@ -8,6 +8,7 @@ import io.epochsink.protocol.v1.Column;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.api.MaintenanceSettings;
 import io.epochsink.table.metadata.JobWatermark;
 import io.epochsink.table.metadata.Lineage;
 import io.epochsink.table.metadata.Manifests;

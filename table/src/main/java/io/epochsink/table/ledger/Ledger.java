@@ -16,7 +16,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -126,6 +128,22 @@ public final class Ledger {
         if (!computeDigest(content).equals(reference.getDigest())) {
             throw new InvalidJobException("Cannot read " + description + ": it does not match its digest");
         }
+        return decodeEntry(description, content);
+    }
+
+    /** Returns the entries of {@code epoch} that match their names, whether they were committed or not. */
+    public List<LedgerEntry> readAttempts(long epoch) {
+        List<LedgerEntry> entries = new ArrayList<>();
+        storage.listObjects(getEntryPrefix(directory, epoch)).forEachRemaining(object -> {
+            byte[] content = storage.getObject(object.location());
+            if (getEntryLocation(createReference(epoch, computeDigest(content))).equals(object.location())) {
+                entries.add(decodeEntry(object.location(), content));
+            }
+        });
+        return entries;
+    }
+
+    private static LedgerEntry decodeEntry(String description, byte[] content) {
         try (InputStream gzip = new GZIPInputStream(new ByteArrayInputStream(content))) {
             return StoredMessages.parseMessage(
                     description, ByteString.readFrom(gzip), LedgerEntry.parser(), LedgerEntry::getFormatVersion);
@@ -176,10 +194,12 @@ public final class Ledger {
         return reference;
     }
 
+    private static String getEntryPrefix(String directory, long epoch) {
+        return directory + Strings.padStart(Long.toString(epoch), 12, '0') + "-";
+    }
+
     private static String getEntryLocation(String directory, EntryReference reference) {
-        return directory
-                + Strings.padStart(Long.toString(reference.getEpoch()), 12, '0')
-                + "-"
+        return getEntryPrefix(directory, reference.getEpoch())
                 + HexFormat.of().formatHex(reference.getDigest().toByteArray(), 0, NAME_DIGEST_BYTES)
                 + ".pb.gz";
     }

@@ -7,6 +7,7 @@ import com.google.common.hash.BloomFilter;
 import com.google.common.hash.Funnels;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
+import io.epochsink.table.api.ManifestCounts;
 import io.epochsink.table.metadata.ManifestLists;
 import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.v1.ManifestInfo;
@@ -26,7 +27,7 @@ import org.apache.iceberg.io.FileIO;
  * The files that some snapshots reference, in a Bloom filter of about 2.4 bytes a file. It never misses a referenced
  * file. The few orphans that it takes for referenced are found in the next pass, which has another salt.
  */
-final class ReferencedFiles {
+public final class ReferencedFiles {
     private static final double FALSE_POSITIVE_RATE = 1e-4;
     private static final long MIN_CAPACITY = 100_000;
 
@@ -42,7 +43,7 @@ final class ReferencedFiles {
      * Fails if a file of a current snapshot cannot be read. A missing file of a former snapshot is skipped, because
      * another client has then expired the snapshot and deleted what only it referenced.
      */
-    static ReferencedFiles readSnapshots(
+    public static ReferencedFiles readSnapshots(
             ObjectStorage storage,
             TableMetadata current,
             List<String> formerManifestLists,
@@ -64,7 +65,7 @@ final class ReferencedFiles {
         ReferencedFiles result = new ReferencedFiles(allLists.size()
                 + manifests.size()
                 + manifests.values().stream()
-                        .mapToLong(Manifests::countLiveFiles)
+                        .mapToLong(ManifestCounts::countLiveFiles)
                         .sum());
         allLists.forEach(result::addFile);
         FileIO io = new ObjectStorageFileIO(storage);
@@ -73,7 +74,7 @@ final class ReferencedFiles {
             result.addFile(manifest.getLocation());
             // A partition spec can be removed only when no current snapshot uses it.
             boolean isCurrent = currentManifests.contains(manifest.getLocation());
-            if (!manifest.getHoldsDeleteFiles() && Manifests.countLiveFiles(manifest) > 0) {
+            if (!manifest.getHoldsDeleteFiles() && ManifestCounts.countLiveFiles(manifest) > 0) {
                 Map<Integer, PartitionSpec> specs = new HashMap<>(current.specsById());
                 specs.putIfAbsent(manifest.getSpecId(), PartitionSpec.unpartitioned());
                 readFile(
@@ -90,7 +91,7 @@ final class ReferencedFiles {
                 .toList();
     }
 
-    boolean mayContain(String location) {
+    public boolean mayContain(String location) {
         return names.mightContain(toKey(location));
     }
 

@@ -1,2 +1,2 @@
-/** Snapshot expiry, manifest merging, compaction, orphan removal and ledger trimming. See docs/maintenance.md. */
+/** The files that maintenance reads, lists and commits. Its planners are in the coordinator. */
 package io.epochsink.table.maintenance;

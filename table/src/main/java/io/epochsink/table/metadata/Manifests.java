@@ -48,14 +48,6 @@ public final class Manifests {
         VerifiedManifest.download(manifest, io).readDataFiles(specs, columns).forEach(action);
     }
 
-    public static long countLiveFiles(ManifestInfo manifest) {
-        return (long) manifest.getAddedFileCount() + manifest.getExistingFileCount();
-    }
-
-    public static long countLiveRows(ManifestInfo manifest) {
-        return manifest.getAddedRowCount() + manifest.getExistingRowCount();
-    }
-
     /** Sums {@code counter} over the manifests of data files. */
     public static long sumDataManifests(List<ManifestInfo> manifests, ToLongFunction<ManifestInfo> counter) {
         return manifests.stream()

@@ -1,5 +1,6 @@
 package io.epochsink.table.metadata;
 
+import io.epochsink.table.api.ManifestCounts;
 import io.epochsink.table.v1.ManifestInfo;
 import java.util.List;
 import org.apache.iceberg.Snapshot;
@@ -11,10 +12,10 @@ final class SnapshotTotals {
 
     /** Throws {@link DamagedFileException} if {@code manifests} lack files that the summary counts. */
     static void checkManifestList(Snapshot snapshot, List<ManifestInfo> manifests) {
-        long dataFileCount = Manifests.sumDataManifests(manifests, Manifests::countLiveFiles);
-        long rowCount = Manifests.sumDataManifests(manifests, Manifests::countLiveRows);
+        long dataFileCount = Manifests.sumDataManifests(manifests, ManifestCounts::countLiveFiles);
+        long rowCount = Manifests.sumDataManifests(manifests, ManifestCounts::countLiveRows);
         long deleteFileCount =
-                manifests.stream().mapToLong(Manifests::countLiveFiles).sum() - dataFileCount;
+                manifests.stream().mapToLong(ManifestCounts::countLiveFiles).sum() - dataFileCount;
         long expectedDataFileCount = getTotal(snapshot, SnapshotSummary.TOTAL_DATA_FILES_PROP, dataFileCount);
         long expectedDeleteFileCount = getTotal(snapshot, SnapshotSummary.TOTAL_DELETE_FILES_PROP, deleteFileCount);
         // Other clients derive each total from the parent's, so one of them can be wrong by itself.

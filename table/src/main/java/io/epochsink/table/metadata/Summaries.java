@@ -13,6 +13,9 @@ public final class Summaries {
     /** In the copy of an expired snapshot, which replaces it as the target of a reference: the original's. */
     public static final String RESTORED_SEQUENCE_NUMBER = "epochsink.restored-sequence-number";
 
+    /** Present in the empty snapshot of the guard tag. */
+    public static final String HISTORY_GUARD = "epochsink.history-guard";
+
     public static final String EPOCH_PREFIX = "epochsink.epoch.";
     public static final String SOURCE_TIME_PREFIX = "epochsink.source-time.";
 

@@ -1,8 +1,15 @@
 package io.epochsink.table.metadata;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.api.StoredFile;
+import io.epochsink.table.api.TableVersion;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -14,7 +21,7 @@ import org.apache.iceberg.util.LocationUtil;
 /**
  * The directories of one table, without trailing slashes, and the names of epochsink's files in them.
  *
- * <p>Each name holds the epoch or the sequence number after which no request can add the file to the table. Orphan
+ * <p>Each name holds the table's UUID, and the epoch or the sequence number after which no request can add the file to the table. Orphan
  * removal relies on that.
  *
  * @param ledger outside the table's location, so that other clients' orphan removal leaves it alone
@@ -25,23 +32,18 @@ public record TableLocations(String tableUuid, String data, String metadata, Str
     /** The key, in {@link TableLayout#getWritePropertiesMap}, of the table's own locations. */
     public static final String LAYOUT_KEY = "epochsink.locations";
     /** The table property, and the key in a layout, that holds the locations of the dead-letter table. */
-    public static final String DEAD_LETTER_PROPERTY = "epochsink.dead-letter-locations";
+    public static final String DEAD_LETTER_PROPERTY = TableVersion.DEAD_LETTER_PROPERTY;
 
     private static final String OWN_DIRECTORY = "/epochsink/";
     private static final String LIST_DIRECTORY = "lists-";
     private static final String REWRITE_DIRECTORY = "rewrites-";
     private static final Pattern OWN_NAME =
-            Pattern.compile("([^/]+)/[0-9a-f]{2}/([0-9]{1,18})-[0-9a-f-]+\\.(parquet|avro)");
+            Pattern.compile("(?:([^/]+)/epochsink/)?([^/]+)/[0-9a-f]{2}/([0-9]{1,18})-[0-9a-f-]+\\.(parquet|avro)");
 
-    /** What the name of one of epochsink's files says. */
-    public sealed interface FileName {}
+    /** What the name of one of epochsink's files says. Files that version 0.1 staged have an empty {@code tableUuid}. */
+    public record FileName(String tableUuid, StoredFile.Kind kind) {}
 
-    /** A staged file or the manifest of an epoch. */
-    public record EpochFile(String jobUuid, long epoch) implements FileName {}
-
-    /** A manifest list or the output of a rewrite, which only a request on a base up to this number can add. */
-    public record RequestFile(long maxBaseSequenceNumber) implements FileName {}
-
+    /** Throws {@link IllegalArgumentException} if a property that names a directory is empty. */
     public static TableLocations readFrom(TableMetadata table) {
         String location = table.location();
         String ledgerRoot = table.properties().get(LEDGER_PATH_PROPERTY);
@@ -56,11 +58,15 @@ public record TableLocations(String tableUuid, String data, String metadata, Str
         }
         return new TableLocations(
                 table.uuid(),
-                LocationUtil.stripTrailingSlash(
-                        table.property(TableProperties.WRITE_DATA_LOCATION, location + "/data")),
-                LocationUtil.stripTrailingSlash(
-                        table.property(TableProperties.WRITE_METADATA_LOCATION, location + "/metadata")),
-                LocationUtil.stripTrailingSlash(ledgerRoot) + "/" + table.uuid());
+                readDirectory(table, TableProperties.WRITE_DATA_LOCATION, location + "/data"),
+                readDirectory(table, TableProperties.WRITE_METADATA_LOCATION, location + "/metadata"),
+                readDirectory(table, LEDGER_PATH_PROPERTY, ledgerRoot) + "/" + table.uuid());
+    }
+
+    /** Returns the UUID of the table for which {@link #getLedgerDirectory} returned {@code directory}. */
+    public static String parseLedgerOwner(String directory) {
+        List<String> names = Splitter.on('/').splitToList(directory);
+        return names.get(Math.max(0, names.size() - 3));
     }
 
     public static TableLocations parseJson(String key, String json) {
@@ -77,6 +83,18 @@ public record TableLocations(String tableUuid, String data, String metadata, Str
 
     public String getOwnMetadataDirectory() {
         return metadata + OWN_DIRECTORY;
+    }
+
+    /**
+     * Returns the locations for the files of epochs. They hold the table's UUID, because tables can share a directory, and a table shares its jobs' UUIDs with its dead-letter table and with its copies.
+     */
+    public TableLocations getStagingLocations() {
+        return new TableLocations(
+                tableUuid, getOwnDataDirectory() + tableUuid, getOwnMetadataDirectory() + tableUuid, ledger);
+    }
+
+    public String getMarkerDirectory() {
+        return ledger + "/markers/";
     }
 
     public String getLedgerDirectory(String jobUuid) {
@@ -110,7 +128,7 @@ public record TableLocations(String tableUuid, String data, String metadata, Str
                 location, location.indexOf('-', location.lastIndexOf('/')) + 1, location.lastIndexOf('-'), 10);
     }
 
-    /** Returns nothing for a file that epochsink did not name, or named for another table at this location. */
+    /** Returns nothing for a file that epochsink did not name. */
     public Optional<FileName> parseFileName(String location) {
         String directory = location.endsWith(".avro") ? getOwnMetadataDirectory() : getOwnDataDirectory();
         Matcher name = OWN_NAME.matcher(location);
@@ -118,12 +136,22 @@ public record TableLocations(String tableUuid, String data, String metadata, Str
                 || !name.region(directory.length(), location.length()).matches()) {
             return Optional.empty();
         }
-        String owner = name.group(1);
-        long number = Long.parseLong(name.group(2));
-        if (owner.startsWith(LIST_DIRECTORY) || owner.startsWith(REWRITE_DIRECTORY)) {
-            return owner.endsWith(tableUuid) ? Optional.of(new RequestFile(number)) : Optional.empty();
-        }
-        return Optional.of(new EpochFile(owner, number));
+        String group = name.group(2);
+        long number = Long.parseLong(name.group(3));
+        return Optional.of(
+                group.startsWith(LIST_DIRECTORY) || group.startsWith(REWRITE_DIRECTORY)
+                        ? new FileName(group.substring(group.indexOf('-') + 1), new StoredFile.RequestFile(number))
+                        : new FileName(Strings.nullToEmpty(name.group(1)), new StoredFile.EpochFile(group, number)));
+    }
+
+    private static String readDirectory(TableMetadata table, String property, String defaultValue) {
+        String value = table.property(property, defaultValue);
+        checkArgument(
+                value.contains("/") && !value.matches("/+"),
+                "The table property %s is '%s', expected the location of a directory",
+                property,
+                value);
+        return LocationUtil.stripTrailingSlash(value);
     }
 
     /** The two-digit directory spreads load over S3 partitions. */

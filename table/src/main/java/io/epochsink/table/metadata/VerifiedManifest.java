@@ -1,6 +1,7 @@
 package io.epochsink.table.metadata;
 
 import com.google.common.collect.ImmutableList;
+import io.epochsink.table.api.ManifestCounts;
 import io.epochsink.table.v1.ManifestInfo;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -71,15 +72,15 @@ public final class VerifiedManifest {
             throw new DamagedFileException(info.getLocation(), e);
         }
         long rowCount = files.stream().mapToLong(ContentFile::recordCount).sum();
-        if (files.size() != Manifests.countLiveFiles(info) || rowCount != Manifests.countLiveRows(info)) {
+        if (files.size() != ManifestCounts.countLiveFiles(info) || rowCount != ManifestCounts.countLiveRows(info)) {
             throw new DamagedFileException(
                     info.getLocation(),
                     "it has %d live files with %d rows, expected %d with %d"
                             .formatted(
                                     files.size(),
                                     rowCount,
-                                    Manifests.countLiveFiles(info),
-                                    Manifests.countLiveRows(info)));
+                                    ManifestCounts.countLiveFiles(info),
+                                    ManifestCounts.countLiveRows(info)));
         }
         return files;
     }

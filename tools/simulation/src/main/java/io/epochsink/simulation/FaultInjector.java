@@ -129,7 +129,7 @@ final class FaultInjector {
                     }
                 });
             case CHANGE_SCHEMA -> table.changeSchema();
-            case MAINTENANCE -> table.requestMaintenance();
+            case MAINTENANCE -> table.commitExternally(applied -> {});
             case DELETE_STAGED_FILES -> world.objects.deleteUnrequestedFiles();
             case LOSE_COORDINATOR_STATE -> world.replaceClusterState(ClusterTransitions.INITIAL_STATE);
             case RESTORE_COORDINATOR_STATE -> {

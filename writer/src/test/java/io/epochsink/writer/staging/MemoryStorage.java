@@ -88,7 +88,7 @@ final class MemoryStorage implements ObjectStorage {
     }
 
     @Override
-    public Iterator<StoredObject> listObjects(String prefix) {
+    public Iterator<StoredObject> listObjects(String prefix, String startAfter) {
         return objects.entrySet().stream()
                 .filter(entry -> entry.getKey().startsWith(prefix))
                 .map(entry -> new StoredObject(entry.getKey(), entry.getValue().length, Instant.EPOCH))

@@ -8,10 +8,12 @@ import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.simulation.runtime.SimulatedProcess;
 import io.epochsink.table.api.CallOutcome;
-import io.epochsink.table.api.CommitBatch;
+import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CommitRequest;
+import io.epochsink.table.api.MaintenanceStore;
 import io.epochsink.table.api.Watermark;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +34,7 @@ public final class SimulatedTable {
             long baseSnapshotId,
             long baseBranchCommitCount,
             int baseSchemaId,
-            CommitBatch batch,
+            CommitIntent batch,
             SimulatedProcess sender)
             implements CommitRequest {}
 
@@ -53,11 +55,11 @@ public final class SimulatedTable {
     private TableState state;
     private double faultProbability;
     private long freeNanos;
-    private long pauseEndNanos = Long.MIN_VALUE;
+    private List<MaintenanceStore.CommitAttempt> commitAttempts = List.of();
     private long nextSnapshotId = 1;
     private long callCount;
     private long loadCount;
-    private boolean maintenancePending;
+
     private boolean holding;
     private boolean droppingAll;
 
@@ -125,14 +127,13 @@ public final class SimulatedTable {
         this.droppingAll = droppingAll;
     }
 
-    public void requestMaintenance() {
-        maintenancePending = true;
-    }
-
     /** Acts as if another client kept losing to the committer. */
     public void requestPause(Duration duration) {
         scheduler.countBranch("pause requested for another client");
-        pauseEndNanos = scheduler.getNowNanos() + duration.toNanos();
+        Instant latest = Instant.MAX;
+        commitAttempts = List.of(
+                new MaintenanceStore.CommitAttempt(scheduler.getNowNanos(), 2, latest.minus(duration.dividedBy(2))),
+                new MaintenanceStore.CommitAttempt(scheduler.getNowNanos(), 3, latest));
     }
 
     /** Returns the id of the schema of the last change that returned before {@code nanos}. */
@@ -178,16 +179,12 @@ public final class SimulatedTable {
     public void rollBack() {
         Map<String, Watermark> watermarks = new HashMap<>(state.watermarks());
         watermarks.replaceAll((job, watermark) -> new Watermark(
-                watermark.jobUuid(), watermark.epoch(), watermark.digest(), "", Math.max(0, watermark.epoch() - 1)));
+                watermark.jobUuid(), watermark.epoch(), watermark.digest(), "", Math.max(0, watermark.epoch() - 1), 0));
         addSnapshot(watermarks);
     }
 
-    boolean isPauseRequested() {
-        return scheduler.getNowNanos() < pauseEndNanos;
-    }
-
-    boolean hasPendingMaintenance() {
-        return maintenancePending;
+    List<MaintenanceStore.CommitAttempt> listCommitAttempts() {
+        return commitAttempts;
     }
 
     void receiveCall(Request request, Consumer<CallOutcome> reply) {
@@ -238,7 +235,7 @@ public final class SimulatedTable {
             scheduler.countBranch("request lost the compare-and-swap");
             return false;
         }
-        if (request.batch() instanceof CommitBatch.Epochs && request.baseSchemaId() != state.schemaId()) {
+        if (request.batch() instanceof CommitIntent.Epochs && request.baseSchemaId() != state.schemaId()) {
             scheduler.countBranch("request asserted an outdated schema");
             return false;
         }
@@ -246,20 +243,17 @@ public final class SimulatedTable {
             scheduler.countBranch("request applied after its committer died");
         }
         Map<String, Watermark> watermarks = new HashMap<>(state.watermarks());
-        if (request.batch() instanceof CommitBatch.Fence fence) {
+        if (request.batch() instanceof CommitIntent.Fence fence) {
             fence.newJobUuids()
-                    .forEach((job, uuid) -> watermarks.put(job, new Watermark(uuid, 0, ByteString.EMPTY, "", 0)));
-        } else if (request.batch() instanceof CommitBatch.Epochs epochs) {
+                    .forEach((job, uuid) -> watermarks.put(job, new Watermark(uuid, 0, ByteString.EMPTY, "", 0, 0)));
+        } else if (request.batch() instanceof CommitIntent.Epochs epochs) {
             epochs.jobs().forEach(job -> addEpochs(job, watermarks));
-        } else {
-            scheduler.countBranch("maintenance applied");
-            maintenancePending = false;
         }
         addSnapshot(watermarks);
         return true;
     }
 
-    private void addEpochs(CommitBatch.JobEpochs job, Map<String, Watermark> watermarks) {
+    private void addEpochs(CommitIntent.JobEpochs job, Map<String, Watermark> watermarks) {
         if (job.epochs().size() > 1) {
             scheduler.countBranch("chain of snapshots applied");
         }
@@ -269,7 +263,12 @@ public final class SimulatedTable {
             watermarks.put(
                     job.job(),
                     new Watermark(
-                            job.jobUuid(), checkpoint.getEpoch(), checkpoint.getDigest(), "", checkpoint.getEpoch()));
+                            job.jobUuid(),
+                            checkpoint.getEpoch(),
+                            checkpoint.getDigest(),
+                            "",
+                            checkpoint.getEpoch(),
+                            0));
         }
     }
 

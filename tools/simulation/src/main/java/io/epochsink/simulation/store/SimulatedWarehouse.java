@@ -1,5 +1,6 @@
 package io.epochsink.simulation.store;
 
+import com.google.common.reflect.Reflection;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
@@ -10,11 +11,12 @@ import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.simulation.runtime.SimulatedProcess;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CallOutcome;
-import io.epochsink.table.api.CommitBatch;
+import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CommitRequest;
 import io.epochsink.table.api.CompletedEpoch;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobPosition;
+import io.epochsink.table.api.MaintenanceStore;
 import io.epochsink.table.api.TableStore;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Warehouse;
@@ -107,11 +109,12 @@ public record SimulatedWarehouse(
         }
 
         @Override
-        public CompletableFuture<BuildResult> buildRequest(TableView base, CommitBatch batch) {
+        public CompletableFuture<BuildResult> buildRequest(TableView base, List<CommitIntent> intents) {
+            CommitIntent batch = intents.get(0);
             return callStore(() -> {
-                List<CommitBatch.JobEpochs> jobs =
-                        batch instanceof CommitBatch.Epochs epochs ? epochs.jobs() : List.of();
-                for (CommitBatch.JobEpochs job : jobs) {
+                List<CommitIntent.JobEpochs> jobs =
+                        batch instanceof CommitIntent.Epochs epochs ? epochs.jobs() : List.of();
+                for (CommitIntent.JobEpochs job : jobs) {
                     for (String location : listFileLocations(job)) {
                         if (objects.findFile(location).isEmpty()) {
                             return new BuildResult.MissingFile(job.job(), location);
@@ -119,12 +122,14 @@ public record SimulatedWarehouse(
                     }
                 }
                 jobs.forEach(job -> listFileLocations(job).forEach(objects::markRequested));
-                return new BuildResult.Built(new SimulatedTable.Request(
-                        base.getHeadSnapshotId(),
-                        ((TableState) base).branchCommitCount(),
-                        ((TableState) base).schemaId(),
-                        batch,
-                        process));
+                return new BuildResult.Built(
+                        new SimulatedTable.Request(
+                                base.getHeadSnapshotId(),
+                                ((TableState) base).branchCommitCount(),
+                                ((TableState) base).schemaId(),
+                                batch,
+                                process),
+                        -1);
             });
         }
 
@@ -154,19 +159,29 @@ public record SimulatedWarehouse(
         }
 
         @Override
-        public boolean hasPendingMaintenance() {
-            return table.hasPendingMaintenance();
+        public String getDeadLetterTableName() {
+            throw new UnsupportedOperationException("Simulated jobs have no dead letters");
         }
 
         @Override
-        public boolean isExternalCommitWaiting() {
-            return table.isPauseRequested();
+        public CompletableFuture<Void> linkDeadLetterTable(TableView view) {
+            throw new UnsupportedOperationException("Simulated jobs have no dead letters");
+        }
+
+        /** The table's properties turn off the tasks that use the other operations. */
+        @Override
+        public MaintenanceStore getMaintenanceStore() {
+            return Reflection.newProxy(MaintenanceStore.class, (proxy, method, arguments) -> switch (method.getName()) {
+                case "readManifests" -> CompletableFuture.completedFuture(List.of());
+                case "listCommitAttempts" -> CompletableFuture.completedFuture(table.listCommitAttempts());
+                default -> throw new UnsupportedOperationException(method.getName());
+            });
         }
 
         @Override
         public void close() {}
 
-        private List<String> listFileLocations(CommitBatch.JobEpochs job) {
+        private List<String> listFileLocations(CommitIntent.JobEpochs job) {
             return job.epochs().stream()
                     .map(epoch -> objects.getLedgerEntry(epoch.getCheckpoint().getDigest()))
                     .flatMap(entry -> ObjectStore.listFileLocations(entry).stream())

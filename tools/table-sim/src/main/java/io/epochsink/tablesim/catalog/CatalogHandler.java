@@ -27,6 +27,7 @@ import org.apache.iceberg.rest.Endpoint;
 import org.apache.iceberg.rest.RESTCatalogProperties;
 import org.apache.iceberg.rest.requests.CreateNamespaceRequest;
 import org.apache.iceberg.rest.requests.CreateTableRequest;
+import org.apache.iceberg.rest.requests.RegisterTableRequest;
 import org.apache.iceberg.rest.requests.RenameTableRequest;
 import org.apache.iceberg.rest.requests.UpdateNamespacePropertiesRequest;
 import org.apache.iceberg.rest.responses.ConfigResponse;
@@ -49,6 +50,7 @@ public final class CatalogHandler implements Handler {
             Endpoint.V1_CREATE_TABLE,
             Endpoint.V1_UPDATE_TABLE,
             Endpoint.V1_DELETE_TABLE,
+            Endpoint.V1_REGISTER_TABLE,
             Endpoint.V1_RENAME_TABLE);
 
     private final CatalogState state;
@@ -115,6 +117,13 @@ public final class CatalogHandler implements Handler {
                         .exceptionally(RestJson::describeFailure));
     }
 
+    private Response registerTable(BackingCatalog catalog, Namespace namespace, Request request) {
+        RegisterTableRequest body = RestJson.parseBody(request, RegisterTableRequest.class);
+        TableIdentifier table = TableIdentifier.of(namespace, body.name());
+        state.registerTable(table, body.metadataLocation());
+        return loadTable(catalog, table, request, false);
+    }
+
     private Response executeRequest(Route route, Request request, boolean isStale) {
         BackingCatalog catalog = new BackingCatalog(state, BackingCatalog.NO_CALL_ID, false);
         Namespace namespace = route.namespace();
@@ -137,6 +146,7 @@ public final class CatalogHandler implements Handler {
             case "GET v1/namespaces/*/tables" -> respondWith(CatalogHandlers.listTables(catalog, namespace));
             case "POST v1/namespaces/*/tables" ->
                 createTable(catalog, namespace, RestJson.parseBody(request, CreateTableRequest.class));
+            case "POST v1/namespaces/*/register" -> registerTable(catalog, namespace, request);
             case "HEAD v1/namespaces/*/tables/*" ->
                 respondAfter(() -> CatalogHandlers.tableExists(catalog, route.getTable()));
             case "DELETE v1/namespaces/*/tables/*" -> respondAfter(() -> dropTable(catalog, route.getTable(), request));

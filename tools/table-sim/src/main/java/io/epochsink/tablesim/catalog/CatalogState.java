@@ -158,6 +158,20 @@ final class CatalogState {
         return next;
     }
 
+    /** Makes a metadata file that this catalog wrote the current one of a new table, as a restore from a backup does. */
+    synchronized void registerTable(TableIdentifier table, String location) {
+        if (tables.containsKey(table)) {
+            throw new AlreadyExistsException("Table already exists: %s", table);
+        }
+        long version = Long.parseLong(location.replaceFirst(".*/([0-9]+)-[^/]*", "$1"));
+        publishVersion(
+                table,
+                null,
+                TableVersion.create(
+                        createPointer(table, location, version, BackingCatalog.NO_CALL_ID, 0),
+                        new String(fileIo.readFile(location), UTF_8)));
+    }
+
     synchronized @Nullable TableVersion dropTable(TableIdentifier table) {
         TableEntry entry = tables.get(table);
         if (entry == null) {

@@ -1,0 +1,47 @@
+package io.epochsink.coordinator.state;
+
+import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.FinishDrain;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.NodeState;
+import io.epochsink.protocol.v1.Ownership;
+import java.util.Comparator;
+
+/** Keeps a committer for a table until the dead letters of its deleted jobs are published. */
+public final class DeadLetterDrains {
+    private DeadLetterDrains() {}
+
+    /**
+     * Returns the owner of the table's committer. For a table without jobs that is the first usable node, at term 0: such
+     * a committer records nothing about a job, and its requests are safe beside those of any other.
+     */
+    public static Ownership getTableOwner(ClusterState state, String table) {
+        if (state.containsTables(table)) {
+            return state.getTablesOrThrow(table);
+        }
+        NodeState node = state.getNodesMap().values().stream()
+                .min(Comparator.comparing(Placement::isAvoided).thenComparing(NodeState::getId))
+                .orElse(NodeState.getDefaultInstance());
+        return Ownership.newBuilder()
+                .setNodeId(node.getId())
+                .setIncarnation(node.getIncarnation())
+                .build();
+    }
+
+    static ClusterState startDrain(ClusterState state, JobState deletedJob) {
+        return !FormatVersions.isLatest(state)
+                        || Jobs.getLastPrepared(deletedJob).getTotalDeadLetterCount() == 0
+                ? state
+                : state.toBuilder()
+                        .putDeadLetterDrains(
+                                deletedJob.getSpec().getTable(),
+                                deletedJob.getOwner().getTerm())
+                        .build();
+    }
+
+    static ClusterState finishDrain(ClusterState state, FinishDrain record) {
+        return state.getDeadLetterDrainsOrDefault(record.getTable(), 0) == record.getDrainId()
+                ? state.toBuilder().removeDeadLetterDrains(record.getTable()).build()
+                : state;
+    }
+}

@@ -1,0 +1,27 @@
+package io.epochsink.coordinator.table;
+
+import io.epochsink.table.api.BuildResult;
+import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.TableView;
+import java.time.Duration;
+import java.util.Optional;
+
+/** Plans the commits that add data to one table: the jobs' epochs, or their dead letters. */
+interface DataPlanner {
+    /** Takes the next steps that {@code view} allows, and returns what the next request on it must hold. */
+    Optional<CommitIntent> planIntent(TableView view);
+
+    /** Returns, as of the last plan, why no file of the table may be deleted; empty if files may be. */
+    String getDeletionBlocker();
+
+    /** Returns the least time between the starts of two commits. */
+    default Duration getMinCommitInterval() {
+        return Duration.ZERO;
+    }
+
+    /** Takes the reason for which an intent gave no request. */
+    default void onUnbuilt(BuildResult result) {}
+
+    /** Returns what delays the planner; empty if nothing does. */
+    String describeDelay();
+}

@@ -1,0 +1,168 @@
+package io.epochsink.coordinator.table;
+
+import io.epochsink.coordinator.table.plan.RetainedEpochs;
+import io.epochsink.coordinator.table.plan.TableMaintenance;
+import io.epochsink.protocol.v1.TableStatus;
+import io.epochsink.table.api.BuildResult;
+import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.TableView;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Makes every change to one table, for one term.
+ *
+ * <p>Planners derive intents from the latest view. The sequencer puts them into one request that is pinned to that view,
+ * and the planners learn its result from later views alone. So a new sequencer settles its predecessor's unknown outcomes
+ * in the same way as its own, and two that run at once cannot apply an intent twice.
+ */
+final class TableSequencer {
+    /** Maintenance uses the gaps between epochs. A table without gaps gives it one call after this long. */
+    private static final Duration MAX_MAINTENANCE_DELAY = Duration.ofSeconds(10);
+
+    /** Later than this after a commit, a maintenance call would probably delay the next epoch. */
+    private static final Duration MAINTENANCE_GAP = Duration.ofMillis(50);
+
+    private static final Duration PAUSE_LOAD_INTERVAL = Duration.ofMillis(100);
+
+    /** A sequencer that cannot read the table would not notice a rollback, or that deletion was turned off. */
+    private static final Duration MAX_VIEW_AGE_FOR_DELETION = Duration.ofSeconds(10);
+
+    private final CommitContext context;
+    private final DataPlanner planner;
+    private final CatalogCapabilities capabilities;
+    private final TableMaintenance maintenance;
+    private final RequestComposer composer;
+    private final CallScheduler calls;
+    private long headSnapshotId;
+    private long headChangeNanos;
+    private long maintenanceNanos;
+
+    /** When the latest commit of an intent of {@link #planner} started. */
+    private long dataCommitNanos;
+
+    /** {@code allowsChaining} can forbid, in addition to the table's own settings, that maintenance shares a request. */
+    TableSequencer(
+            CommitContext context, DataPlanner planner, RetainedEpochs retainedEpochs, BooleanSupplier allowsChaining) {
+        this.context = context;
+        this.planner = planner;
+        capabilities = new CatalogCapabilities(context.table, context.loop);
+        maintenance = new TableMaintenance(context.createPlannerContext(), retainedEpochs);
+        composer = new RequestComposer(
+                context.loop, capabilities, maintenance, () -> chainsSnapshots() && allowsChaining.getAsBoolean());
+        calls = new CallScheduler(context, capabilities, this::onUnbuilt);
+        headChangeNanos = context.loop.getNanoTime();
+        maintenanceNanos = headChangeNanos;
+        dataCommitNanos = headChangeNanos;
+    }
+
+    void advanceState() {
+        TableView view = context.loader.getView();
+        if (view != null) {
+            sendNextRequest(view, planIntents(view));
+        }
+    }
+
+    /** Starts the load that a planner has requested, or that is due to notice changes by other clients. */
+    void startDueLoad() {
+        context.loader.requestPeriodicLoad(context.environment.settings().idleLoadInterval());
+        context.loader.startRequestedLoad();
+    }
+
+    boolean chainsSnapshots() {
+        return maintenance.getSettings().rewrites().chainsSnapshots();
+    }
+
+    long getAppliedRequestCount() {
+        return capabilities.getAppliedRequestCount();
+    }
+
+    TableStatus.Builder getStatus() {
+        TableStatus.Builder status =
+                TableStatus.newBuilder().setTable(context.table).setTerm(context.term);
+        calls.populateStatus(status);
+        capabilities.populateStatus(status);
+        maintenance.populateStatus(
+                status,
+                capabilities.isRefused(CatalogCapabilities.Feature.SNAPSHOT_REMOVAL)
+                        ? "The catalog refuses to remove snapshots"
+                        : "");
+        String pause = maintenance.isExternalCommitWaiting()
+                ? "Commits to table %s pause until another client's commit has landed".formatted(context.table)
+                : "";
+        return status.setBlockedBy(
+                Stream.of(status.getBlockedBy(), context.loader.describeDelay(), pause, planner.describeDelay())
+                        .filter(reason -> !reason.isEmpty())
+                        .findFirst()
+                        .orElse(""));
+    }
+
+    void close() {
+        calls.close();
+        context.store.close();
+    }
+
+    private Optional<CommitIntent> planIntents(TableView view) {
+        calls.observeView(view);
+        view.findVersion().ifPresent(capabilities::observeVersion);
+        if (view.getHeadSnapshotId() != headSnapshotId) {
+            headSnapshotId = view.getHeadSnapshotId();
+            headChangeNanos = context.loop.getNanoTime();
+        }
+        Optional<CommitIntent> data = planner.planIntent(view);
+        maintenance.advanceState(view, getDeletionBlocker());
+        return data;
+    }
+
+    private String getDeletionBlocker() {
+        if (context.loader.getViewAge().compareTo(MAX_VIEW_AGE_FOR_DELETION) > 0) {
+            return "The catalog has not returned the table for more than %d s"
+                    .formatted(MAX_VIEW_AGE_FOR_DELETION.toSeconds());
+        }
+        return capabilities.isRefused(CatalogCapabilities.Feature.FULL_HISTORY)
+                ? "The catalog does not return earlier snapshots, so the files that it retains are unknown"
+                : planner.getDeletionBlocker();
+    }
+
+    private void sendNextRequest(TableView view, Optional<CommitIntent> data) {
+        if (maintenance.isExternalCommitWaiting()) {
+            context.loader.requestPeriodicLoad(PAUSE_LOAD_INTERVAL);
+        } else if (isMaintenanceGap(data.isEmpty()) && composer.needsMaintenanceRequest(view)) {
+            if (calls.sendIfDue(view, () -> composer.composeMaintenanceRequest(view))) {
+                maintenanceNanos = context.loop.getNanoTime();
+            }
+        } else {
+            data.ifPresent(intent -> sendData(view, () -> composer.composeDataRequest(view, intent)));
+        }
+    }
+
+    private void sendData(TableView view, Supplier<List<CommitIntent>> intents) {
+        if (!calls.isIdle()) {
+            calls.sendIfDue(view, intents);
+        } else if (context.alarm.checkTimeout(dataCommitNanos, planner.getMinCommitInterval())
+                && calls.sendIfDue(view, intents)) {
+            dataCommitNanos = context.loop.getNanoTime();
+        }
+    }
+
+    private boolean isMaintenanceGap(boolean hasNoData) {
+        Duration sinceMaintenance = context.loop.getElapsed(maintenanceNanos);
+        return calls.isIdle()
+                && (sinceMaintenance.compareTo(MAX_MAINTENANCE_DELAY) >= 0
+                        || (hasNoData
+                                && sinceMaintenance.compareTo(MAINTENANCE_GAP) > 0
+                                && context.loop.getElapsed(headChangeNanos).compareTo(MAINTENANCE_GAP) <= 0));
+    }
+
+    private void onUnbuilt(BuildResult result) {
+        if (result instanceof BuildResult.Unrestorable reference) {
+            maintenance.abandonRestoration(reference);
+        } else {
+            planner.onUnbuilt(result);
+        }
+    }
+}

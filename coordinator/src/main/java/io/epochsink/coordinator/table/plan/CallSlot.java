@@ -1,0 +1,85 @@
+package io.epochsink.coordinator.table.plan;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.epochsink.runtime.ExponentialBackoff;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one asynchronous call at a time, and delays the next after a failure. */
+public final class CallSlot {
+    private static final Logger LOG = LoggerFactory.getLogger(CallSlot.class);
+    private static final ExponentialBackoff BACKOFF =
+            new ExponentialBackoff(Duration.ofMillis(200), Duration.ofMillis(25_600));
+
+    private final PlannerContext context;
+    private final String action;
+    private boolean inFlight;
+    private long startNanos;
+    private long retryNanos;
+    private int failureCount;
+    private String error = "";
+
+    /** {@code action} completes the sentence "Cannot ..." in an error. */
+    public CallSlot(PlannerContext context, String action) {
+        this.context = context;
+        this.action = action;
+        startNanos = context.loop().getNanoTime();
+        retryNanos = startNanos;
+    }
+
+    /** Returns whether a call may start. If not, the alarm rings when one may. */
+    public boolean isFree() {
+        return !inFlight && context.alarm().checkDeadline(retryNanos);
+    }
+
+    /** Returns whether a call may start, and the last one failed or started at least {@code interval} ago. */
+    boolean isDue(Duration interval) {
+        return isFree()
+                && (failureCount > 0 || context.loop().getElapsed(startNanos).compareTo(interval) >= 0);
+    }
+
+    /** Returns how many calls in a row have failed. */
+    int getFailureCount() {
+        return failureCount;
+    }
+
+    /** Returns why the last call failed; empty if it succeeded. */
+    public String getError() {
+        return error;
+    }
+
+    /** An exception from {@code onSuccess} counts as a failure of the call. */
+    public <T> void startCall(CompletableFuture<T> call, Consumer<T> onSuccess) {
+        checkState(!inFlight, "A call to %s is already in flight", action);
+        inFlight = true;
+        startNanos = context.loop().getNanoTime();
+        context.loop().whenComplete(call, value -> acceptResult(value, onSuccess), this::recordFailure);
+    }
+
+    private <T> void acceptResult(T value, Consumer<T> onSuccess) {
+        try {
+            onSuccess.accept(value);
+        } catch (RuntimeException failure) {
+            recordFailure(failure);
+            return;
+        }
+        inFlight = false;
+        failureCount = 0;
+        error = "";
+        context.alarm().wakeNow();
+    }
+
+    private void recordFailure(Throwable failure) {
+        inFlight = false;
+        error = "Cannot %s: %s".formatted(action, Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
+        LOG.warn("Table {}: {}", context.table(), error);
+        retryNanos =
+                context.loop().getNanoTime() + BACKOFF.getDelay(failureCount++).toNanos();
+        context.alarm().wakeNow();
+    }
+}

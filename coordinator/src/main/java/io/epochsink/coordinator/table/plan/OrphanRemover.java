@@ -1,0 +1,178 @@
+package io.epochsink.coordinator.table.plan;
+
+import com.google.common.collect.Lists;
+import io.epochsink.table.api.MaintenanceSettings.Cleanup;
+import io.epochsink.table.api.MaintenanceStore;
+import io.epochsink.table.api.StoredFile;
+import io.epochsink.table.api.TableView;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the passes that delete the table's own files which nothing references and nothing can reference again.
+ *
+ * <p>Each pass stores a {@link CollectionMarker}, and sweeps by the latest marker that has outlived the grace period.
+ * Ages are differences between the storage's own timestamps. {@link DeletionRule} decides about each file.
+ */
+final class OrphanRemover {
+    private static final Logger LOG = LoggerFactory.getLogger(OrphanRemover.class);
+
+    /** While deletion is off or blocked, an operator may add unreferenced files to the table again. */
+    private static final Duration MAX_PASS_SUSPENSION = Duration.ofSeconds(15);
+
+    /** Starts the next call of a pass, given the view and the settings at that time. */
+    private interface Step {
+        void start(TableView view, Cleanup settings);
+    }
+
+    private final PlannerContext context;
+    private final MaintenanceStore store;
+    private final CallSlot calls;
+
+    /** Null between passes, and after a failed call. */
+    private @Nullable Step nextStep;
+
+    /** Whether this pass has stored its marker, so that a retry continues with the choice of the sweep's marker. */
+    private boolean hasStoredMarker;
+
+    /** Whether the pass was suspended for too long since it read the references. */
+    private boolean isPassOutdated;
+
+    private @Nullable Sweep sweep;
+    private long advancedNanos;
+    private long deletedFileCount;
+    private String sweepError = "";
+
+    OrphanRemover(PlannerContext context) {
+        this.context = context;
+        store = context.store();
+        calls = new CallSlot(context, "prepare the removal of orphans");
+    }
+
+    void advanceState(TableView view, Cleanup settings) {
+        if (!settings.removesOrphans() || view.getVersion().firstCommitUnixMillis() == 0) {
+            return;
+        }
+        isPassOutdated |= context.loop().getElapsed(advancedNanos).compareTo(MAX_PASS_SUSPENSION) > 0;
+        advancedNanos = context.loop().getNanoTime();
+        if (!calls.isFree()) {
+            return;
+        }
+        Step step = nextStep;
+        nextStep = null;
+        if (sweep != null) {
+            advanceSweep(sweep, view, settings);
+        } else if (step != null) {
+            step.start(view, settings);
+        } else if (hasStoredMarker) {
+            startCall(store.listMarkers(view), markers -> (later, current) -> selectMarker(markers, current));
+        } else if (calls.isDue(settings.getCheckInterval())) {
+            startCall(store.listMarkers(view), markers -> (later, current) -> storeMarker(markers, later, current));
+        }
+    }
+
+    long getDeletedFileCount() {
+        return deletedFileCount + (sweep == null ? 0 : sweep.getDeletedFileCount());
+    }
+
+    String getError() {
+        return Stream.of(calls.getError(), sweep == null ? "" : sweep.getError(), sweepError)
+                .filter(error -> !error.isEmpty())
+                .findFirst()
+                .orElse("");
+    }
+
+    /** Does nothing if a marker is younger than the pass interval, so a failover does not cause a pass. */
+    private void storeMarker(List<StoredFile> markers, TableView view, Cleanup settings) {
+        Instant now = Instant.ofEpochMilli(context.loop().getUnixMillis());
+        if (markers.stream()
+                .allMatch(marker ->
+                        Duration.between(marker.modifiedAt(), now).abs().compareTo(settings.getPassInterval()) >= 0)) {
+            calls.startCall(
+                    store.writeMarker(view, DeletionRule.createMarker(view.getVersion())),
+                    done -> hasStoredMarker = true);
+        }
+    }
+
+    private void selectMarker(List<StoredFile> markers, Cleanup settings) {
+        Instant now = markers.stream()
+                .map(StoredFile::modifiedAt)
+                .max(Comparator.naturalOrder())
+                .orElse(Instant.EPOCH);
+        List<StoredFile> expiredMarkers = markers.stream()
+                .filter(marker -> Duration.between(marker.modifiedAt(), now).compareTo(settings.gracePeriod()) >= 0)
+                .sorted(Comparator.comparing(StoredFile::modifiedAt))
+                .toList();
+        if (expiredMarkers.isEmpty()) {
+            hasStoredMarker = false;
+            return;
+        }
+        StoredFile selected = expiredMarkers.get(expiredMarkers.size() - 1);
+        List<String> older =
+                Lists.transform(expiredMarkers.subList(0, expiredMarkers.size() - 1), StoredFile::location);
+        startCall(
+                store.readMarker(selected.location()),
+                marker -> (view, current) -> deleteOlderMarkers(
+                        new DeletionRule(marker, selected, Duration.between(selected.modifiedAt(), now)),
+                        older,
+                        view,
+                        current));
+    }
+
+    /** They go before their snapshots' files, so that a deposed sequencer which is reading those notices and stops. */
+    private void deleteOlderMarkers(DeletionRule rule, List<String> older, TableView view, Cleanup settings) {
+        if (continuePass(rule, view, settings)) {
+            startCall(store.deleteFiles(older), done -> (later, current) -> readReferences(rule, later, current));
+        }
+    }
+
+    private void readReferences(DeletionRule rule, TableView view, Cleanup settings) {
+        if (continuePass(rule, view, settings)) {
+            isPassOutdated = false;
+            startCall(
+                    store.readReferencedFiles(view, rule.marker().getManifestListsList()),
+                    isReferenced -> (later, current) -> confirmMarker(rule, isReferenced, view));
+        }
+    }
+
+    /** Without the marker, another sweep may have deleted manifests of its snapshots before they were read. */
+    private void confirmMarker(DeletionRule rule, Predicate<String> isReferenced, TableView view) {
+        calls.startCall(store.listMarkers(view), markers -> {
+            hasStoredMarker = false;
+            if (markers.contains(rule.markerFile())) {
+                sweep = new Sweep(context, view, rule, isReferenced);
+            }
+        });
+    }
+
+    private void advanceSweep(Sweep current, TableView view, Cleanup settings) {
+        if (isPassOutdated
+                || !continuePass(current.getRule(), view, settings)
+                || current.advanceState(view.getVersion())) {
+            LOG.info("Table {}: deleted {} unreferenced files", context.table(), current.getDeletedFileCount());
+            deletedFileCount += current.getDeletedFileCount();
+            sweepError = current.getError();
+            sweep = null;
+        }
+    }
+
+    /** Ends the pass and returns false if the table was restored to before the marker, or its grace period has grown. */
+    private boolean continuePass(DeletionRule rule, TableView view, Cleanup settings) {
+        boolean isValid = rule.isValidFor(view.getVersion(), settings.gracePeriod());
+        hasStoredMarker &= isValid;
+        return isValid;
+    }
+
+    private <T> void startCall(CompletableFuture<T> call, Function<T, Step> selectNextStep) {
+        calls.startCall(call, result -> nextStep = selectNextStep.apply(result));
+    }
+}

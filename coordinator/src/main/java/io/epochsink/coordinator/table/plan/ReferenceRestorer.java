@@ -1,0 +1,150 @@
+package io.epochsink.coordinator.table.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import io.epochsink.table.api.BuildResult;
+import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.CommitIntent.RestoreReference;
+import io.epochsink.table.api.MaintenanceSettings;
+import io.epochsink.table.api.SnapshotInfo;
+import io.epochsink.table.api.TableVersion;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Restores the tags and branches that our snapshot expiry removed.
+ *
+ * <p>No requirement of a request can assert that a snapshot has no reference, and a catalog removes the references of
+ * an expired snapshot. So one that is created after the base of a request was loaded is lost. The table's metadata log
+ * has the version that held it, and its files stay for the grace period.
+ */
+final class ReferenceRestorer {
+    private static final Logger LOG = LoggerFactory.getLogger(ReferenceRestorer.class);
+
+    /** How many earlier versions a new sequencer compares, to find what its predecessor's last requests removed. */
+    private static final int INITIAL_VERSION_COUNT = 8;
+
+    /** The part of one version of the table's metadata that is compared. {@code ownHead} is its head, if it is ours. */
+    private record Version(
+            String location, long lastSequenceNumber, Optional<SnapshotInfo> ownHead, List<String> names) {
+        Version(String location, TableVersion version) {
+            this(
+                    location,
+                    version.lastSequenceNumber(),
+                    version.findHead().filter(SnapshotInfo::isOwnCommit),
+                    List.copyOf(Sets.difference(version.references().keySet(), Set.of(CommitIntent.GuardTag.TAG))));
+        }
+    }
+
+    private record Removal(RestoreReference intent, long unixMillis) {}
+
+    private final PlannerContext context;
+    private final CallSlot reads;
+    private final NavigableMap<String, Removal> removals = new TreeMap<>();
+
+    /** The uncompared versions that are known, by location. Most were loaded from the catalog, and need no read. */
+    private final Map<String, Optional<Version>> versions = new HashMap<>();
+
+    private @Nullable String comparedLocation;
+    private Optional<Version> comparedVersion = Optional.empty();
+
+    ReferenceRestorer(PlannerContext context) {
+        this.context = context;
+        reads = new CallSlot(context, "read an earlier version of the table's metadata");
+    }
+
+    /** Compares consecutive versions up to {@code current}. */
+    void advanceState(TableVersion current, MaintenanceSettings settings) {
+        List<String> log = current.metadataLog();
+        if (settings.expiry().enabled()
+                && !log.isEmpty()
+                && !log.get(log.size() - 1).equals(comparedLocation)) {
+            versions.put(log.get(log.size() - 1), Optional.of(new Version(log.get(log.size() - 1), current)));
+            compareVersions(log);
+        }
+        long cutoffMillis = context.loop().getUnixMillis()
+                - settings.cleanup().gracePeriod().toMillis();
+        removals.values().removeIf(removal -> removal.unixMillis() <= cutoffMillis);
+    }
+
+    /** Returns the references that a request on {@code base} restores. */
+    List<RestoreReference> listIntents(TableVersion base) {
+        // An uncompared version may have held the reference again, until its owner dropped it.
+        return isCompared(base)
+                ? removals.values().stream().map(Removal::intent).toList()
+                : List.of();
+    }
+
+    Optional<String> findRemovedName() {
+        return removals.keySet().stream().findFirst();
+    }
+
+    void abandonReference(BuildResult.Unrestorable reference) {
+        LOG.warn("Table {}: cannot restore {}: {}", context.table(), reference.name(), reference.reason());
+        removals.remove(reference.name());
+    }
+
+    String getError() {
+        return reads.getError();
+    }
+
+    private boolean isCompared(TableVersion version) {
+        return Objects.equals(Iterables.getLast(version.metadataLog(), ""), comparedLocation);
+    }
+
+    private void compareVersions(List<String> log) {
+        int firstIndex = comparedLocation == null
+                ? Math.max(0, log.size() - 1 - INITIAL_VERSION_COUNT)
+                : log.lastIndexOf(comparedLocation) + 1;
+        if (firstIndex == 0) {
+            comparedVersion = Optional.empty();
+        }
+        List<String> uncompared = log.subList(firstIndex, log.size());
+        versions.keySet().retainAll(uncompared);
+        for (String location : uncompared) {
+            if (!versions.containsKey(location)) {
+                if (reads.isFree()) {
+                    reads.startCall(
+                            context.store().readVersion(location),
+                            found -> versions.put(location, found.map(version -> new Version(location, version))));
+                }
+                return;
+            }
+            Optional<Version> version = requireNonNull(versions.get(location));
+            version.ifPresent(this::recordRemovals);
+            comparedVersion = version;
+            comparedLocation = location;
+        }
+    }
+
+    /** Our requests remove no reference on purpose, so each that vanishes with one of our commits is restored. */
+    private void recordRemovals(Version current) {
+        current.names().forEach(removals::remove);
+        Version previous = comparedVersion.orElse(current);
+        current.ownHead()
+                .filter(head -> head.sequenceNumber() > previous.lastSequenceNumber())
+                .ifPresent(head -> previous.names().stream()
+                        .filter(name -> !current.names().contains(name))
+                        .forEach(name -> {
+                            LOG.info(
+                                    "Table {}: {} was created while its snapshot was being expired, and is restored",
+                                    context.table(),
+                                    name);
+                            removals.put(
+                                    name,
+                                    new Removal(
+                                            new RestoreReference(name, previous.location()), head.timestampMillis()));
+                        }));
+    }
+}

@@ -1,0 +1,237 @@
+package io.epochsink.coordinator.table.plan;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
+import io.epochsink.protocol.v1.TableStatus;
+import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.MaintenanceSettings.Rewrites;
+import io.epochsink.table.api.MaintenanceStore.LiveManifest;
+import io.epochsink.table.api.ManifestCounts;
+import io.epochsink.table.api.Rewrite;
+import io.epochsink.table.api.Rewrite.ManifestIndex;
+import io.epochsink.table.api.TableVersion;
+import io.epochsink.table.api.TableView;
+import io.epochsink.table.v1.ManifestInfo;
+import io.epochsink.table.v1.RewriteTask;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts rewrites and holds their results until a view shows that they were committed or have become invalid. It keeps
+ * no durable state: a successor plans the same work again, and orphan removal deletes what was abandoned.
+ */
+final class RewriteScheduler {
+    private static final Logger LOG = LoggerFactory.getLogger(RewriteScheduler.class);
+    private static final Duration MIN_PLANNING_INTERVAL = Duration.ofMillis(200);
+
+    /** Planning takes a few microseconds for each manifest, so a backlog gets a small share of the event loop. */
+    private static final Duration PLANNING_INTERVAL_PER_MANIFEST = Duration.ofNanos(50_000);
+
+    /** Until the commit, another client's orphan removal sees the outputs as orphans. */
+    private static final Duration MAX_UNVERIFIED_AGE = Duration.ofSeconds(30);
+
+    /** A view, with its settings and the manifests of its head. */
+    private record Head(TableView view, Rewrites settings, List<LiveManifest> manifests, ManifestIndex index) {}
+
+    private final class FinishedRewrite {
+        final CallSlot verification = new CallSlot(context, "verify a rewrite");
+        Rewrite rewrite;
+
+        /** When its files were last known to exist, or it was started. */
+        long verifiedNanos;
+
+        FinishedRewrite(Rewrite rewrite, long verifiedNanos) {
+            this.rewrite = rewrite;
+            this.verifiedNanos = verifiedNanos;
+        }
+
+        boolean isRecentlyVerified() {
+            return context.loop().getElapsed(verifiedNanos).compareTo(MAX_UNVERIFIED_AGE) < 0;
+        }
+    }
+
+    private final PlannerContext context;
+    private final CallSlot reads;
+    private final RewritePlanner planner = new RewritePlanner();
+    private final List<RewriteTask> running = new ArrayList<>();
+    private final List<FinishedRewrite> finished = new ArrayList<>();
+    private @Nullable Head head;
+    private boolean hasNewInput;
+    private long readNanos;
+    private long plannedNanos;
+    private long settledNanos;
+    private String taskError = "";
+
+    RewriteScheduler(PlannerContext context) {
+        this.context = context;
+        reads = new CallSlot(context, "read the table's manifest list");
+        settledNanos = context.loop().getNanoTime();
+    }
+
+    void advanceState(TableView view, Rewrites settings) {
+        Head current = head;
+        if (reads.isFree()
+                && (current == null
+                        || (!current.view().equals(view)
+                                && context.alarm().checkTimeout(readNanos, getPlanningInterval(current))))) {
+            readHead(view, settings);
+        }
+        if (current != null
+                && (hasNewInput
+                        || context.loop().getElapsed(plannedNanos).compareTo(getPlanningInterval(current)) >= 0)) {
+            hasNewInput = false;
+            plannedNanos = context.loop().getNanoTime();
+            settleRewrites(current);
+            if (settings.equals(current.settings()) && (settings.mergesManifests() || settings.compactsFiles())) {
+                startTasks(current, settings);
+            }
+        }
+    }
+
+    /** Rewrites share a snapshot, so that they do not crowd epochs out of the retained snapshots. */
+    Optional<CommitIntent> findIntent(Rewrites settings) {
+        if (context.loop()
+                        .getElapsed(settledNanos)
+                        .compareTo(settings.interval().dividedBy(3))
+                < 0) {
+            return Optional.empty();
+        }
+        List<Rewrite> rewrites = finished.stream()
+                .filter(FinishedRewrite::isRecentlyVerified)
+                .map(entry -> entry.rewrite)
+                .toList();
+        return rewrites.isEmpty() ? Optional.empty() : Optional.of(new CommitIntent.Rewrites(rewrites));
+    }
+
+    void populateStatus(TableStatus.Builder status) {
+        planner.populateStatus(status, context.loop().getNanoTime());
+    }
+
+    String getError() {
+        return reads.getError().isEmpty() && planner.hasFailedInput() ? taskError : reads.getError();
+    }
+
+    private static Duration getPlanningInterval(Head current) {
+        return Comparators.max(
+                MIN_PLANNING_INTERVAL,
+                PLANNING_INTERVAL_PER_MANIFEST.multipliedBy(current.manifests().size()));
+    }
+
+    private void readHead(TableView view, Rewrites settings) {
+        readNanos = context.loop().getNanoTime();
+        reads.startCall(context.store().readManifests(view), manifests -> {
+            head = new Head(
+                    view, settings, manifests, ManifestIndex.create(Lists.transform(manifests, LiveManifest::info)));
+            planner.setManifests(manifests, context.loop().getNanoTime());
+            hasNewInput = true;
+        });
+    }
+
+    private void settleRewrites(Head current) {
+        if (finished.removeIf(
+                entry -> !entry.rewrite.isApplicable(current.view().getVersion(), current.index()))) {
+            settledNanos = context.loop().getNanoTime();
+        }
+        for (FinishedRewrite entry : finished) {
+            List<ManifestInfo> unchecked = entry.rewrite.findUncheckedDeletes(current.index());
+            if ((!unchecked.isEmpty() || !entry.isRecentlyVerified()) && entry.verification.isFree()) {
+                verifyRewrite(current.view(), entry, unchecked);
+            }
+        }
+    }
+
+    private void verifyRewrite(TableView view, FinishedRewrite entry, List<ManifestInfo> deleteManifests) {
+        entry.verification.startCall(context.store().verifyRewrite(view, entry.rewrite, deleteManifests), isValid -> {
+            if (isValid) {
+                entry.rewrite = entry.rewrite.withCheckedDeletes(deleteManifests);
+                entry.verifiedNanos = context.loop().getNanoTime();
+            } else {
+                finished.remove(entry);
+                hasNewInput = true;
+            }
+        });
+    }
+
+    private void startTasks(Head current, Rewrites settings) {
+        // Two rewrites of one input would add its rows twice, if they shared a snapshot.
+        Set<String> claimed = Stream.concat(running.stream(), finished.stream().map(entry -> entry.rewrite.task()))
+                .flatMap(task -> task.getInputsList().stream())
+                .map(ManifestInfo::getLocation)
+                .collect(Collectors.toSet());
+        int capacity = context.store().getRewriteCapacity();
+        for (RewritePlanner.Batch batch : planner.planBatches(
+                current.view().getVersion(), claimed, settings, context.loop().getNanoTime())) {
+            // Each kind has a share, so that neither long tasks nor a backlog of short ones starves the other.
+            boolean isFirstLevel = batch.level() == 1;
+            int limit = Math.max(1, isFirstLevel ? capacity - capacity / 3 : capacity / 3);
+            if (running.stream()
+                            .filter(other -> (other.getLevel() == 1) == isFirstLevel)
+                            .count()
+                    < limit) {
+                startTask(current, batch, settings);
+            }
+        }
+    }
+
+    private void startTask(Head current, RewritePlanner.Batch batch, Rewrites settings) {
+        TableVersion version = current.view().getVersion();
+        RewriteTask task = RewriteTask.newBuilder()
+                .addAllInputs(batch.inputs())
+                .addAllDeleteManifests(current.index().deleteManifests())
+                .setLevel(batch.level())
+                .setMaxBaseSequenceNumber(version.lastSequenceNumber() + settings.leaseCommitCount())
+                .setTargetFileBytes(settings.compactsFiles() ? settings.targetFileBytes() : 0)
+                .build();
+        String tableUuid = version.uuid();
+        long startNanos = context.loop().getNanoTime();
+        running.add(task);
+        context.loop()
+                .whenComplete(
+                        context.store().runRewrite(current.view(), task),
+                        result -> finishTask(
+                                new Rewrite(
+                                        tableUuid, task, result, Rewrite.getLocations(task.getDeleteManifestsList())),
+                                startNanos),
+                        failure ->
+                                failTask(task, Throwables.getRootCause(failure).toString()));
+    }
+
+    private void finishTask(Rewrite rewrite, long startNanos) {
+        RewriteTask task = rewrite.task();
+        long inputRowCount = task.getInputsList().stream()
+                .mapToLong(ManifestCounts::countLiveRows)
+                .sum();
+        long outputRowCount = ManifestCounts.countLiveRows(rewrite.result().getLiveFiles());
+        if (!rewrite.result().hasLiveFiles()) {
+            planner.recordUnchanged(task.getInputsList());
+            endTask(task);
+        } else if (inputRowCount == outputRowCount) {
+            finished.add(new FinishedRewrite(rewrite, startNanos));
+            endTask(task);
+        } else {
+            failTask(task, "its inputs have %d rows, and its outputs %d".formatted(inputRowCount, outputRowCount));
+        }
+    }
+
+    private void failTask(RewriteTask task, String cause) {
+        taskError = "A rewrite of %d manifests failed and will be retried: %s".formatted(task.getInputsCount(), cause);
+        LOG.warn("Table {}: {}", context.table(), taskError);
+        planner.recordFailure(task.getInputsList(), context.loop().getNanoTime());
+        endTask(task);
+    }
+
+    private void endTask(RewriteTask task) {
+        running.remove(task);
+        hasNewInput = true;
+        context.alarm().wakeNow();
+    }
+}

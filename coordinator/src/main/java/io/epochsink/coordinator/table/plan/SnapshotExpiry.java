@@ -1,0 +1,135 @@
+package io.epochsink.coordinator.table.plan;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.MaintenanceSettings.Expiry;
+import io.epochsink.table.api.SnapshotInfo;
+import io.epochsink.table.api.TableVersion;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Selects the snapshots that a request removes from the metadata. The number retained is constant, so the cost of a
+ * commit is too: one for each interval of the recent past, and the latest ones up to the limit.
+ */
+final class SnapshotExpiry {
+    /** Keeps metadata.json under 1 MB when many jobs share a table, and each summary names them all. */
+    private static final long MAX_SUMMARY_BYTES = 512 << 10;
+
+    private static final long BYTES_PER_SUMMARY_ENTRY = 48;
+    /** Other clients validate their commits against consecutive snapshots, so the history never displaces these. */
+    private static final long MIN_CONSECUTIVE_COUNT = 30;
+
+    /** A catalog removes a snapshot's statistics with it. Engines keep several kinds, each of which a later one replaces. */
+    private static final int MAX_ANALYZED_COUNT = 8;
+
+    private final TableVersion table;
+    private final Expiry settings;
+    private final long nowMillis;
+    private final Set<Long> referencedIds = new HashSet<>();
+    private final Set<Long> retainedIds = new HashSet<>();
+
+    /** Ages are relative to the head of {@code main}, so they depend on the catalog's clock alone. */
+    SnapshotExpiry(TableVersion table, Expiry settings) {
+        this.table = table;
+        this.settings = settings;
+        nowMillis = table.findHead().map(SnapshotInfo::timestampMillis).orElse(0L);
+        Maps.filterKeys(table.references(), name -> !name.equals(CommitIntent.GuardTag.TAG))
+                .values()
+                .forEach(this::retainReference);
+        Lists.reverse(table.snapshots().values().stream()
+                        .filter(SnapshotInfo::hasStatistics)
+                        .toList())
+                .stream()
+                .limit(MAX_ANALYZED_COUNT)
+                .forEach(snapshot -> referencedIds.add(snapshot.id()));
+    }
+
+    /** Returns them oldest first. Never selects another client's snapshot, or one that a reference retains. */
+    List<SnapshotInfo> selectExpiredSnapshots() {
+        List<SnapshotInfo> oldestFirst = table.snapshots().values().stream()
+                .filter(snapshot -> snapshot.origin() != SnapshotInfo.Origin.EXTERNAL)
+                .toList();
+        List<SnapshotInfo> own =
+                oldestFirst.stream().filter(SnapshotInfo::isOwnCommit).toList();
+        retainLatest(own, retainHistory(own));
+        return oldestFirst.stream()
+                .filter(snapshot -> !retainedIds.contains(snapshot.id()) && !isReferenced(snapshot))
+                .toList();
+    }
+
+    /** Returns whether a user's tag, the retention of a branch, or a statistics file needs {@code snapshot}. */
+    boolean isReferenced(SnapshotInfo snapshot) {
+        return referencedIds.contains(snapshot.id());
+    }
+
+    /** Also retains the snapshots that a rollback left, so that an operator can undo it. Returns those on main. */
+    private List<SnapshotInfo> retainHistory(List<SnapshotInfo> oldestFirst) {
+        Map<Long, SnapshotInfo> byInterval = new HashMap<>();
+        for (SnapshotInfo snapshot : oldestFirst) {
+            if (snapshot.origin() == SnapshotInfo.Origin.ROLLED_BACK) {
+                if (isYoungerThan(snapshot, Comparators.max(settings.historyRetention(), settings.maxSnapshotAge()))) {
+                    retainedIds.add(snapshot.id());
+                }
+            } else if (isYoungerThan(snapshot, settings.maxSnapshotAge())) {
+                retainedIds.add(snapshot.id());
+            } else if (isYoungerThan(snapshot, settings.historyRetention())) {
+                byInterval.putIfAbsent(
+                        snapshot.timestampMillis() / settings.historyInterval().toMillis(), snapshot);
+            }
+        }
+        byInterval.values().forEach(snapshot -> retainedIds.add(snapshot.id()));
+        return List.copyOf(byInterval.values());
+    }
+
+    private void retainLatest(List<SnapshotInfo> oldestFirst, List<SnapshotInfo> history) {
+        long bytes = history.stream().mapToLong(SnapshotExpiry::estimateBytes).sum();
+        long minCount =
+                Math.max(settings.minSnapshotCount(), Math.min(MIN_CONSECUTIVE_COUNT, settings.maxSnapshotCount()));
+        long count = 0;
+        for (SnapshotInfo snapshot : Lists.reverse(oldestFirst)) {
+            if (snapshot.origin() == SnapshotInfo.Origin.ROLLED_BACK) {
+                continue;
+            }
+            bytes += estimateBytes(snapshot);
+            if (count >= minCount
+                    && (count + history.size() >= settings.maxSnapshotCount() || bytes > MAX_SUMMARY_BYTES)) {
+                return;
+            }
+            retainedIds.add(snapshot.id());
+            count++;
+        }
+    }
+
+    private void retainReference(TableVersion.Reference reference) {
+        referencedIds.add(reference.snapshotId());
+        if (reference.isTag()) {
+            return;
+        }
+        long minCount =
+                reference.minSnapshotCount() == null ? settings.minSnapshotCount() : reference.minSnapshotCount();
+        Duration maxAge = Objects.requireNonNullElse(reference.maxSnapshotAge(), settings.maxSnapshotAge());
+        long count = 0;
+        for (SnapshotInfo ancestor : table.listAncestors(reference.snapshotId())) {
+            if (count++ >= minCount && !isYoungerThan(ancestor, maxAge)) {
+                return;
+            }
+            referencedIds.add(ancestor.id());
+        }
+    }
+
+    private boolean isYoungerThan(SnapshotInfo snapshot, Duration age) {
+        return !age.isZero() && nowMillis - snapshot.timestampMillis() < age.toMillis();
+    }
+
+    private static long estimateBytes(SnapshotInfo snapshot) {
+        return snapshot.summary().size() * BYTES_PER_SUMMARY_ENTRY;
+    }
+}

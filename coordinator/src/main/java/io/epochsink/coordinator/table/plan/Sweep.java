@@ -1,0 +1,130 @@
+package io.epochsink.coordinator.table.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import io.epochsink.table.api.MaintenanceStore.FileRange;
+import io.epochsink.table.api.StoredFile;
+import io.epochsink.table.api.TableVersion;
+import io.epochsink.table.api.TableView;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Lists a table's files and deletes the orphans, with many calls in flight. A failed call is repeated alone, so the sweep
+ * loses no progress. Listed files are processed before more are listed, which bounds the memory.
+ */
+final class Sweep {
+    private static final int MAX_CALLS_IN_FLIGHT = 32;
+
+    /** After this many failures a work item is left to the next pass, so that it cannot keep this one from ending. */
+    private static final int MAX_ATTEMPTS = 8;
+
+    /** Each of these files costs up to three reads. */
+    private static final int RESOLUTION_BATCH_SIZE = 25;
+
+    private sealed interface WorkItem {}
+
+    private record Listing(FileRange range) implements WorkItem {}
+
+    private record Resolution(List<StoredFile> files) implements WorkItem {}
+
+    private record Deletion(List<StoredFile> files) implements WorkItem {}
+
+    private final PlannerContext context;
+    private final TableView startView;
+    private final DeletionRule rule;
+    private final Predicate<String> isReferenced;
+    private final Predicate<StoredFile> wasSettled;
+    private final Deque<WorkItem> queue = new ArrayDeque<>();
+    private final Map<CallSlot, WorkItem> started = new LinkedHashMap<>();
+    private long deletedFileCount;
+    private String skippedItemError = "";
+
+    /** {@code isReferenced} covers the snapshots of the rule's marker and of {@code startView}. */
+    Sweep(PlannerContext context, TableView startView, DeletionRule rule, Predicate<String> isReferenced) {
+        this.context = context;
+        this.startView = startView;
+        this.rule = rule;
+        this.isReferenced = isReferenced;
+        wasSettled = rule.createSettlementTest(startView.getVersion());
+        context.store().getFileRanges(startView).forEach(range -> queue.add(new Listing(range)));
+    }
+
+    /** Starts the calls that are due, and returns whether the sweep has ended. */
+    boolean advanceState(TableVersion current) {
+        while (started.size() < MAX_CALLS_IN_FLIGHT && !queue.isEmpty()) {
+            started.put(new CallSlot(context, "remove orphans"), queue.removeFirst());
+        }
+        for (CallSlot slot : List.copyOf(started.keySet())) {
+            if (slot.getFailureCount() >= MAX_ATTEMPTS) {
+                skippedItemError = slot.getError();
+                started.remove(slot);
+                context.alarm().wakeNow();
+            } else if (slot.isFree()) {
+                startItem(slot, requireNonNull(started.get(slot)), current);
+            }
+        }
+        return started.isEmpty() && queue.isEmpty();
+    }
+
+    DeletionRule getRule() {
+        return rule;
+    }
+
+    long getDeletedFileCount() {
+        return deletedFileCount;
+    }
+
+    String getError() {
+        return started.keySet().stream()
+                .map(CallSlot::getError)
+                .filter(error -> !error.isEmpty())
+                .findFirst()
+                .orElse(skippedItemError);
+    }
+
+    private void startItem(CallSlot slot, WorkItem item, TableVersion current) {
+        if (item instanceof Listing listing) {
+            startCall(slot, context.store().listFiles(startView, listing.range()), page -> {
+                page.remaining().forEach(range -> queue.addFirst(new Listing(range)));
+                enqueueOrphans(page.files());
+            });
+        } else if (item instanceof Resolution resolution) {
+            startCall(slot, context.store().resolveOwners(startView, resolution.files()), this::enqueueOrphans);
+        } else if (item instanceof Deletion deletion) {
+            List<String> locations = deletion.files().stream()
+                    .filter(rule.createSettlementTest(current))
+                    .map(StoredFile::location)
+                    .toList();
+            startCall(slot, context.store().deleteFiles(locations), done -> deletedFileCount += locations.size());
+        }
+    }
+
+    private void enqueueOrphans(List<StoredFile> files) {
+        ListMultimap<String, StoredFile> orphansByTable = Multimaps.index(
+                files.stream()
+                        .filter(wasSettled)
+                        .filter(file -> !isReferenced.test(file.location()))
+                        .iterator(),
+                StoredFile::tableUuid);
+        Lists.partition(orphansByTable.get(""), RESOLUTION_BATCH_SIZE)
+                .forEach(batch -> queue.addFirst(new Resolution(batch)));
+        List<StoredFile> own = orphansByTable.get(startView.getVersion().uuid());
+        if (!own.isEmpty()) {
+            queue.addFirst(new Deletion(own));
+        }
+    }
+
+    private <T> void startCall(CallSlot slot, CompletableFuture<T> call, Consumer<T> onSuccess) {
+        slot.startCall(call, onSuccess.andThen(result -> started.remove(slot)));
+    }
+}

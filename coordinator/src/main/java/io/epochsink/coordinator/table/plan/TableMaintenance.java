@@ -1,0 +1,196 @@
+package io.epochsink.coordinator.table.plan;
+
+import io.epochsink.protocol.v1.TableStatus;
+import io.epochsink.table.api.BuildResult;
+import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.api.MaintenanceSettings;
+import io.epochsink.table.api.MaintenanceSettings.Task;
+import io.epochsink.table.api.TableVersion;
+import io.epochsink.table.api.TableView;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The planners of one table's maintenance. They contribute intents to the sequencer's requests, and send none. */
+public final class TableMaintenance {
+    private static final Logger LOG = LoggerFactory.getLogger(TableMaintenance.class);
+
+    /** A table whose views stay behind an earlier one for this long was restored from a backup. */
+    private static final Duration MAX_REPLICA_LAG = Duration.ofSeconds(10);
+
+    private static final Duration RESTART_DELAY = Duration.ofSeconds(10);
+
+    /** The state of the planners, which holds for one table UUID. */
+    private record Planners(
+            RewriteScheduler rewrites,
+            HistoryGuard history,
+            ReferenceRestorer references,
+            ExternalCommitWatcher externalCommits,
+            OrphanRemover orphans,
+            LedgerTrimmer ledger) {
+        Planners(PlannerContext context) {
+            this(
+                    new RewriteScheduler(context),
+                    new HistoryGuard(),
+                    new ReferenceRestorer(context),
+                    new ExternalCommitWatcher(context),
+                    new OrphanRemover(context),
+                    new LedgerTrimmer(context));
+        }
+    }
+
+    private final PlannerContext context;
+    private final RetainedEpochs retainedEpochs;
+    private Planners planners;
+    private @Nullable TableView latestView;
+    private long latestViewNanos;
+    private MaintenanceSettings settings = MaintenanceSettings.DISABLED;
+    private String settingsError = "";
+    private String deletionBlocker = "";
+    private String plannerError = "";
+    private long plannerErrorNanos;
+
+    public TableMaintenance(PlannerContext context, RetainedEpochs retainedEpochs) {
+        this.retainedEpochs = retainedEpochs;
+        this.context = context;
+        planners = new Planners(context);
+    }
+
+    /**
+     * Starts the operations that are due. An exception of a planner restarts the planners, and does not stop ingestion.
+     *
+     * @param blocker why no file may be deleted now, for a reason that {@code view} does not show; empty if none
+     */
+    public void advanceState(TableView view, String blocker) {
+        if (!plannerError.isEmpty() && !context.alarm().checkTimeout(plannerErrorNanos, RESTART_DELAY)) {
+            return;
+        }
+        try {
+            plannerError = "";
+            if (view.findVersion().isPresent() && acceptView(view)) {
+                advancePlanners(view, blocker);
+            }
+        } catch (RuntimeException error) {
+            LOG.error("Table {}: maintenance restarts after an unexpected exception", context.table(), error);
+            plannerError = "Maintenance restarts after " + error;
+            plannerErrorNanos = context.loop().getNanoTime();
+            planners = new Planners(context);
+        }
+    }
+
+    public MaintenanceSettings getSettings() {
+        return settings;
+    }
+
+    /** Returns whether another client keeps losing to our commits, so that none should start now. */
+    public boolean isExternalCommitWaiting() {
+        return planners.externalCommits().isPausing();
+    }
+
+    /** Returns the intents that add snapshots to {@code base}, the most urgent first. */
+    public List<CommitIntent> planSnapshots(TableView base) {
+        List<CommitIntent> intents = new ArrayList<>();
+        if (isPlannable(base)) {
+            planners.rewrites().findIntent(settings.rewrites()).ifPresent(intents::add);
+            intents.addAll(planners.references().listIntents(base.getVersion()));
+            if (planners.history().needsTag()) {
+                intents.add(new CommitIntent.GuardTag());
+            }
+        }
+        return intents;
+    }
+
+    public Optional<CommitIntent> planExpiry(TableView base) {
+        return isPlannable(base) ? planners.history().findExpiry() : Optional.empty();
+    }
+
+    public void abandonRestoration(BuildResult.Unrestorable reference) {
+        planners.references().abandonReference(reference);
+    }
+
+    /** {@code expiryBlocker} says why the catalog removes no snapshot; it is empty if it does. */
+    public void populateStatus(TableStatus.Builder status, String expiryBlocker) {
+        TableView view = latestView;
+        if (view == null) {
+            return;
+        }
+        planners.rewrites().populateStatus(status);
+        status.setDeletedFileCount(planners.orphans().getDeletedFileCount());
+        TaskReport report =
+                new TaskReport(status, view.getVersion(), settingsError.isEmpty() ? plannerError : settingsError);
+        report.addHistory();
+        report.addTask(Task.EXPIRY, expiryBlocker, planners.references().getError());
+        report.addTask(Task.COMPACTION, "", planners.rewrites().getError());
+        report.addTask(Task.ORPHAN_REMOVAL, deletionBlocker, planners.orphans().getError());
+        report.addTask(Task.LEDGER_TRIMMING, deletionBlocker, planners.ledger().getError());
+    }
+
+    private boolean isPlannable(TableView base) {
+        return plannerError.isEmpty() && base.equals(latestView);
+    }
+
+    /** Returns false for a view that is older than one that was seen a moment ago, because loads can be stale. */
+    private boolean acceptView(TableView view) {
+        TableVersion version = view.getVersion();
+        TableVersion previous = latestView == null ? version : latestView.getVersion();
+        if (!version.uuid().equals(previous.uuid())) {
+            planners = new Planners(context);
+        } else if (version.lastSequenceNumber() < previous.lastSequenceNumber()) {
+            if (context.loop().getElapsed(latestViewNanos).compareTo(MAX_REPLICA_LAG) < 0) {
+                return false;
+            }
+            planners = new Planners(context);
+        }
+        if (!view.equals(latestView)) {
+            settings = parseSettings(version);
+        }
+        latestView = view;
+        latestViewNanos = context.loop().getNanoTime();
+        return true;
+    }
+
+    private void advancePlanners(TableView view, String blocker) {
+        planners.history().planExpiry(view, settings.expiry());
+        planners.rewrites().advanceState(view, settings.rewrites());
+        planners.externalCommits().advanceState(view, settings.maxPause());
+        planners.references().advanceState(view.getVersion(), settings);
+        deletionBlocker =
+                blocker.isEmpty() ? findDeletionBlocker(view.getVersion()).orElse("") : blocker;
+        if (deletionBlocker.isEmpty()) {
+            planners.orphans().advanceState(view, settings.cleanup());
+            planners.ledger().advanceState(view.getVersion(), settings.cleanup(), retainedEpochs);
+        }
+    }
+
+    /** The watermarks of deleted jobs count too: to undo a rollback, the operator needs every file. */
+    private Optional<String> findDeletionBlocker(TableVersion version) {
+        return version.watermarks().entrySet().stream()
+                .filter(job -> job.getValue().isRolledBack())
+                .map(job -> "The table was rolled back, and lacks epochs of job " + job.getKey())
+                .findFirst()
+                .or(() -> version.watermarkErrors().values().stream().findFirst())
+                .or(() -> planners.references()
+                        .findRemovedName()
+                        .map("The tag or branch %s is not restored yet"::formatted));
+    }
+
+    /** A mistyped setting may have been meant to retain or protect something, so it stops maintenance, not ingestion. */
+    private MaintenanceSettings parseSettings(TableVersion version) {
+        try {
+            MaintenanceSettings parsed = MaintenanceSettings.parseProperties(version.properties());
+            settingsError = "";
+            return parsed;
+        } catch (InvalidJobException e) {
+            if (!settingsError.equals(e.getMessage())) {
+                settingsError = String.valueOf(e.getMessage());
+                LOG.warn("Table {}: maintenance is suspended. {}", context.table(), settingsError);
+            }
+            return MaintenanceSettings.DISABLED;
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package io.epochsink.coordinator.table.plan;
+
+import com.google.common.collect.Streams;
+import io.epochsink.protocol.v1.TableStatus;
+import io.epochsink.protocol.v1.TaskStatus;
+import io.epochsink.table.api.MaintenanceSettings.Task;
+import io.epochsink.table.api.SnapshotInfo;
+import io.epochsink.table.api.TableVersion;
+import java.util.Optional;
+
+/** Adds the state of maintenance to {@code status}. {@code suspension} says why no task runs; it is empty if they do. */
+record TaskReport(TableStatus.Builder status, TableVersion version, String suspension) {
+    void addHistory() {
+        status.setSnapshotCount(version.snapshots().size());
+        version.snapshots().values().stream()
+                .filter(snapshot -> snapshot.origin() != SnapshotInfo.Origin.GUARD)
+                .findFirst()
+                .ifPresent(oldest -> status.setOldestSnapshotUnixMs(oldest.timestampMillis()));
+        Streams.findLast(version.listAncestors(version.headSnapshotId()).stream())
+                .ifPresent(oldest -> status.setConsecutiveSinceUnixMs(oldest.timestampMillis()));
+    }
+
+    void addTask(Task task, String blocker, String error) {
+        TaskStatus.Builder entry = status.addTasksBuilder().setName(task.getName());
+        Optional<String> flag = task.findDisablingFlag(version.properties());
+        if (flag.isPresent()) {
+            entry.setState("off").setReason("The table property %s is false".formatted(flag.get()));
+        } else if (!suspension.isEmpty()) {
+            entry.setState("failing").setReason(suspension);
+        } else if (!blocker.isEmpty()) {
+            entry.setState("blocked").setReason(blocker);
+        } else {
+            String reason = error.isEmpty()
+                    ? task.findUnknownProperty(version.properties()).orElse("")
+                    : error;
+            entry.setState(reason.isEmpty() ? "on" : "failing").setReason(reason);
+        }
+    }
+}

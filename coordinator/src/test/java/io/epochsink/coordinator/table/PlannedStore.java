@@ -1,0 +1,136 @@
+package io.epochsink.coordinator.table;
+
+import com.google.common.collect.Iterables;
+import io.epochsink.coordinator.table.plan.PlannerContext;
+import io.epochsink.coordinator.table.plan.TableMaintenance;
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.runtime.Alarm;
+import io.epochsink.runtime.ThreadEventLoop;
+import io.epochsink.table.api.BuildResult;
+import io.epochsink.table.api.CallOutcome;
+import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.CommitRequest;
+import io.epochsink.table.api.JobPosition;
+import io.epochsink.table.api.MaintenanceStore;
+import io.epochsink.table.api.TableStore;
+import io.epochsink.table.api.TableView;
+import io.epochsink.table.api.Watermark;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store whose requests also hold the intents of the maintenance planners. The test takes the sequencer's role: it
+ * decides when the table is loaded and when a request is sent.
+ */
+public final class PlannedStore implements TableStore {
+    private final ThreadEventLoop loop = new ThreadEventLoop("planners");
+    private final Alarm alarm = new Alarm(loop, this::advanceState);
+    private final TableStore store;
+    private final TableMaintenance maintenance;
+    private final CatalogCapabilities capabilities;
+    private final RequestComposer composer;
+    private @Nullable TableView latestView;
+
+    private record Request(TableView base, List<CommitIntent> intents, BuildResult.Built built)
+            implements CommitRequest {}
+
+    public PlannedStore(String table, TableStore store) {
+        this.store = store;
+        maintenance = new TableMaintenance(
+                new PlannerContext(table, loop, alarm, store.getMaintenanceStore()),
+                (job, watermark) -> watermark.epoch());
+        capabilities = new CatalogCapabilities(table, loop);
+        composer = new RequestComposer(
+                loop,
+                capabilities,
+                maintenance,
+                () -> maintenance.getSettings().rewrites().chainsSnapshots());
+    }
+
+    public boolean hasPendingMaintenance() {
+        return callOnLoop(() -> latestView != null && composer.needsMaintenanceRequest(latestView));
+    }
+
+    public boolean isExternalCommitWaiting() {
+        return callOnLoop(maintenance::isExternalCommitWaiting);
+    }
+
+    public BuildResult buildMaintenanceRequest() {
+        TableView base = loadTable().join();
+        return buildIntents(base, callOnLoop(() -> composer.composeMaintenanceRequest(base)))
+                .join();
+    }
+
+    @Override
+    public CompletableFuture<TableView> loadTable() {
+        return store.loadTable()
+                .thenApplyAsync(
+                        view -> {
+                            latestView = view;
+                            advanceState();
+                            return view;
+                        },
+                        loop);
+    }
+
+    @Override
+    public CompletableFuture<BuildResult> buildRequest(TableView base, List<CommitIntent> intents) {
+        return buildIntents(
+                base, callOnLoop(() -> composer.composeDataRequest(base, Iterables.getOnlyElement(intents))));
+    }
+
+    @Override
+    public CompletableFuture<CallOutcome> sendRequest(CommitRequest request) {
+        Request planned = (Request) request;
+        Runnable recordEnd = callOnLoop(() -> capabilities.recordCall(
+                planned.base(), planned.intents(), planned.built().snapshotId()));
+        return store.sendRequest(planned.built().request())
+                .whenCompleteAsync((outcome, error) -> recordEnd.run(), loop);
+    }
+
+    @Override
+    public CompletableFuture<JobPosition> readPosition(Watermark watermark, Checkpoint ancestor) {
+        return store.readPosition(watermark, ancestor);
+    }
+
+    @Override
+    public String getDeadLetterTableName() {
+        return store.getDeadLetterTableName();
+    }
+
+    @Override
+    public CompletableFuture<Void> linkDeadLetterTable(TableView view) {
+        return store.linkDeadLetterTable(view);
+    }
+
+    @Override
+    public MaintenanceStore getMaintenanceStore() {
+        return store.getMaintenanceStore();
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+        store.close();
+    }
+
+    private void advanceState() {
+        if (latestView != null) {
+            latestView.findVersion().ifPresent(capabilities::observeVersion);
+            maintenance.advanceState(latestView, "");
+        }
+    }
+
+    private CompletableFuture<BuildResult> buildIntents(TableView base, List<CommitIntent> intents) {
+        return store.buildRequest(base, intents)
+                .thenApply(result -> result instanceof BuildResult.Built built
+                        ? new BuildResult.Built(new Request(base, intents, built), built.snapshotId())
+                        : result);
+    }
+
+    private <T> T callOnLoop(Supplier<T> call) {
+        return CompletableFuture.supplyAsync(call, loop).join();
+    }
+}

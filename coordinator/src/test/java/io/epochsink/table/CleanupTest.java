@@ -1,0 +1,163 @@
+package io.epochsink.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.table.api.CallOutcome;
+import io.epochsink.table.api.CommitRequest;
+import io.epochsink.table.commit.LoadedTable;
+import io.epochsink.table.definition.TableDefinition;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.data.IcebergGenerics;
+import org.junit.jupiter.api.Test;
+
+class CleanupTest extends MaintainedTableTest {
+    @Test
+    void deletesOrphansAndNothingThatIsNeededOrForeign() {
+        TestJob job = startJobWithCleanup("0");
+        committer.commitEpoch(job);
+        long tagged = committer.loadTable().getHeadSnapshotId();
+        fixture.loadTable().manageSnapshots().createTag("audit", tagged).commit();
+        String data = fixture.loadTable().location() + "/data";
+        List<String> foreign = List.of(
+                fixture.writeExternalFile(fixture.loadTable(), 1).location(),
+                data + "/epochsink/notes.txt",
+                data + "/epochsink/" + UUID.randomUUID() + "/0a/1-1-1-0-0a.parquet",
+                data + "/epochsink/rewrites-" + UUID.randomUUID() + "/0a/1-0a.parquet");
+        foreign.forEach(location -> fixture.storage.putObject(location, new byte[1]));
+        Checkpoint committed = job.getCheckpoint();
+        committer.buildRequest(job.toBatch(job.prepareEpoch()));
+        List<String> abandoned = job.getLastStagedLocations();
+        job.rewindTo(committed);
+        committer.commitEpoch(job);
+        List<String> compacted = job.getLastStagedLocations();
+        List<String> oldMetadata = fixture.listObjects(fixture.loadTable().location() + "/metadata/epochsink/lists-");
+        TestJob stalled = fixture.startJob(committer, TestJob.createSpec("stalled"));
+        PreparedEpoch prepared = stalled.prepareEpoch();
+
+        TableFixture.repeatUntil(
+                "the orphans are deleted",
+                () -> committer.commitEpoch(job),
+                () -> Stream.concat(abandoned.stream(), compacted.stream()).noneMatch(fixture::hasObject)
+                        && oldMetadata.stream().filter(fixture::hasObject).count() == 1);
+
+        assertThat(foreign).allMatch(fixture::hasObject);
+        assertThat(fixture.readIds(tagged)).containsExactlyInAnyOrderElementsOf(job.ids.subList(0, 6));
+        committer.commitBatch(stalled.toBatch(prepared));
+        fixture.loadTable()
+                .snapshots()
+                .forEach(snapshot -> assertThat(fixture.readIds(snapshot.snapshotId()))
+                        .hasSize(Integer.parseInt(snapshot.summary().get("total-records"))));
+        assertTableHolds(job, stalled.ids.toArray(Long[]::new));
+    }
+
+    @Test
+    void keepsTheMetadataOfARenamedTableAtTheSameLocation() {
+        TestJob predecessor = startJob();
+        TableIdentifier renamed = TableIdentifier.of("analytics", "archived");
+        String location = fixture.loadTable().location();
+        fixture.externalCatalog.renameTable(TableIdentifier.parse(TableFixture.TABLE), renamed);
+        fixture.externalCatalog
+                .buildTable(
+                        TableIdentifier.parse(TableFixture.TABLE),
+                        TableDefinition.parse(predecessor.getState().getSpec()).schema())
+                .withLocation(location)
+                .withProperty("write.metadata.previous-versions-max", "1")
+                .create();
+        replaceCommitter();
+        TestJob job = startJob();
+        long firstCommitMillis = fixture.loadTable().currentSnapshot().timestampMillis();
+        // Storage reports times in whole seconds.
+        TableFixture.repeatUntil(
+                "a second has passed", () -> {}, () -> System.currentTimeMillis() > firstCommitMillis + 1_000);
+        fixture.externalCatalog
+                .loadTable(renamed)
+                .updateProperties()
+                .set("comment", "archive")
+                .commit();
+        String renamedMetadata = getMetadataLocation(fixture.externalCatalog.loadTable(renamed));
+        committer.commitEpoch(job);
+        String oldMetadata = getMetadataLocation(fixture.loadTable());
+        committer.commitEpochs(job, 8);
+
+        SequencedTableTest.enableMaintenance(fixture.loadTable());
+        TableFixture.repeatUntil(
+                "the old metadata file is deleted", committer::loadTable, () -> !fixture.hasObject(oldMetadata));
+        waitForPasses(1, committer::loadTable);
+
+        assertThat(fixture.hasObject(renamedMetadata)).isTrue();
+    }
+
+    @Test
+    void requestInFlightSurvivesOrphanRemoval() {
+        TestJob job = startJobWithCleanup("0");
+        CommitRequest inFlight = committer.buildRequest(job.toBatch(job.prepareEpoch()));
+
+        waitForPasses(3, committer::loadTable);
+
+        assertThat(committer.sendRequest(inFlight)).isEqualTo(new CallOutcome.Acknowledged());
+        assertTableHolds(job);
+    }
+
+    @Test
+    void filesOfExpiredSnapshotOutliveItByTheGracePeriodAcrossFailover() {
+        TestJob job = startJobWithCleanup("12000");
+        committer.commitEpochs(job, 2);
+        Table slowReader = fixture.loadTable();
+        List<Long> expected = List.copyOf(job.ids);
+        String staged = job.getLastStagedLocations().get(0);
+        TableFixture.repeatUntil(
+                "the files are compacted",
+                () -> committer.commitEpoch(job),
+                () -> fixture.listLiveFiles().stream()
+                        .noneMatch(file -> file.location().equals(staged)));
+        committer.commitEpochs(job, 5);
+        assertThat(fixture.loadTable().snapshot(slowReader.currentSnapshot().snapshotId()))
+                .isNull();
+
+        waitForPasses(1, committer::loadTable);
+        assertThat(TableFixture.readColumn(IcebergGenerics.read(slowReader), "id"))
+                .containsExactlyInAnyOrderElementsOf(expected);
+
+        replaceCommitter();
+        fixture.loadTable()
+                .updateProperties()
+                .set("epochsink.orphan-removal.grace-period-ms", "2000")
+                .commit();
+        TableFixture.repeatUntil(
+                "the successor deletes the file", committer::loadTable, () -> !fixture.hasObject(staged));
+        assertTableHolds(job);
+    }
+
+    private TestJob startJobWithCleanup(String gracePeriodMillis) {
+        return startJob(
+                "epochsink.maintenance.enabled", "true",
+                "epochsink.expiry.max-snapshots", "2",
+                "epochsink.expiry.history-retention-ms", "0",
+                "epochsink.rewrite.interval-ms", "0",
+                "epochsink.orphan-removal.grace-period-ms", gracePeriodMillis);
+    }
+
+    private static String getMetadataLocation(Table table) {
+        return ((HasTableOperations) table).operations().current().metadataFileLocation();
+    }
+
+    /** Each pass stores a marker before it sweeps, so one more marker shows that the passes have ended. */
+    private void waitForPasses(int count, Runnable step) {
+        String directory = ((LoadedTable) committer.loadTable()).getLocations().getMarkerDirectory();
+        Set<String> markers = new HashSet<>(fixture.listObjects(directory));
+        int expectedCount = markers.size() + count + 1;
+        TableFixture.repeatUntil(count + " passes have ended", step, () -> {
+            markers.addAll(fixture.listObjects(directory));
+            return markers.size() >= expectedCount;
+        });
+    }
+}

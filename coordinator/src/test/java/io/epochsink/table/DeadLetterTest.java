@@ -1,0 +1,183 @@
+package io.epochsink.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.protocol.v1.BadRecordPolicy;
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.storage.DeadLetterTable;
+import io.epochsink.table.metadata.TableLocations;
+import io.epochsink.tablesim.api.Fault;
+import io.epochsink.tablesim.api.Target;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.apache.iceberg.ExpireSnapshots;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.data.IcebergGenerics;
+import org.apache.iceberg.expressions.Expressions;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class DeadLetterTest extends SimulatedTableTest {
+    private static final String DEAD_LETTER_TABLE = DeadLetterTable.getTableName(TableFixture.TABLE);
+
+    private final List<TestNode> nodes = new ArrayList<>();
+
+    @AfterEach
+    void stopNodes() {
+        nodes.forEach(TestNode::close);
+        nodes.clear();
+    }
+
+    /** The node's job is marked as failed, so that it publishes dead letters and leaves the epochs to the test. */
+    @Override
+    TestJob startJob(String... tableProperties) {
+        TestJob job = super.startJob(tableProperties);
+        startNode(job);
+        return job;
+    }
+
+    private void startNode(TestJob job) {
+        ClusterState state = TestNode.createState(job);
+        JobState failed = state.getJobsOrThrow(job.getName()).toBuilder()
+                .setFailure("stopped")
+                .build();
+        nodes.add(new TestNode(
+                fixture, state.toBuilder().putJobs(job.getName(), failed).build()));
+    }
+
+    @Test
+    void publishesOnlyDeadLettersOfCommittedEpochs() {
+        TestJob job = startJob();
+        committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters(), job.prepareEpoch()));
+        Checkpoint committed = job.getCheckpoint();
+        job.prepareEpochWithDeadLetters();
+        job.rewindTo(committed);
+        committer.commitBatch(job.toBatch(job.prepareEpoch(), job.prepareEpochWithDeadLetters()));
+        job.prepareEpochWithDeadLetters();
+
+        waitForDeadLetters(1, 4);
+    }
+
+    @Test
+    void successorPublishesBacklogFromTheLedgerAlone() {
+        TestJob job = startJob();
+        var outage = fixture.simulator.addFault(Fault.error(Target.COMMIT, 500).forTable(DEAD_LETTER_TABLE));
+        for (int epoch = 0; epoch < 3; epoch++) {
+            committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
+        }
+        stopNodes();
+        startNode(job);
+        outage.close();
+
+        waitForDeadLetters(1, 2, 3);
+    }
+
+    @Test
+    void deposedCommitterDoesNotDuplicateDeadLetters() throws Exception {
+        TestJob job = startJob();
+        var hold = fixture.simulator.addFault(
+                Fault.hold(Target.COMMIT).forTable(DEAD_LETTER_TABLE).withMaxCount(1));
+        committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
+
+        hold.waitUntilTriggered(1, TableFixture.TIMEOUT);
+        startNode(job);
+        waitForDeadLetters(1);
+
+        hold.close();
+        fixture.simulator.addFault(Fault.reset(Target.COMMIT)
+                .afterApplying()
+                .forTable(DEAD_LETTER_TABLE)
+                .withMaxCount(2));
+        for (int epoch = 0; epoch < 5; epoch++) {
+            committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
+        }
+
+        waitForDeadLetters(1, 2, 3, 4, 5, 6);
+    }
+
+    @Test
+    void createsNoDeadLetterTableForJobThatFailsOnBadRecords() {
+        TestJob job = fixture.startJob(
+                committer,
+                TestJob.createSpec("strict").toBuilder()
+                        .setBadRecordPolicy(BadRecordPolicy.BAD_RECORD_POLICY_FAIL)
+                        .build());
+
+        assertThat(job.getState().getLayout().getDeadLetterDataLocation()).isEmpty();
+        assertThat(fixture.externalCatalog.tableExists(TableIdentifier.parse(DEAD_LETTER_TABLE)))
+                .isFalse();
+    }
+
+    @Test
+    void droppedDeadLetterTableIsCreatedAgainFromTheLedger() {
+        TestJob job = startJob();
+        committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
+        waitForDeadLetters(1);
+        TableIdentifier identifier = TableIdentifier.parse(DEAD_LETTER_TABLE);
+        fixture.externalCatalog.dropTable(identifier, false);
+
+        committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
+
+        TableFixture.repeatUntil(
+                "the table exists", committer::loadTable, () -> fixture.externalCatalog.tableExists(identifier));
+        waitForDeadLetters(1, 2);
+        job.updateLayout(committer.loadTable());
+        assertThat(job.getState().getLayout().getWritePropertiesOrThrow(TableLocations.DEAD_LETTER_PROPERTY))
+                .contains(fixture.loadDeadLetterTable().uuid().toString());
+        committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
+        waitForDeadLetters(1, 2, 3);
+    }
+
+    @Test
+    void successorOfARenamedDeadLetterTableDeletesNoneOfItsFiles() {
+        TestJob job = startJob();
+        committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
+        waitForDeadLetters(1);
+        TableIdentifier identifier = TableIdentifier.parse(DEAD_LETTER_TABLE);
+        TableIdentifier archive = TableIdentifier.parse("analytics.archive");
+        fixture.externalCatalog.renameTable(identifier, archive);
+        committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
+        TableFixture.repeatUntil(
+                "the table exists", committer::loadTable, () -> fixture.externalCatalog.tableExists(identifier));
+        waitForDeadLetters(1, 2);
+        Table successor = fixture.loadDeadLetterTable();
+        assertThat(successor.location())
+                .isEqualTo(fixture.externalCatalog.loadTable(archive).location());
+        String expiredList = successor.currentSnapshot().manifestListLocation();
+
+        successor.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+        successor
+                .expireSnapshots()
+                .expireOlderThan(Long.MAX_VALUE)
+                .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
+                .commit();
+        SequencedTableTest.enableMaintenance(successor);
+        TableFixture.waitUntil("orphans are removed", () -> !fixture.hasObject(expiredList));
+
+        assertThat(TableFixture.readColumn(IcebergGenerics.read(fixture.externalCatalog.loadTable(archive)), "epoch"))
+                .containsExactly(1L, 1L);
+    }
+
+    /** Each of {@code epochs} has one dead letter from each writer. */
+    private void waitForDeadLetters(long... epochs) {
+        List<Long> expected = LongStream.of(epochs)
+                .boxed()
+                .flatMap(epoch -> Collections.nCopies(TestJob.WRITER_COUNT, epoch).stream())
+                .toList();
+        TableFixture.repeatUntil(
+                "the last dead letters are published",
+                committer::loadTable,
+                () -> readEpochs().contains(epochs[epochs.length - 1]));
+        assertThat(readEpochs()).containsExactlyInAnyOrderElementsOf(expected);
+        assertThat(fixture.auditTable()).isEmpty();
+    }
+
+    private List<Long> readEpochs() {
+        return TableFixture.readColumn(IcebergGenerics.read(fixture.loadDeadLetterTable()), "epoch");
+    }
+}

@@ -1,0 +1,136 @@
+package io.epochsink.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.table.api.BuildResult;
+import io.epochsink.table.api.CallOutcome;
+import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.CommitRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.apache.iceberg.ManageSnapshots;
+import org.apache.iceberg.SnapshotRef;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Another client creates a tag or a branch on a snapshot while the request that expires it is in flight. */
+class ReferenceTest extends MaintainedTableTest {
+    private static final String NAME = "month-end";
+
+    private TestJob job;
+    private long targetSnapshotId;
+    private List<Long> targetIds;
+    private CommitRequest expiringRequest;
+
+    @BeforeEach
+    void buildExpiringRequest() {
+        job = startJob(
+                "epochsink.maintenance.enabled", "true",
+                "epochsink.compaction.enabled", "false",
+                "epochsink.manifest-merge.enabled", "false",
+                "epochsink.expiry.max-snapshots", "2",
+                "epochsink.expiry.history-retention-ms", "0");
+        committer.commitEpochs(job, 2);
+        targetSnapshotId = committer.loadTable().getHeadSnapshotId();
+        targetIds = List.copyOf(job.ids);
+        committer.commitEpochs(job, 2);
+        expiringRequest = committer.buildRequest(job.toBatch(job.prepareEpoch()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void removedTagIsRestoredWithItsRowsAndRetention(boolean hasFailover) {
+        loseReference((change, id) -> change.createTag(NAME, id).setMaxRefAgeMs(NAME, 86_400_000));
+        if (hasFailover) {
+            replaceCommitter();
+        }
+
+        SnapshotRef tag = commitUntilRestored();
+
+        committer.commitEpochs(job, 6);
+        assertThat(fixture.loadTable().refs()).containsEntry(NAME, tag);
+        assertThat(tag.isTag()).isTrue();
+        assertThat(tag.maxRefAgeMs()).isEqualTo(86_400_000);
+        assertThat(fixture.readIds(tag.snapshotId())).containsExactlyInAnyOrderElementsOf(targetIds);
+        assertTableHolds(job);
+    }
+
+    @Test
+    void removedBranchIsRestoredWithoutAnEpoch() {
+        loseReference((change, id) -> change.createBranch(NAME, id));
+        TableFixture.repeatUntil(
+                "the restoration is pending", committer::loadTable, getPlanners()::hasPendingMaintenance);
+
+        committer.sendRequest(((BuildResult.Built) buildMaintenanceRequest()).request());
+
+        SnapshotRef branch = fixture.loadTable().refs().get(NAME);
+        assertThat(branch.isBranch()).isTrue();
+        assertThat(fixture.readIds(branch.snapshotId())).containsExactlyInAnyOrderElementsOf(targetIds);
+        // The restored branch is no ancestor of main, so the next request sets the guard tag.
+        committer.commitFence();
+        assertThat(buildMaintenanceRequest()).isEqualTo(new BuildResult.NothingToCommit());
+        assertTableHolds(job);
+    }
+
+    @Test
+    void restoredTagThatItsOwnerDropsStaysDroppedAndItsSnapshotExpires() {
+        loseReference((change, id) -> change.createTag(NAME, id));
+        long restoredId = commitUntilRestored().snapshotId();
+
+        fixture.loadTable().manageSnapshots().removeTag(NAME).commit();
+        replaceCommitter();
+        committer.commitEpochs(job, 8);
+
+        assertThat(fixture.loadTable().refs()).doesNotContainKey(NAME);
+        assertThat(fixture.loadTable().snapshot(restoredId)).isNull();
+    }
+
+    @Test
+    void restorationDoesNotOverwriteATagThatWasCreatedAgain() {
+        loseReference((change, id) -> change.createTag(NAME, id));
+        TableFixture.repeatUntil(
+                "the restoration is pending", committer::loadTable, getPlanners()::hasPendingMaintenance);
+        CommitRequest restoration = committer.buildRequest(new CommitIntent.Fence(Map.of()));
+        long headId = committer.loadTable().getHeadSnapshotId();
+        fixture.loadTable().manageSnapshots().createTag(NAME, headId).commit();
+
+        assertThat(committer.sendRequest(restoration)).isEqualTo(new CallOutcome.Conflict());
+
+        committer.commitEpoch(job);
+        assertThat(fixture.loadTable().refs().get(NAME).snapshotId()).isEqualTo(headId);
+    }
+
+    @Test
+    void rollbackToARestoredTagIsDetectedForEveryJob() {
+        loseReference((change, id) -> change.createTag(NAME, id));
+        TableFixture.repeatUntil(
+                "the restoration is pending", committer::loadTable, getPlanners()::hasPendingMaintenance);
+        committer.commitFence();
+
+        fixture.loadTable()
+                .manageSnapshots()
+                .setCurrentSnapshot(fixture.loadTable().refs().get(NAME).snapshotId())
+                .commit();
+
+        assertThat(committer.loadWatermark(job).isRolledBack()).isTrue();
+    }
+
+    private void loseReference(BiConsumer<ManageSnapshots, Long> createReference) {
+        ManageSnapshots change = fixture.loadTable().manageSnapshots();
+        createReference.accept(change, targetSnapshotId);
+        change.commit();
+        assertThat(committer.sendRequest(expiringRequest)).isEqualTo(new CallOutcome.Acknowledged());
+        assertThat(fixture.loadTable().refs()).doesNotContainKey(NAME);
+    }
+
+    private SnapshotRef commitUntilRestored() {
+        TableFixture.repeatUntil(
+                "the reference is restored",
+                () -> committer.commitEpoch(job),
+                () -> fixture.loadTable().refs().containsKey(NAME));
+        return fixture.loadTable().refs().get(NAME);
+    }
+}

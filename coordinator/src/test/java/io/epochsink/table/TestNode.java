@@ -1,0 +1,143 @@
+package io.epochsink.table;
+
+import io.epochsink.coordinator.node.CoordinatorNode;
+import io.epochsink.coordinator.node.NodeEnvironment;
+import io.epochsink.coordinator.node.NodeObserver;
+import io.epochsink.coordinator.node.NodeSettings;
+import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.protocol.v1.AlterJob;
+import io.epochsink.protocol.v1.ApplyResult;
+import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.LogRecord;
+import io.epochsink.protocol.v1.NodeState;
+import io.epochsink.protocol.v1.Ownership;
+import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.protocol.v1.TableStatus;
+import io.epochsink.protocol.v1.TaskStatus;
+import io.epochsink.runtime.ThreadEventLoop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+
+/** A coordinator node that owns only the committer of the fixture's table. The test acts as the job's coordinator. */
+final class TestNode implements AutoCloseable {
+    private static final String JOB_NODE = "node-b";
+    private static final String TABLE_NODE = "node-a";
+
+    private final ThreadEventLoop loop = new ThreadEventLoop("test-node");
+    private final CoordinatorNode node;
+    private volatile ClusterState state;
+    private boolean closed;
+
+    TestNode(TableFixture fixture, ClusterState initialState) {
+        state = initialState;
+        node = new CoordinatorNode(
+                TABLE_NODE,
+                TABLE_NODE,
+                new NodeEnvironment(
+                        loop, this::appendRecord, fixture.warehouse, NodeSettings.DEFAULTS, new NodeObserver() {}));
+        changeState(UnaryOperator.identity()).join();
+    }
+
+    /** Returns the state of a cluster in which the job's last prepared epoch is saved. */
+    static ClusterState createState(TestJob job) {
+        ClusterState.Builder state = ClusterTransitions.INITIAL_STATE.toBuilder()
+                .setClusterUuid("cluster")
+                .setLastTerm(2);
+        for (String id : List.of(JOB_NODE, TABLE_NODE)) {
+            state.putNodes(
+                    id, NodeState.newBuilder().setId(id).setIncarnation(id).build());
+        }
+        return state.putTables(TableFixture.TABLE, createOwner(TABLE_NODE, 2))
+                .putJobs(
+                        job.getName(),
+                        job.getState().toBuilder()
+                                .setOwner(createOwner(JOB_NODE, 1))
+                                .setVerifiedTerm(1)
+                                .setAdopted(true)
+                                .setCommitted(job.getCheckpoint())
+                                .build())
+                .build();
+    }
+
+    ClusterState getState() {
+        return state;
+    }
+
+    TableStatus getTableStatus() {
+        return CompletableFuture.supplyAsync(
+                        () -> node.getTableStatus(TableFixture.TABLE).orElseThrow(), loop)
+                .join();
+    }
+
+    TaskStatus getTaskStatus(String name) {
+        return getTableStatus().getTasksList().stream()
+                .filter(task -> task.getName().equals(name))
+                .findFirst()
+                .orElse(TaskStatus.getDefaultInstance());
+    }
+
+    void addPreparedEpochs(TestJob job, PreparedEpoch... epochs) {
+        changeState(current -> current.toBuilder()
+                        .putJobs(
+                                job.getName(),
+                                current.getJobsOrThrow(job.getName()).toBuilder()
+                                        .addAllPrepared(List.of(epochs))
+                                        .build())
+                        .build())
+                .join();
+    }
+
+    void saveEpochs(TestJob job, PreparedEpoch... epochs) {
+        addPreparedEpochs(job, epochs);
+        waitUntilSaved(job);
+    }
+
+    void waitUntilSaved(TestJob job) {
+        TableFixture.waitUntil(
+                "epoch " + job.getCheckpoint().getEpoch() + " is saved",
+                () -> state.getJobsOrThrow(job.getName()).getCommitted().getEpoch()
+                        == job.getCheckpoint().getEpoch());
+    }
+
+    void deleteJob(TestJob job) {
+        appendRecord(ClusterTransitions.newRecord()
+                        .setAlterJob(AlterJob.newBuilder()
+                                .setJob(job.getName())
+                                .setDelete(job.getState().getUuid()))
+                        .build())
+                .join();
+    }
+
+    @Override
+    public void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        CompletableFuture.runAsync(node::close, loop).join();
+        loop.close();
+    }
+
+    private static Ownership createOwner(String nodeId, long term) {
+        return Ownership.newBuilder()
+                .setNodeId(nodeId)
+                .setIncarnation(nodeId)
+                .setTerm(term)
+                .build();
+    }
+
+    private CompletableFuture<ApplyResult> appendRecord(LogRecord record) {
+        return changeState(current -> ClusterTransitions.apply(current, record).state())
+                .thenApply(done -> ApplyResult.getDefaultInstance());
+    }
+
+    private CompletableFuture<Void> changeState(UnaryOperator<ClusterState> change) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    state = change.apply(state);
+                    node.onClusterState(state);
+                },
+                loop);
+    }
+}

@@ -1,0 +1,90 @@
+package io.epochsink.table.api;
+
+import io.epochsink.protocol.v1.PreparedEpoch;
+import java.util.List;
+import java.util.Map;
+
+/** One change to a table. A request holds a list of intents, and applies all of them in that order, or none. */
+public sealed interface CommitIntent {
+    /** Returns the highest number of snapshots that the intent adds to the table. */
+    default int getSnapshotCount() {
+        return 1;
+    }
+
+    /** Returns whether the intent's snapshots extend {@code main}. */
+    default boolean movesMain() {
+        return true;
+    }
+
+    /** Snapshot i holds the i-th epoch of each job that has one, and the request advances each job's watermark. It is applied only while the table has the schema of the base. */
+    record Epochs(List<JobEpochs> jobs) implements CommitIntent {
+        @Override
+        public int getSnapshotCount() {
+            return jobs.stream().mapToInt(job -> job.epochs().size()).max().orElse(0);
+        }
+
+        /** Returns the intent of the first snapshot alone. */
+        public Epochs limitToOneSnapshot() {
+            return new Epochs(jobs.stream()
+                    .map(job ->
+                            new JobEpochs(job.job(), job.jobUuid(), job.epochs().subList(0, 1)))
+                    .toList());
+        }
+    }
+
+    /** Consecutive epochs, of which the first follows the job's watermark in the base. */
+    record JobEpochs(String job, String jobUuid, List<PreparedEpoch> epochs) {}
+
+    /**
+     * An empty snapshot. Once {@code main} has moved, no earlier request can be applied.
+     *
+     * @param newJobUuids by job name, the jobs that have no watermark in the base and get one at epoch 0
+     */
+    record Fence(Map<String, String> newJobUuids) implements CommitIntent {}
+
+    /**
+     * One snapshot of a dead-letter table. For each job it adds the oldest unpublished dead letters, which the store
+     * finds in the ledger, and moves the job's watermark in that table to the last epoch that it covers.
+     */
+    record DeadLetters(List<JobDeadLetters> jobs) implements CommitIntent {}
+
+    /** The dead letters after {@code publishedEpoch}, up to the main table's watermark {@code committed}. */
+    record JobDeadLetters(String job, long publishedEpoch, Watermark committed) {}
+
+    /** One {@code replace} snapshot with the rewrites for which {@link Rewrite#isValidOn} holds, if there are any. */
+    record Rewrites(List<Rewrite> rewrites) implements CommitIntent {}
+
+    /** Sets the tag {@link #TAG}, which never expires, on a new snapshot that has no parent and no files. */
+    record GuardTag() implements CommitIntent {
+        public static final String TAG = "epochsink-history-guard";
+
+        @Override
+        public boolean movesMain() {
+            return false;
+        }
+    }
+
+    /**
+     * Creates the tag or branch {@code name}, as the version at {@code metadataLocation} had it, on a copy of its
+     * snapshot. The request asserts that no reference has this name.
+     */
+    record RestoreReference(String name, String metadataLocation) implements CommitIntent {
+        @Override
+        public boolean movesMain() {
+            return false;
+        }
+    }
+
+    /** Removes snapshots from the metadata, and with them any reference to them. It deletes no file, and is left out of a request that does not move {@code main}. */
+    record Expiry(List<Long> snapshotIds) implements CommitIntent {
+        @Override
+        public int getSnapshotCount() {
+            return 0;
+        }
+
+        @Override
+        public boolean movesMain() {
+            return false;
+        }
+    }
+}

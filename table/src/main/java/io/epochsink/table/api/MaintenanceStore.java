@@ -1,0 +1,89 @@
+package io.epochsink.table.api;
+
+import io.epochsink.table.v1.CollectionMarker;
+import io.epochsink.table.v1.ManifestInfo;
+import io.epochsink.table.v1.RewriteResult;
+import io.epochsink.table.v1.RewriteTask;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** The storage operations of one table's maintenance. It decides nothing. Each view is of a table that exists. */
+public interface MaintenanceStore {
+    /**
+     * A manifest of the head of {@code main}.
+     *
+     * @param level how many rewrites produced it: 0 for an epoch's manifest and for another client's
+     * @param hasWritableSpec false if a source column of its partition spec was dropped
+     */
+    record LiveManifest(ManifestInfo info, int level, boolean hasWritableSpec) {}
+
+    /** The manifest list that another client stored for attempt {@code number} to commit a snapshot. */
+    record CommitAttempt(long snapshotId, int number, Instant storedAt) {}
+
+    /** The files whose locations start with {@code prefix} and sort after {@code startAfter}, which may be empty. */
+    record FileRange(String prefix, String startAfter) {}
+
+    /** The first files of a range, and disjoint ranges that cover the rest of it. */
+    record FilePage(List<StoredFile> files, List<FileRange> remaining) {}
+
+    /** Returns the manifests of the head of {@code main}, newest first. */
+    CompletableFuture<List<LiveManifest>> readManifests(TableView view);
+
+    /** Returns how many rewrites of this table may run at once. It performs no I/O, and the value can change. */
+    int getRewriteCapacity();
+
+    /**
+     * Runs {@code task}, to which the store adds the table's name, locations, schema, partition specs and write
+     * properties. The future always completes, however long that takes.
+     */
+    CompletableFuture<RewriteResult> runRewrite(TableView view, RewriteTask task);
+
+    /** Returns whether every output of {@code rewrite} exists, and none of {@code deleteManifests} conflicts with it. */
+    CompletableFuture<Boolean> verifyRewrite(TableView view, Rewrite rewrite, List<ManifestInfo> deleteManifests);
+
+    /** Reads the snapshots and references of an entry of {@link TableVersion#metadataLog}. Returns nothing if the file is missing or invalid. */
+    CompletableFuture<Optional<TableVersion>> readVersion(String metadataLocation);
+
+    /** Lists the attempts of other clients' commits, whether they have succeeded or not. */
+    CompletableFuture<List<CommitAttempt>> listCommitAttempts(TableView view);
+
+    CompletableFuture<List<StoredFile>> listMarkers(TableView view);
+
+    /** Stores {@code marker} under a new name, with the current format version. */
+    CompletableFuture<Void> writeMarker(TableView view, CollectionMarker marker);
+
+    /** Fails if the marker does not exist. */
+    CompletableFuture<CollectionMarker> readMarker(String location);
+
+    /**
+     * Returns a predicate that holds for the location of each manifest list, manifest and live file of the view's
+     * snapshots and of {@code formerManifestLists}. It may hold for a few other files. Fails if a file is damaged, or if
+     * one of the view's is missing.
+     */
+    CompletableFuture<Predicate<String>> readReferencedFiles(TableView view, List<String> formerManifestLists);
+
+    /** Returns disjoint ranges that cover the table's data and metadata files. It performs no I/O. */
+    List<FileRange> getFileRanges(TableView view);
+
+    /** The page can hold files of other tables that share a directory with this one. */
+    CompletableFuture<FilePage> listFiles(TableView view, FileRange range);
+
+    /**
+     * Finds the {@link StoredFile#tableUuid} of files whose locations lack it, from their content or from the ledger,
+     * and omits those for which there is no proof. An epoch's manifest is preceded by the staged files that it lists,
+     * which no range covers.
+     */
+    CompletableFuture<List<StoredFile>> resolveOwners(TableView view, List<StoredFile> files);
+
+    /** Lists one page of the oldest entries of the ledger that holds {@code watermark}, in the order of their epochs. */
+    CompletableFuture<List<StoredFile>> listLedgerEntries(Watermark watermark);
+
+    /** Records in that ledger that the entries before {@code firstEpoch} may be missing, unless it has a later floor. */
+    CompletableFuture<Void> raiseLedgerFloor(Watermark watermark, long firstEpoch);
+
+    /** The only operation that deletes files. A missing file is no error. */
+    CompletableFuture<Void> deleteFiles(List<String> locations);
+}

@@ -1,0 +1,37 @@
+package io.epochsink.table.api;
+
+import java.time.Instant;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A listed file that has a name of a kind which cleanup may delete.
+ *
+ * @param modifiedAt by the storage's clock
+ * @param tableUuid the table for which the file was written; empty if its location does not tell
+ */
+public record StoredFile(String location, Instant modifiedAt, String tableUuid, Kind kind) {
+    /** What the name of a file says. */
+    public sealed interface Kind {}
+
+    /** A staged file, the manifest or the ledger entry of an epoch. */
+    public record EpochFile(String jobUuid, long epoch) implements Kind {}
+
+    /** A manifest list or the output of a rewrite, which only a request on a base up to this number can add. */
+    public record RequestFile(long maxBaseSequenceNumber) implements Kind {}
+
+    /** A version of a table's metadata. */
+    public record MetadataFile(long version) implements Kind {
+        private static final Pattern NAME = Pattern.compile(".*/([0-9]{5,18})-[0-9a-f-]{36}(\\.gz)?\\.metadata\\.json");
+
+        /** Returns nothing unless the name has the form {@code 00042-UUID.metadata.json}. */
+        public static Optional<MetadataFile> parseLocation(String location) {
+            Matcher name = NAME.matcher(location);
+            return name.matches() ? Optional.of(new MetadataFile(Long.parseLong(name.group(1)))) : Optional.empty();
+        }
+    }
+
+    /** A marker of orphan removal. */
+    public record MarkerFile() implements Kind {}
+}

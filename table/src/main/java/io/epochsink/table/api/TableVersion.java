@@ -1,0 +1,56 @@
+package io.epochsink.table.api;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What planners know of one version of a table's metadata. Every map has a deterministic order.
+ *
+ * @param headSnapshotId the head of {@code main}; -1 if it has none
+ * @param snapshots by id, in the order of their sequence numbers
+ * @param references the tags and branches by name, {@code main} included
+ * @param watermarks the readable watermarks, by job name
+ * @param watermarkErrors by job name, why a watermark is unreadable
+ * @param metadataLog the locations of the earlier metadata files that the table lists, oldest first, and then that of
+ *     this version; empty if the catalog names no file
+ * @param firstCommitUnixMillis the time of epochsink's first commit to the table; 0 if there was none
+ * @param locations an opaque description of the table's directories. A main table is linked to its dead-letter table
+ *     if its property {@link #DEAD_LETTER_PROPERTY} has the value that the dead-letter table has here.
+ */
+public record TableVersion(
+        String uuid,
+        long lastSequenceNumber,
+        long headSnapshotId,
+        Map<Long, SnapshotInfo> snapshots,
+        Map<String, Reference> references,
+        Map<String, String> properties,
+        Map<String, Watermark> watermarks,
+        Map<String, String> watermarkErrors,
+        List<String> metadataLog,
+        long firstCommitUnixMillis,
+        String locations) {
+    public static final String DEAD_LETTER_PROPERTY = "epochsink.dead-letter-locations";
+
+    /** A tag or a branch. A retention value is null if the reference does not set it. */
+    public record Reference(
+            long snapshotId,
+            boolean isTag,
+            @Nullable Integer minSnapshotCount,
+            @Nullable Duration maxSnapshotAge) {}
+
+    public Optional<SnapshotInfo> findHead() {
+        return Optional.ofNullable(snapshots.get(headSnapshotId));
+    }
+
+    /** Returns the snapshot and its ancestors up to the first that has expired, newest first. */
+    public List<SnapshotInfo> listAncestors(long snapshotId) {
+        return Stream.iterate(snapshots.get(snapshotId), Objects::nonNull, child -> snapshots.get(child.parentId()))
+                .limit(snapshots.size())
+                .toList();
+    }
+}

@@ -1,0 +1,148 @@
+package io.epochsink.table.maintenance;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.storage.ObjectStorageFileIO;
+import io.epochsink.table.api.MaintenanceStore.LiveManifest;
+import io.epochsink.table.api.Rewrite;
+import io.epochsink.table.api.StoredFile;
+import io.epochsink.table.commit.LoadedTable;
+import io.epochsink.table.commit.RequestBuilder;
+import io.epochsink.table.commit.SnapshotChange;
+import io.epochsink.table.metadata.DamagedFileException;
+import io.epochsink.table.metadata.Manifests;
+import io.epochsink.table.metadata.StoredMessages;
+import io.epochsink.table.metadata.TableLocations;
+import io.epochsink.table.rewrite.DeleteFiles;
+import io.epochsink.table.v1.ManifestInfo;
+import io.epochsink.table.v1.RewriteTask;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.exceptions.NotFoundException;
+import org.apache.iceberg.io.FileIO;
+
+/** The Iceberg side of a rewrite: its task, the check of its files, and its snapshot. */
+public final class RewriteFiles {
+    private RewriteFiles() {}
+
+    /** Partition values whose source column was dropped have no type, and so cannot be written again. */
+    public static LiveManifest describeManifest(LoadedTable table, ManifestInfo manifest) {
+        TableMetadata metadata = table.getMetadata();
+        return new LiveManifest(
+                manifest,
+                table.getLocations().getManifestLevel(manifest.getLocation()),
+                metadata.spec(manifest.getSpecId()).fields().stream()
+                        .allMatch(field -> metadata.schema().findField(field.sourceId()) != null));
+    }
+
+    /** Adds the description of {@code table}, so that the task needs no catalog. */
+    public static RewriteTask completeTask(LoadedTable table, RewriteTask task) {
+        TableLayout layout = table.getDataLayout();
+        return task.toBuilder()
+                .setFormatVersion(StoredMessages.FORMAT_VERSION)
+                .setTable(table.getName())
+                .setLocationsJson(table.getLocations().toJson())
+                .setSchemaJson(layout.getSchemaJson())
+                .addAllPartitionSpecsJson(table.getMetadata().specs().stream()
+                        .map(PartitionSpecParser::toJson)
+                        .toList())
+                .putAllWriteProperties(layout.getWritePropertiesMap())
+                .addAllStorageProperties(layout.getStoragePropertiesList())
+                .build();
+    }
+
+    /** Adds one snapshot with the rewrites that are valid on the request's base, if there are any. */
+    public static void appendRewrites(RequestBuilder request, List<Rewrite> rewrites) {
+        Rewrite.ManifestIndex manifests = Rewrite.ManifestIndex.create(request.getBaseManifests());
+        List<Rewrite> valid = rewrites.stream()
+                .filter(rewrite -> rewrite.isValidOn(request.getBase().getVersion(), manifests))
+                .toList();
+        if (valid.isEmpty()) {
+            return;
+        }
+        List<ManifestInfo> added = new ArrayList<>();
+        Set<String> removed = new HashSet<>();
+        for (Rewrite rewrite : valid) {
+            added.add(rewrite.result().getLiveFiles());
+            if (rewrite.result().hasRemovedFiles()) {
+                added.add(rewrite.result().getRemovedFiles());
+            }
+            for (ManifestInfo input : rewrite.task().getInputsList()) {
+                checkState(removed.add(input.getLocation()), "Two rewrites have the input %s", input.getLocation());
+            }
+        }
+        request.addSnapshot(new SnapshotChange(
+                DataOperations.REPLACE,
+                added,
+                removed,
+                valid.stream()
+                        .mapToLong(rewrite -> rewrite.result().getAddedBytes())
+                        .sum(),
+                valid.stream()
+                        .mapToLong(rewrite -> rewrite.result().getRemovedBytes())
+                        .sum(),
+                Map.of()));
+    }
+
+    /** Returns whether every output is intact, and none of {@code deleteManifests} conflicts with the rewrite. It blocks. */
+    public static boolean verifyRewrite(
+            ObjectStorage storage, LoadedTable table, Rewrite rewrite, List<ManifestInfo> deleteManifests) {
+        FileIO io = new ObjectStorageFileIO(storage);
+        try {
+            return !hasConflict(io, table, rewrite, deleteManifests)
+                    && readOutputSizes(io, table, rewrite).entrySet().stream()
+                            .allMatch(output ->
+                                    storage.getObjectSize(output.getKey()).equals(OptionalLong.of(output.getValue())));
+        } catch (NotFoundException | DamagedFileException e) {
+            return false;
+        }
+    }
+
+    /** A new equality delete has a higher sequence number than every input, so it applies to the outputs too. */
+    private static boolean hasConflict(
+            FileIO io, LoadedTable table, Rewrite rewrite, List<ManifestInfo> deleteManifests) {
+        if (deleteManifests.isEmpty()) {
+            return false;
+        }
+        Map<Integer, PartitionSpec> specs = table.getMetadata().specsById();
+        DeleteFiles deletes = DeleteFiles.readManifests(deleteManifests, io, specs);
+        Set<String> conflicts = new HashSet<>();
+        for (ManifestInfo input : rewrite.task().getInputsList()) {
+            Manifests.forEachDataFile(input, io, specs, file -> {
+                if (deletes.mayHavePositionDeletes(file)) {
+                    conflicts.add(file.location());
+                }
+            });
+        }
+        return !conflicts.isEmpty();
+    }
+
+    private static Map<String, Long> readOutputSizes(FileIO io, LoadedTable table, Rewrite rewrite) {
+        Map<String, Long> outputs = new HashMap<>();
+        if (rewrite.result().hasRemovedFiles()) {
+            ManifestInfo removed = rewrite.result().getRemovedFiles();
+            outputs.put(removed.getLocation(), removed.getSizeBytes());
+        }
+        var outputName = Optional.of(new TableLocations.FileName(
+                rewrite.tableUuid(), new StoredFile.RequestFile(rewrite.task().getMaxBaseSequenceNumber())));
+        Manifests.forEachDataFile(
+                rewrite.result().getLiveFiles(), io, table.getMetadata().specsById(), file -> {
+                    if (table.getLocations().parseFileName(file.location()).equals(outputName)) {
+                        outputs.put(file.location(), file.fileSizeInBytes());
+                    }
+                });
+        return outputs;
+    }
+}

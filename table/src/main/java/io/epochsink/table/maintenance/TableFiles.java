@@ -1,0 +1,121 @@
+package io.epochsink.table.maintenance;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import com.google.common.primitives.Longs;
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.storage.StoredObject;
+import io.epochsink.table.api.MaintenanceStore.CommitAttempt;
+import io.epochsink.table.api.MaintenanceStore.FilePage;
+import io.epochsink.table.api.MaintenanceStore.FileRange;
+import io.epochsink.table.api.StoredFile;
+import io.epochsink.table.api.Watermark;
+import io.epochsink.table.ledger.Ledger;
+import io.epochsink.table.metadata.TableLocations;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Lists the files in a table's directories. Methods block. */
+public record TableFiles(ObjectStorage storage, TableLocations locations) {
+    /** One LIST request of S3. */
+    private static final int PAGE_SIZE = 1_000;
+
+    private static final int MAX_LISTED_ATTEMPTS = 10_000;
+    private static final Pattern ATTEMPT_NAME = Pattern.compile("(\\d{1,19})-(\\d{1,9})-[^/]+\\.avro");
+
+    /** Iceberg's Java library names the manifest list of each attempt {@code snap-SNAPSHOT_ID-ATTEMPT-UUID.avro}. */
+    public List<CommitAttempt> listCommitAttempts() {
+        String prefix = locations.metadata() + "/snap-";
+        List<CommitAttempt> attempts = new ArrayList<>();
+        Iterators.limit(storage.listObjects(prefix), MAX_LISTED_ATTEMPTS).forEachRemaining(list -> {
+            Matcher name = ATTEMPT_NAME.matcher(list.location().substring(prefix.length()));
+            Long snapshotId = name.matches() ? Longs.tryParse(name.group(1)) : null;
+            if (snapshotId != null) {
+                attempts.add(new CommitAttempt(snapshotId, Integer.parseInt(name.group(2)), list.modifiedAt()));
+            }
+        });
+        return attempts;
+    }
+
+    public List<StoredFile> listMarkers() {
+        return Streams.stream(storage.listObjects(locations.getMarkerDirectory()))
+                .map(marker -> new StoredFile(
+                        marker.location(), marker.modifiedAt(), locations.tableUuid(), new StoredFile.MarkerFile()))
+                .toList();
+    }
+
+    public static List<StoredFile> listLedgerEntries(ObjectStorage storage, Watermark watermark) {
+        Ledger ledger = Ledger.openAt(storage, watermark.ledgerLocation());
+        String tableUuid = TableLocations.parseLedgerOwner(ledger.getDirectory());
+        List<StoredFile> entries = new ArrayList<>();
+        Iterators.limit(storage.listObjects(ledger.getDirectory()), PAGE_SIZE)
+                .forEachRemaining(entry -> ledger.parseEpoch(entry.location())
+                        .ifPresent(epoch -> entries.add(new StoredFile(
+                                entry.location(),
+                                entry.modifiedAt(),
+                                tableUuid,
+                                new StoredFile.EpochFile(watermark.jobUuid(), epoch)))));
+        return entries;
+    }
+
+    /** The names of metadata files start with a digit. */
+    public List<FileRange> getRanges() {
+        return Stream.concat(
+                        Stream.of(locations.getOwnDataDirectory(), locations.getOwnMetadataDirectory())
+                                .distinct(),
+                        IntStream.range(0, 10).mapToObj(digit -> locations.metadata() + "/" + digit))
+                .map(prefix -> new FileRange(prefix, ""))
+                .toList();
+    }
+
+    public FilePage listPage(FileRange range) {
+        List<StoredObject> page =
+                Lists.newArrayList(Iterators.limit(storage.listObjects(range.prefix(), range.startAfter()), PAGE_SIZE));
+        return new FilePage(
+                page.stream().flatMap(object -> describeFile(object).stream()).toList(),
+                page.size() < PAGE_SIZE
+                        ? List.of()
+                        : splitRemainder(range, page.get(page.size() - 1).location()));
+    }
+
+    /**
+     * Our files are spread over subdirectories that are named by two hexadecimal digits. The rest of the directory that
+     * filled a page is split by the first digit, and a part that fills a page again by the second.
+     */
+    private List<FileRange> splitRemainder(FileRange range, String lastLocation) {
+        int digitsIndex = lastLocation.lastIndexOf('/') - 2;
+        int splitIndex = Math.max(digitsIndex, range.prefix().length());
+        if (locations.parseFileName(lastLocation).isEmpty() || splitIndex > digitsIndex + 1) {
+            return List.of(new FileRange(range.prefix(), lastLocation));
+        }
+        String parent = lastLocation.substring(0, splitIndex);
+        List<FileRange> ranges = new ArrayList<>();
+        for (int digit = Character.digit(lastLocation.charAt(splitIndex), 16); digit < 16; digit++) {
+            String prefix = parent + Character.forDigit(digit, 16);
+            ranges.add(new FileRange(prefix, lastLocation.startsWith(prefix) ? lastLocation : ""));
+        }
+        if (!parent.equals(range.prefix())) {
+            ranges.add(new FileRange(range.prefix(), parent + "g"));
+        }
+        return ranges;
+    }
+
+    /** Omits a staged file without a table UUID in its location, whose owner only its manifest can prove. */
+    private Optional<StoredFile> describeFile(StoredObject object) {
+        String location = object.location();
+        if (location.lastIndexOf('/') == locations.metadata().length() && location.endsWith(".json")) {
+            return StoredFile.MetadataFile.parseLocation(location)
+                    .map(kind -> new StoredFile(location, object.modifiedAt(), "", kind));
+        }
+        return locations
+                .parseFileName(location)
+                .filter(name -> !name.tableUuid().isEmpty() || location.endsWith(".avro"))
+                .map(name -> new StoredFile(location, object.modifiedAt(), name.tableUuid(), name.kind()));
+    }
+}

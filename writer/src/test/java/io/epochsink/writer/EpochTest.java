@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.SliceRange;
+import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.protocol.v1.WriterMessage;
 import io.epochsink.writer.ClientFixture.StagedRecord;
 import io.epochsink.writer.log.MemoryLogDisk;
@@ -288,6 +289,27 @@ class EpochTest {
         fixture.loop.advance(Duration.ofSeconds(5));
         fixture.sendProgress(2, 3, 2);
         assertThat(owner.getLastReport().hasSourceTimeMicros()).isFalse();
+    }
+
+    @Test
+    void savedSourceTimeSurvivesARoundButNotAReset() {
+        fixture.spec = fixture.spec.toBuilder()
+                .setEventTimeColumn("time")
+                .setIdleSliceTimeoutMs(5_000)
+                .build();
+        appendRecords(fixture.completeRound(1, 1, Map.of(0, 100L)).get(0), 1, 10);
+        fixture.sendProgress(1, 1, 0);
+        fixture.sendProgress(1, 1, 1);
+
+        fixture.completeRound(2, 2, Map.of(0, 101L));
+        fixture.sendProgress(2, 2, 1);
+        assertThat(owner.getLastReport().getSourceTimeMicros()).isEqualTo(100);
+
+        fixture.openRound(3);
+        fixture.sendAlign(fixture.createAlign(3, 2, Map.of(0, 101L))
+                .setLayout(TableLayout.newBuilder().setSourceTimeGeneration(1)));
+        fixture.sendProgress(3, 2, 1);
+        assertThat(owner.getLastReport().getSourceTimeMicros()).isEqualTo(Long.MIN_VALUE);
     }
 
     private List<CompletableFuture<StagedEpoch>> holdStagings() {

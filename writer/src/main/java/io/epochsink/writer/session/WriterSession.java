@@ -66,6 +66,7 @@ public final class WriterSession {
     // Of the last Align.
     private RoundId round = RoundId.getDefaultInstance();
     private SourceTimes savedTimes = new SourceTimes();
+    private long sourceTimeGeneration;
     private @Nullable StagingGroup group;
     private boolean hasAnnouncedAssignment;
     private String jobUuid = "";
@@ -196,9 +197,12 @@ public final class WriterSession {
                 align,
                 assignment,
                 logWorker.rewind(align, assignment),
-                isSameJob ? savedTimes : new SourceTimes(),
+                isSameJob && align.getLayout().getSourceTimeGeneration() == sourceTimeGeneration
+                        ? savedTimes
+                        : new SourceTimes(),
                 new MemberSession());
         savedTimes = member.getSavedTimes();
+        sourceTimeGeneration = align.getLayout().getSourceTimeGeneration();
         if (jobFailure != null) {
             sendFailJob(jobFailure);
         }

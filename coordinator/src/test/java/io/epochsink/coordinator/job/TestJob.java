@@ -126,6 +126,7 @@ final class TestJob implements Warehouse {
     final WriterProcess first = new WriterProcess("a");
     final WriterProcess second = new WriterProcess("b");
     private ClusterState state = ClusterTransitions.INITIAL_STATE.toBuilder()
+            .setLastTerm(1)
             .putJobs(
                     "job",
                     JobState.newBuilder()

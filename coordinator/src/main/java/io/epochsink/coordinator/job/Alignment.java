@@ -132,7 +132,7 @@ final class Alignment implements Phase {
                         || context.alarm.checkTimeout(firstJoinNanos, settings.maxJoinPeriod()))) {
             return null;
         }
-        List<WriterSession> members = MemberSelection.selectMembers(context.job, joined, context.exclusions);
+        List<WriterSession> members = MemberSelection.selectMembers(context.job, context.memberLimit.getTargetMemberCount(), joined, context.exclusions);
         List<String> writerIds =
                 members.stream().map(session -> session.writerId).toList();
         return new Decision(
@@ -188,7 +188,7 @@ final class Alignment implements Phase {
                 context.refuseJoin(
                         surplus,
                         RefusalCode.REFUSAL_CODE_EXCLUDED,
-                        "The writer lagged, was lost repeatedly, or reported more files than the coordinator can hold",
+                        "The writer lagged or was lost repeatedly",
                         exclusion);
             }
         }

@@ -210,7 +210,7 @@ final class EpochPipeline {
         if (Jobs.getSliceCount(alignedJob) == 0
                 || hasUnpreparedEpoch()
                 || unsavedEpochs.size() >= getWindow()
-                || !context.overflowBackoff.checkElapsed()
+                || !context.alarm.checkDeadline(context.memberLimit.getRetryNanos())
                 || !context.alarm.checkDeadline(context.schedule.getDueNanos())) {
             return false;
         }

@@ -25,7 +25,7 @@ final class JobContext {
     final Exclusions exclusions;
     final LagDetector lagDetector;
     final ReportMemory.Account reportMemory;
-    final OverflowBackoff overflowBackoff;
+    final MemberLimit memberLimit;
     final CloseSchedule schedule;
     final JobHistory history;
     final StorageChecker storageChecker;
@@ -45,7 +45,7 @@ final class JobContext {
         exclusions = new Exclusions(loop);
         lagDetector = new LagDetector(this);
         reportMemory = environment.reportMemory().openAccount();
-        overflowBackoff = new OverflowBackoff(loop, alarm);
+        memberLimit = new MemberLimit(this);
         storageChecker = new StorageChecker(this, onStorageMismatch);
         schedule = new CloseSchedule(loop, job.getSpec());
         history = new JobHistory(name, loop, environment.observer());

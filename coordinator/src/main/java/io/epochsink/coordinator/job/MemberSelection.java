@@ -22,8 +22,8 @@ final class MemberSelection {
 
     private MemberSelection() {}
 
-    /** Returns up to the job's writer count, with excluded writers only as far as its minimum needs them. */
-    static List<WriterSession> selectMembers(JobState job, List<WriterSession> joined, Exclusions exclusions) {
+    /** Returns up to {@code targetCount} members, with excluded writers only as far as its minimum needs them. */
+    static List<WriterSession> selectMembers(JobState job, int targetCount, List<WriterSession> joined, Exclusions exclusions) {
         Set<String> previousMembers = Set.copyOf(job.getMembersList());
         Map<Map.Entry<WriterStream, Priority>, Integer> countsByProcess = new HashMap<>();
         List<Candidate> candidates = new ArrayList<>();
@@ -38,7 +38,7 @@ final class MemberSelection {
             candidates.add(new Candidate(session, priority, index));
         }
         int memberCount = Math.max(
-                Math.min(admissibleCount, job.getSpec().getWriterCount()),
+                Math.min(admissibleCount, targetCount),
                 job.getSpec().getMinWriterCount());
         return candidates.stream()
                 .sorted(Comparator.comparing(Candidate::priority)

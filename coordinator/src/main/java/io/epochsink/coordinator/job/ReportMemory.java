@@ -95,9 +95,19 @@ public final class ReportMemory {
         private long ownBytes;
         private long borrowedBytes;
         private long usedBytes;
+        private long largestRequestBytes = 1;
 
         private Reservation(Account account) {
             this.account = account;
+        }
+
+        long getUsedBytes() {
+            return usedBytes;
+        }
+
+        /** Returns the largest argument of {@link #tryAllocate}. */
+        long getLargestRequestBytes() {
+            return largestRequestBytes;
         }
 
         /** Returns what a group that gets {@code fraction} of the reservation may report. */
@@ -111,6 +121,7 @@ public final class ReportMemory {
 
         /** Uses {@code heapBytes} more, borrowing if necessary. Returns false, with no effect, if they do not fit. */
         boolean tryAllocate(long heapBytes) {
+            largestRequestBytes = Math.max(largestRequestBytes, heapBytes);
             long missingBytes = usedBytes + heapBytes - ownBytes - borrowedBytes;
             if (missingBytes > 0) {
                 if (borrowedBytes + missingBytes > getLendableBytes() - missingBytes) {

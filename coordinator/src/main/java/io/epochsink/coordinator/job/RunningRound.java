@@ -92,14 +92,14 @@ final class RunningRound implements Phase {
             return;
         }
         if (!epoch.reservation.tryAllocate(ReportMemory.estimateHeapBytes(report))) {
-            excludeUnreportedMembers(epoch);
+            endRoundOnOverflow(epoch);
             return;
         }
         epoch.addReports(group, group.acceptReport(report));
         context.storageChecker.checkReport(session.stream, alignedJob, report);
         context.lagDetector.recordReport(epoch);
         if (epoch.isComplete()) {
-            context.overflowBackoff.recordCompleteEpoch();
+            context.memberLimit.recordCompleteEpoch(epoch.reservation);
             context.alarm.wakeNow();
         }
     }
@@ -176,7 +176,7 @@ final class RunningRound implements Phase {
                     .sorted()
                     .forEach(status::addMissingSlices);
         }
-        context.overflowBackoff.describeDelay().ifPresent(status::setBlockedBy);
+        context.memberLimit.describeDelay().ifPresent(status::setBlockedBy);
     }
 
     static String describeUncommittedEpoch(JobState job) {
@@ -211,18 +211,12 @@ final class RunningRound implements Phase {
         return Objects.requireNonNull(groupsByWriterId.get(session.writerId), session.writerId);
     }
 
-    /**
-     * Ends a round whose reports exceed the node's memory. A writer that knows no budget cannot be made to shorten its
-     * epochs, but it reports a limited number of files. So the writers whose reports did fit continue with all slices.
-     */
-    private void excludeUnreportedMembers(PendingEpoch epoch) {
-        context.overflowBackoff.recordOverflow();
-        lossReason = "the reports of epoch " + epoch.number + " have more files than the coordinator can hold";
-        for (Member member : MissingReports.listMembers(listMissingGroups(epoch))) {
-            context.exclusions.recordLag(member.session.writerId);
-            member.session.markStandby();
+    private void endRoundOnOverflow(PendingEpoch epoch) {
+        if (lossReason == null) {
+            context.memberLimit.recordOverflow(epoch.reservation);
+            lossReason = "the reports of epoch " + epoch.number + " have more files than the coordinator can hold";
+            context.alarm.wakeNow();
         }
-        context.alarm.wakeNow();
     }
 
     private void refuseReport(WriterSession session, String reason) {
@@ -237,7 +231,7 @@ final class RunningRound implements Phase {
     /** Standbys are admitted between two epochs, when a new round discards no staged file. */
     private boolean shouldAdmitStandbys() {
         if (context.sessions.getAll().size() <= membersByWriterId.size()
-                || membersByWriterId.size() >= alignedJob.getSpec().getWriterCount()
+                || membersByWriterId.size() >= context.memberLimit.getTargetMemberCount()
                 || pipeline.hasUnpreparedEpoch()
                 || !(pipeline.hasPreparedEpoch() || context.alarm.checkTimeout(alignedNanos, MAX_ADMISSION_DELAY))) {
             return false;

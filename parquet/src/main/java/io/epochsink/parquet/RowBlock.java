@@ -1,6 +1,11 @@
 package io.epochsink.parquet;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.epochsink.storage.ByteSink;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
 
 /** Uncompressed rows of one file, column by column in one array: repetition levels, definition levels and values. */
 public final class RowBlock {
@@ -25,6 +30,46 @@ public final class RowBlock {
 
     public int getSizeBytes() {
         return content.length;
+    }
+
+    int getSerializedBytes() {
+        return Integer.BYTES * (1 + endOffsets.length) + content.length;
+    }
+
+    /** The format is part of the writer protocol; see {@link RowBlockCodec}. */
+    void writeTo(ByteSink target) {
+        target.writeInt(rowCount);
+        Arrays.stream(endOffsets).forEach(target::writeInt);
+        target.write(content);
+    }
+
+    /** Reads what {@link #writeTo} wrote, and throws {@link IllegalArgumentException} if it does not fit {@code columns}. */
+    static RowBlock readFrom(ByteBuffer source, List<LeafColumn> columns) {
+        RowBlock block = new RowBlock(columns.size());
+        block.rowCount = source.getInt();
+        checkArgument(block.rowCount > 0, "a block has %s rows", block.rowCount);
+        int sizeBytes = 0;
+        for (int index = 0; index < block.endOffsets.length; index++) {
+            int endOffset = source.getInt();
+            checkArgument(
+                    endOffset >= sizeBytes && endOffset <= source.remaining(),
+                    "a block has the end offset %s",
+                    endOffset);
+            block.endOffsets[index] = endOffset;
+            sizeBytes = endOffset;
+        }
+        block.content = new byte[sizeBytes];
+        source.get(block.content);
+        for (int index = 0; index < columns.size(); index++) {
+            RowBlockCodec.validateColumn(
+                    columns.get(index),
+                    block.rowCount,
+                    block.content,
+                    block.getStartOffset(index),
+                    block.endOffsets[2 * index],
+                    block.endOffsets[2 * index + 1]);
+        }
+        return block;
     }
 
     void addRows(int count) {

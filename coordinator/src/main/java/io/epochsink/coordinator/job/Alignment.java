@@ -132,7 +132,8 @@ final class Alignment implements Phase {
                         || context.alarm.checkTimeout(firstJoinNanos, settings.maxJoinPeriod()))) {
             return null;
         }
-        List<WriterSession> members = MemberSelection.selectMembers(context.job, context.memberLimit.getTargetMemberCount(), joined, context.exclusions);
+        List<WriterSession> members = MemberSelection.selectMembers(
+                context.job, context.memberLimit.getTargetMemberCount(), joined, context.exclusions);
         List<String> writerIds =
                 members.stream().map(session -> session.writerId).toList();
         return new Decision(

@@ -30,6 +30,9 @@ final class EpochPipeline {
     private static final Logger LOG = LoggerFactory.getLogger(EpochPipeline.class);
     private static final Duration WRITE_RETRY_DELAY = Duration.ofMillis(250);
 
+    /** With fewer processes, combining their rows saves at most one file of each partition. */
+    private static final int MIN_COMBINED_PROCESS_COUNT = 3;
+
     private final JobContext context;
     private final RoundId round;
     /** The job as it was at the alignment. */
@@ -220,6 +223,7 @@ final class EpochPipeline {
                 context.schedule.getDueNanos(),
                 alignedJob.getMembersCount(),
                 context.reportMemory.reserveEpoch(hasBacklog));
+        grantBudgets(epoch);
         context.schedule.recordClose();
         context.lagDetector.recordClose();
         unsavedEpochs.addLast(epoch);
@@ -239,6 +243,18 @@ final class EpochPipeline {
         return chainLength > 1 || context.tableShared ? 2 * chainLength : 1;
     }
 
+    private void grantBudgets(PendingEpoch epoch) {
+        long recordCount = groupsByStream.values().stream()
+                .mapToLong(MemberGroup::getLastRecordCount)
+                .sum();
+        int maxInlinePartitionBytes = groupsByStream.size() < MIN_COMBINED_PROCESS_COUNT
+                ? 0
+                : context.environment.settings().maxInlineBytes();
+        groupsByStream.values().stream()
+                .filter(group -> group.isDeclared)
+                .forEach(group -> group.grantBudget(epoch.reservation, recordCount, maxInlinePartitionBytes));
+    }
+
     private void sendProgress() {
         checkState(
                 progress.getSavedEpoch() <= context.job.getCommitted().getEpoch(),
@@ -249,7 +265,7 @@ final class EpochPipeline {
         groupsByStream.forEach((stream, group) -> {
             Progress.Builder message = progress.clone();
             if (incomplete != null && group.isDeclared) {
-                message.setBudget(group.computeBudget(incomplete.reservation));
+                message.setBudget(group.getBudget());
             }
             stream.send(context.newMessage().setProgress(message).build());
         });

@@ -9,13 +9,18 @@ import java.time.Duration;
  * @param maxJoinPeriod how long after its first Join a round proceeds even though Joins keep arriving
  * @param reportTimeout how long after the others' last report a member is excluded, if the job has no backlog
  * @param reportMemoryBytes the capacity of a node's {@link ReportMemory}
+ * @param maxInlineBytes up to which uncompressed size a group sends a partition's rows instead of storing a file
  */
 public record JobSettings(
-        Duration joinQuietPeriod, Duration maxJoinPeriod, Duration reportTimeout, long reportMemoryBytes) {
+        Duration joinQuietPeriod,
+        Duration maxJoinPeriod,
+        Duration reportTimeout,
+        long reportMemoryBytes,
+        int maxInlineBytes) {
     public static final JobSettings DEFAULTS =
-            new JobSettings(Duration.ofMillis(400), Duration.ofSeconds(5), Duration.ofSeconds(4), 384 << 20);
+            new JobSettings(Duration.ofMillis(400), Duration.ofSeconds(5), Duration.ofSeconds(4), 500 << 20, 512 << 10);
 
-    public JobSettings withReportMemoryBytes(long bytes) {
-        return new JobSettings(joinQuietPeriod, maxJoinPeriod, reportTimeout, bytes);
+    public JobSettings withMemoryLimits(long newReportMemoryBytes, int newMaxInlineBytes) {
+        return new JobSettings(joinQuietPeriod, maxJoinPeriod, reportTimeout, newReportMemoryBytes, newMaxInlineBytes);
     }
 }

@@ -78,22 +78,26 @@ final class LagDetector {
 
     /** For an epoch that has timed out, returns whether to open a round, and excludes the members at fault. */
     boolean shouldEndRound(PendingEpoch epoch, List<MemberGroup> missing, int memberCount) {
-        List<Member> overdue = listOverdueMembers(missing, lastProgressNanos, 1);
+        List<MemberGroup> overdueGroups = listOverdueGroups(missing, lastProgressNanos, 1);
+        List<Member> overdue = MissingReports.listMembers(overdueGroups);
         if (overdue.isEmpty()) {
             return false;
         }
         boolean replaceable = context.sessions.getAll().size() - overdue.size()
                 >= context.job.getSpec().getMinWriterCount();
         boolean isMinority = 2 * overdue.size() <= memberCount;
-        boolean isExplained = replaceable && isMinority && epoch.countStagingMembers() >= overdue.size();
+        boolean isExplained = replaceable
+                && isMinority
+                && (epoch.countStagingMembers() >= overdue.size()
+                        || overdueGroups.stream().noneMatch(MemberGroup::mayWaitForStorage));
         // The other members may be idle or too few to be evidence, so trying other writers is the only test left.
         boolean shouldExclude =
                 replaceable && (isMinority || epoch.countStagingMembers() > 0 || hasFullStandbySet(memberCount));
         boolean isDue = isExplained
                 || (shouldExclude
-                        ? listOverdueMembers(missing, epoch.closedNanos, UNEXPLAINED_TIMEOUT_FACTOR)
+                        ? listOverdueGroups(missing, epoch.closedNanos, UNEXPLAINED_TIMEOUT_FACTOR)
                                         .size()
-                                >= overdue.size()
+                                >= overdueGroups.size()
                         : context.alarm.checkTimeout(epoch.closedNanos, getTimeout(UNEXPLAINED_TIMEOUT_FACTOR)));
         if (isDue) {
             consecutiveTimeoutCount = Math.min(consecutiveTimeoutCount + 1, MAX_DOUBLING_COUNT);
@@ -104,18 +108,18 @@ final class LagDetector {
         return isDue;
     }
 
-    /** Returns the members of {@code missing} that have stalled, or all of them once the allowance has passed too. */
-    private List<Member> listOverdueMembers(List<MemberGroup> missing, long startNanos, int factor) {
+    /** Returns the groups of {@code missing} that have stalled, or all of them once the allowance has passed too. */
+    private List<MemberGroup> listOverdueGroups(List<MemberGroup> missing, long startNanos, int factor) {
         if (context.alarm.checkTimeout(startNanos, getTimeout(factor))) {
-            return MissingReports.listMembers(missing);
+            return missing;
         }
         Duration stallTimeout =
                 context.environment.settings().reportTimeout().multipliedBy((long) factor << consecutiveTimeoutCount);
-        return MissingReports.listMembers(missing.stream()
+        return missing.stream()
                 .filter(group -> group.isDeclared
                         && context.alarm.checkTimeout(startNanos, stallTimeout)
                         && context.alarm.checkTimeout(group.getLastAdvanceNanos(), stallTimeout))
-                .toList());
+                .toList();
     }
 
     private boolean hasFullStandbySet(int memberCount) {

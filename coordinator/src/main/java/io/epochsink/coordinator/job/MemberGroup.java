@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.StagedFileNames;
 import io.epochsink.protocol.v1.FileBudget;
+import io.epochsink.protocol.v1.InlineRows;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.SliceRange;
@@ -27,8 +28,10 @@ final class MemberGroup {
     final boolean isDeclared;
 
     private final boolean hasDeadLetterTable;
-    private final double budgetFraction;
+    private final double sliceFraction;
     private StagingStep step = StagingStep.STAGING_STEP_UNSPECIFIED;
+    private FileBudget budget = FileBudget.getDefaultInstance();
+    private long lastRecordCount;
     private long lastAdvanceNanos;
 
     MemberGroup(WriterStream stream, List<Member> members, boolean isDeclared, JobState job, long nowNanos) {
@@ -36,7 +39,7 @@ final class MemberGroup {
         this.members = members;
         this.isDeclared = isDeclared;
         hasDeadLetterTable = !job.getLayout().getDeadLetterDataLocation().isEmpty();
-        budgetFraction = members.stream()
+        sliceFraction = members.stream()
                         .mapToDouble(member -> member.getSlices().length)
                         .sum()
                 / Math.max(1, job.getSliceOwnersCount());
@@ -47,9 +50,23 @@ final class MemberGroup {
         return members.get(0).getReportedEpoch();
     }
 
-    FileBudget computeBudget(ReportMemory.Reservation reservation) {
+    /** Returns the budget of the latest closed epoch. */
+    FileBudget getBudget() {
+        return budget;
+    }
+
+    /** Returns the records of the latest accepted report. */
+    long getLastRecordCount() {
+        return lastRecordCount;
+    }
+
+    /** Files are divided by slices. Half of the inline bytes follow the last epoch's records, because keys are skewed. */
+    void grantBudget(ReportMemory.Reservation reservation, long jobRecordCount, int maxInlinePartitionBytes) {
+        double inlineFraction =
+                jobRecordCount == 0 ? sliceFraction : (sliceFraction + (double) lastRecordCount / jobRecordCount) / 2;
         // One file is reserved for dead letters.
-        return reservation.computeBudget(budgetFraction, getMaxFileCount() - 1);
+        budget = reservation.computeBudget(
+                sliceFraction, inlineFraction, getMaxFileCount() - 1, maxInlinePartitionBytes);
     }
 
     /** Returns why {@code report} cannot be this group's report of its next epoch, or empty if it can. */
@@ -65,12 +82,33 @@ final class MemberGroup {
             if (error.isPresent()) {
                 return error;
             }
-            if (index > 0 && part.getFilesCount() + part.getDeadLetterFilesCount() + part.getPeerReportsCount() > 0) {
-                return Optional.of("The peer report of writer " + part.getWriterId() + " has files or peer_reports");
+            if (index > 0
+                    && part.getFilesCount()
+                                    + part.getDeadLetterFilesCount()
+                                    + part.getInlineRowsCount()
+                                    + part.getPeerReportsCount()
+                            > 0) {
+                return Optional.of(
+                        "The peer report of writer " + part.getWriterId() + " has files, inline_rows or peer_reports");
             }
             for (SliceRange range : part.getRangesList()) {
                 recordCount += range.getRecordCount();
             }
+        }
+        long inlineBytes = 0;
+        for (InlineRows rows : report.getInlineRowsList()) {
+            recordCount -= Integer.toUnsignedLong(rows.getRowCount());
+            inlineBytes += Integer.toUnsignedLong(rows.getUncompressedBytes())
+                    + rows.getContent().size();
+        }
+        if (inlineBytes > budget.getMaxInlineBytes() || report.getInlineRowsCount() > budget.getMaxFileCount()) {
+            return Optional.of(
+                    "The report has %d inline_rows of %d bytes, but max_file_count is %d and max_inline_bytes is %d"
+                            .formatted(
+                                    report.getInlineRowsCount(),
+                                    inlineBytes,
+                                    budget.getMaxFileCount(),
+                                    budget.getMaxInlineBytes()));
         }
         return findFileError(report, recordCount);
     }
@@ -85,8 +123,12 @@ final class MemberGroup {
                     .setEpoch(report.getEpoch())
                     .build());
         }
+        lastRecordCount = 0;
         for (int index = 0; index < members.size(); index++) {
             members.get(index).acceptReport(parts.get(index));
+            for (SliceRange range : parts.get(index).getRangesList()) {
+                lastRecordCount += range.getRecordCount();
+            }
         }
         step = StagingStep.STAGING_STEP_UNSPECIFIED;
         return parts;
@@ -107,6 +149,10 @@ final class MemberGroup {
     /** Returns the step of the unreported epoch, if the group has sent it. */
     StagingStep getStep() {
         return step;
+    }
+
+    boolean mayWaitForStorage() {
+        return step != StagingStep.STAGING_STEP_READING_LOGS && step != StagingStep.STAGING_STEP_ENCODING;
     }
 
     private int getMaxFileCount() {

@@ -12,7 +12,8 @@ import java.util.Optional;
  * that, each attempt stages its files in vain, so attempts are delayed with backoff.
  */
 final class MemberLimit {
-    private static final ExponentialBackoff BACKOFF = new ExponentialBackoff(Duration.ofSeconds(1), Duration.ofMinutes(1));
+    private static final ExponentialBackoff BACKOFF =
+            new ExponentialBackoff(Duration.ofSeconds(1), Duration.ofMinutes(1));
     /** The memory that other jobs had borrowed may be free again. */
     private static final Duration EXPIRY = Duration.ofMinutes(10);
 
@@ -59,13 +60,15 @@ final class MemberLimit {
     long getRetryNanos() {
         return consecutiveOverflowCount < 2
                 ? context.loop.getNanoTime()
-                : lastOverflowNanos + BACKOFF.getDelay(consecutiveOverflowCount - 2).toNanos();
+                : lastOverflowNanos
+                        + BACKOFF.getDelay(consecutiveOverflowCount - 2).toNanos();
     }
 
     Optional<String> describeDelay() {
         return consecutiveOverflowCount < 2
                 ? Optional.empty()
-                : Optional.of("The reports of the last " + consecutiveOverflowCount + " epochs had more files than the coordinator can hold;"
+                : Optional.of("The reports of the last " + consecutiveOverflowCount
+                        + " epochs had more files than the coordinator can hold;"
                         + " upgrade the writers to a release that obeys the file budget, or lower min_writers");
     }
 }

@@ -23,7 +23,8 @@ final class MemberSelection {
     private MemberSelection() {}
 
     /** Returns up to {@code targetCount} members, with excluded writers only as far as its minimum needs them. */
-    static List<WriterSession> selectMembers(JobState job, int targetCount, List<WriterSession> joined, Exclusions exclusions) {
+    static List<WriterSession> selectMembers(
+            JobState job, int targetCount, List<WriterSession> joined, Exclusions exclusions) {
         Set<String> previousMembers = Set.copyOf(job.getMembersList());
         Map<Map.Entry<WriterStream, Priority>, Integer> countsByProcess = new HashMap<>();
         List<Candidate> candidates = new ArrayList<>();
@@ -37,9 +38,8 @@ final class MemberSelection {
             int index = countsByProcess.merge(Map.entry(session.stream, priority), 1, Integer::sum);
             candidates.add(new Candidate(session, priority, index));
         }
-        int memberCount = Math.max(
-                Math.min(admissibleCount, targetCount),
-                job.getSpec().getMinWriterCount());
+        int memberCount =
+                Math.max(Math.min(admissibleCount, targetCount), job.getSpec().getMinWriterCount());
         return candidates.stream()
                 .sorted(Comparator.comparing(Candidate::priority)
                         // Of the excluded writers, those with the fewest faults come first.

@@ -5,7 +5,9 @@ import static com.google.common.base.Preconditions.checkState;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.EpochTimeline;
+import io.epochsink.protocol.v1.InlineRows;
 import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.PartitionValue;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.SliceRange;
@@ -15,7 +17,9 @@ import io.epochsink.table.api.CompletedEpoch;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +40,7 @@ final class PendingEpoch {
     private final int memberCount;
     private final SortedMap<Integer, Report> reportsByMember = new TreeMap<>();
     private final EpochTimeline.Builder timeline = EpochTimeline.newBuilder();
+    private final Set<List<PartitionValue>> inlinePartitions = new HashSet<>();
     private int reportCount;
     private int stagingMemberCount;
     private boolean hasBacklog;
@@ -72,9 +77,18 @@ final class PendingEpoch {
         Report report = parts.get(0);
         stagingMemberCount += report.getFilesCount() > 0 ? parts.size() : 0;
         hasDeadLetters |= report.getDeadLetterFilesCount() > 0;
+        int previousPartitionCount = inlinePartitions.size();
+        for (InlineRows rows : report.getInlineRowsList()) {
+            inlinePartitions.add(rows.getPartitionList());
+            timeline.setInlineBytes(
+                    timeline.getInlineBytes() + rows.getContent().size());
+        }
         timeline.setReportedMicros(getElapsedMicros())
-                .setFileCount(timeline.getFileCount() + report.getFilesCount())
-                .setRowCount(timeline.getRowCount() + sumRows(report.getFilesList()));
+                .setFileCount(timeline.getFileCount()
+                        + report.getFilesCount()
+                        + inlinePartitions.size()
+                        - previousPartitionCount)
+                .setRowCount(timeline.getRowCount() + countDataRows(report));
     }
 
     boolean isComplete() {
@@ -114,7 +128,7 @@ final class PendingEpoch {
                         ? Jobs.getFingerprint(previous, range.getSlice())
                         : range.getEndFingerprint();
             }
-            rowCount += sumRows(report.getFilesList());
+            rowCount += countDataRows(report);
             deadLetterCount += sumRows(report.getDeadLetterFilesList());
         }
         checkState(
@@ -174,6 +188,7 @@ final class PendingEpoch {
 
     void releaseReports() {
         reportsByMember.clear();
+        inlinePartitions.clear();
         reservation.release();
     }
 
@@ -202,6 +217,14 @@ final class PendingEpoch {
 
     private long getElapsedMicros() {
         return TimeUnit.NANOSECONDS.toMicros(loop.getNanoTime() - scheduledNanos);
+    }
+
+    private static long countDataRows(Report report) {
+        long rowCount = sumRows(report.getFilesList());
+        for (InlineRows rows : report.getInlineRowsList()) {
+            rowCount += rows.getRowCount();
+        }
+        return rowCount;
     }
 
     private static long sumRows(List<StagedFile> files) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
 import io.epochsink.protocol.v1.FileBudget;
+import io.epochsink.protocol.v1.InlineRows;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.StagedFile;
 import java.util.LinkedHashSet;
@@ -20,7 +21,10 @@ import java.util.Set;
  */
 public final class ReportMemory {
     /** It also bounds a manifest, which committers and compactors read whole. */
-    private static final long MAX_GRANTED_BYTES = 64 << 20;
+    private static final long MAX_GRANTED_BYTES = 88 << 20;
+
+    /** One thread encodes the inline rows of an epoch, on the path to its commit. */
+    private static final long MAX_INLINE_BYTES = 24 << 20;
 
     // A parsed description and its manifest entry; ReportMemoryTest compares them with the budget that writers get.
     private static final int HEAP_BYTES_PER_SERIALIZED_BYTE = 4;
@@ -53,6 +57,13 @@ public final class ReportMemory {
         for (StagedFile file : Iterables.concat(report.getFilesList(), report.getDeadLetterFilesList())) {
             long elementCount = (long) file.getColumnsCount() + file.getPartitionCount() + file.getSplitOffsetsCount();
             heapBytes += HEAP_BYTES_PER_FILE + HEAP_BYTES_PER_ELEMENT * elementCount;
+        }
+        for (InlineRows rows : report.getInlineRowsList()) {
+            // The content is held once, and the encoded file is not larger than the uncompressed rows.
+            heapBytes += HEAP_BYTES_PER_FILE
+                    + (long) HEAP_BYTES_PER_ELEMENT * rows.getPartitionCount()
+                    + Integer.toUnsignedLong(rows.getUncompressedBytes())
+                    - (HEAP_BYTES_PER_SERIALIZED_BYTE - 1L) * rows.getContent().size();
         }
         return heapBytes;
     }
@@ -110,10 +121,14 @@ public final class ReportMemory {
             return largestRequestBytes;
         }
 
-        /** Returns what a group that gets {@code fraction} of the reservation may report. */
-        FileBudget computeBudget(double fraction, int maxFileCount) {
-            long grantedBytes = (long) (fraction * (ownBytes + borrowedBytes));
+        /** Returns what a group that gets these fractions of the reservation may report. */
+        FileBudget computeBudget(
+                double fileFraction, double inlineFraction, int maxFileCount, int maxInlinePartitionBytes) {
+            long inlineBytes = maxInlinePartitionBytes == 0 ? 0 : Math.min(ownBytes / 2, MAX_INLINE_BYTES);
+            long grantedBytes = (long) (fileFraction * (ownBytes + borrowedBytes - inlineBytes));
             return FileBudget.newBuilder()
+                    .setMaxInlineBytes((int) (inlineFraction * inlineBytes))
+                    .setMaxInlinePartitionBytes(maxInlinePartitionBytes)
                     .setMaxFileCount((int) Math.max(1, Math.min(grantedBytes / GRANTED_BYTES_PER_FILE, maxFileCount)))
                     .setMaxDescriptionBytes(grantedBytes / GRANTED_BYTES_PER_DESCRIPTION_BYTE)
                     .build();

@@ -86,6 +86,14 @@ final class CoordinatorOptions {
     private Duration reportTimeout = JobSettings.DEFAULTS.reportTimeout();
 
     @Option(
+            names = "--max-inline-bytes",
+            paramLabel = "BYTES",
+            description =
+                    "A writer process with at most this many uncompressed bytes for a partition sends them to the job's coordinator, which"
+                            + " stores those of all processes as one file. With 0, no row passes through a coordinator (default: ${DEFAULT-VALUE}).")
+    private int maxInlineBytes = JobSettings.DEFAULTS.maxInlineBytes();
+
+    @Option(
             names = "--hedging",
             paramLabel = "MODE",
             description = "Whether a slow commit call is raced by another: adaptive (the default), off or always.")
@@ -167,6 +175,7 @@ final class CoordinatorOptions {
                 sessionTimeout.toMillis());
         checkArgument(
                 reportTimeout.toMillis() >= 100, "--report-timeout is %s ms, below 100 ms", reportTimeout.toMillis());
+        checkArgument(maxInlineBytes >= 0, "--max-inline-bytes must not be negative, but is %s", maxInlineBytes);
         JobSettings job = JobSettings.DEFAULTS;
         return new NodeSettings(
                 sessionTimeout,
@@ -174,7 +183,8 @@ final class CoordinatorOptions {
                         job.joinQuietPeriod(),
                         job.maxJoinPeriod(),
                         reportTimeout,
-                        Runtime.getRuntime().maxMemory() / 4),
+                        Runtime.getRuntime().maxMemory() / 3,
+                        maxInlineBytes),
                 new CommitSettings(hedging, pollDuringCalls, CommitSettings.DEFAULTS.idleLoadInterval()));
     }
 

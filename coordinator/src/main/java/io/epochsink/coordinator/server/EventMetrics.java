@@ -26,6 +26,7 @@ final class EventMetrics implements NodeObserver {
     private final Counter refusals;
     private final Counter savedRows;
     private final Counter savedFiles;
+    private final Counter inlineBytes;
     private final Counter sessionTimeouts;
     private final Histogram roundDuration;
     private final Histogram freshness;
@@ -39,6 +40,8 @@ final class EventMetrics implements NodeObserver {
         refusals = addCounter("refusals", "Writers' messages that were refused.", JOB_LABEL, "code");
         savedRows = addCounter("saved_rows", "Rows in saved epochs.", JOB_LABEL);
         savedFiles = addCounter("saved_files", "Files in saved epochs, each of which cost one PUT.", JOB_LABEL);
+        inlineBytes = addCounter(
+                "inline_bytes", "Compressed rows of saved epochs that writers sent to this node.", JOB_LABEL);
         sessionTimeouts = addCounter("session_timeouts", "Streams closed because the writer process was silent.");
         roundDuration =
                 addHistogram("round_duration", "From a round's opening until its members are aligned.", JOB_LABEL);
@@ -69,6 +72,7 @@ final class EventMetrics implements NodeObserver {
     public void onEpochSaved(String job, EpochTimeline epoch) {
         savedRows.labelValues(job).inc(epoch.getRowCount());
         savedFiles.labelValues(job).inc(epoch.getFileCount());
+        inlineBytes.labelValues(job).inc(epoch.getInlineBytes());
         freshness.labelValues(job).observe(epoch.getFreshnessMs() / 1e3);
         closeToSaved.labelValues(job).observe(epoch.getSavedMicros() / 1e6);
     }
@@ -90,7 +94,7 @@ final class EventMetrics implements NodeObserver {
     public void onClusterState(ClusterState state) {
         for (String job : Sets.difference(
                 previousState.getJobsMap().keySet(), state.getJobsMap().keySet())) {
-            Stream.of(rounds, refusals, savedRows, savedFiles, roundDuration, freshness, closeToSaved)
+            Stream.of(rounds, refusals, savedRows, savedFiles, inlineBytes, roundDuration, freshness, closeToSaved)
                     .forEach(metric -> metric.removeIf(labels -> labels.get(0).equals(job)));
         }
         for (String table : Sets.difference(

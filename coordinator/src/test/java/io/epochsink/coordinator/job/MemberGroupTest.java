@@ -39,6 +39,9 @@ class MemberGroupTest {
 
     static Stream<Arguments> listErrors() {
         return Stream.of(
+                createError(
+                        "max_inline_bytes is 0",
+                        report -> report.addInlineRowsBuilder().setUncompressedBytes(1)),
                 createError("0 peer_reports for a group of 2", Report.Builder::clearPeerReports),
                 createError(
                         "writer b is not at its index",

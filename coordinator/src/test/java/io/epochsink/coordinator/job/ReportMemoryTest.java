@@ -37,12 +37,12 @@ class ReportMemoryTest {
     void jobWithABacklogGetsALargerBudget() {
         assertThat(accounts.get(0)
                         .reserveEpoch(true)
-                        .computeBudget(1, Integer.MAX_VALUE)
+                        .computeBudget(1, 1, Integer.MAX_VALUE, 0)
                         .getMaxFileCount())
                 .isGreaterThan(3
                         * accounts.get(1)
                                 .reserveEpoch(false)
-                                .computeBudget(1, Integer.MAX_VALUE)
+                                .computeBudget(1, 1, Integer.MAX_VALUE, 0)
                                 .getMaxFileCount());
     }
 
@@ -51,7 +51,7 @@ class ReportMemoryTest {
     void reportThatFillsItsBudgetNeedsNoFurtherMemory(int columnCount) {
         ReportMemory.Reservation reservation = accounts.get(0).reserveEpoch(false);
         long reservedBytes = memory.getReservedBytes();
-        FileBudget budget = reservation.computeBudget(1, Integer.MAX_VALUE);
+        FileBudget budget = reservation.computeBudget(1, 1, Integer.MAX_VALUE, 0);
         StagedFile file = createFile(columnCount);
         long fileCount = Math.min(budget.getMaxFileCount(), budget.getMaxDescriptionBytes() / file.getSerializedSize());
         Report report = Report.newBuilder()

@@ -1,8 +1,10 @@
 package io.epochsink.table.ledger;
 
+import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
+import io.epochsink.parquet.ParquetLayout;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobState;
@@ -24,25 +26,30 @@ import io.epochsink.table.v1.LedgerEntry;
 import io.epochsink.table.v1.LedgerOwner;
 import io.epochsink.table.v1.LedgerSlice;
 import io.epochsink.table.v1.StoreState;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.jspecify.annotations.Nullable;
 
-/** Stores the manifests and the ledger entry of a completed epoch. */
+/** Stores the inline rows, the manifests and the ledger entry of a completed epoch. */
 public final class EpochWriter {
     private final MetadataUploader uploader;
+    private final InlineRowCombiner combiner = new InlineRowCombiner();
     private final Cache<TableLayout, Encoders> encodersByLayout =
             CacheBuilder.newBuilder().maximumSize(Limits.MAX_JOBS).build();
 
     private record Encoders(
-            EpochManifestEncoder data, @Nullable EpochManifestEncoder deadLetters) {}
+            EpochManifestEncoder data,
+            @Nullable EpochManifestEncoder deadLetters,
+            Supplier<ParquetLayout> parquetLayout) {}
 
     public EpochWriter(MetadataUploader uploader) {
         this.uploader = uploader;
@@ -54,9 +61,11 @@ public final class EpochWriter {
                 encodersByLayout.asMap().computeIfAbsent(epoch.job().getLayout(), EpochWriter::createEncoders);
         LedgerEntry.Builder entry = describeEpoch(epoch, encoders.data().getLocations());
         Map<String, byte[]> uploads = new HashMap<>();
-        encodeManifest(epoch, encoders.data(), Report::getFilesList, uploads).ifPresent(entry::setData);
+        List<StagedFile> dataFiles = new ArrayList<>(listFiles(epoch, Report::getFilesList));
+        dataFiles.addAll(combiner.encodeFiles(epoch, encoders.parquetLayout(), uploads));
+        encodeManifest(epoch, encoders.data(), dataFiles, uploads).ifPresent(entry::setData);
         if (encoders.deadLetters() != null) {
-            encodeManifest(epoch, encoders.deadLetters(), Report::getDeadLetterFilesList, uploads)
+            encodeManifest(epoch, encoders.deadLetters(), listFiles(epoch, Report::getDeadLetterFilesList), uploads)
                     .ifPresent(entry::setDeadLetters);
         }
         LedgerEntry completeEntry = entry.build();
@@ -77,13 +86,12 @@ public final class EpochWriter {
                 .build();
     }
 
+    private static List<StagedFile> listFiles(CompletedEpoch epoch, Function<Report, List<StagedFile>> selectFiles) {
+        return epoch.reports().stream().map(selectFiles).flatMap(List::stream).toList();
+    }
+
     private static Optional<EpochManifest> encodeManifest(
-            CompletedEpoch epoch,
-            EpochManifestEncoder encoder,
-            Function<Report, List<StagedFile>> selectFiles,
-            Map<String, byte[]> uploads) {
-        List<StagedFile> files =
-                epoch.reports().stream().map(selectFiles).flatMap(List::stream).toList();
+            CompletedEpoch epoch, EpochManifestEncoder encoder, List<StagedFile> files, Map<String, byte[]> uploads) {
         Optional<EncodedManifest> encoded =
                 encoder.encodeManifest(epoch.job().getUuid(), epoch.checkpoint().getEpoch(), files);
         encoded.ifPresent(manifest -> uploads.put(
@@ -146,14 +154,17 @@ public final class EpochWriter {
         EpochManifestEncoder data = new EpochManifestEncoder(
                 readLocations(layout, TableLocations.LAYOUT_KEY),
                 PartitionSpecParser.fromJson(schema, layout.getPartitionSpecJson()));
+        Supplier<ParquetLayout> parquetLayout =
+                Suppliers.memoize(() -> new ParquetLayout(schema, layout.getWritePropertiesMap()))::get;
         if (layout.getDeadLetterDataLocation().isEmpty()) {
-            return new Encoders(data, null);
+            return new Encoders(data, null, parquetLayout);
         }
         return new Encoders(
                 data,
                 new EpochManifestEncoder(
                         readLocations(layout, TableLocations.DEAD_LETTER_PROPERTY),
-                        PartitionSpec.builderFor(DeadLetterTable.SCHEMA).build()));
+                        PartitionSpec.builderFor(DeadLetterTable.SCHEMA).build()),
+                parquetLayout);
     }
 
     private static TableLocations readLocations(TableLayout layout, String key) {

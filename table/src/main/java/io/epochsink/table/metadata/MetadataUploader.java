@@ -11,12 +11,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /** Stores the objects that are on the commit path: in parallel, and with a second PUT beside one that is slow. */
 public final class MetadataUploader implements AutoCloseable {
     private static final Duration HEDGING_TIMEOUT = Duration.ofSeconds(3);
+    /** An epoch with inline rows of many partitions leaves most connections to the other jobs. */
+    private static final int MAX_UPLOADS_PER_CALL = 48;
 
     private final ObjectStorage storage;
     private final HedgedUploader uploader;
@@ -38,10 +42,27 @@ public final class MetadataUploader implements AutoCloseable {
     /** Blocks until every object is stored. The keys are locations. */
     public void storeObjects(Map<String, byte[]> objects) {
         Map<String, CompletableFuture<Void>> uploads = new LinkedHashMap<>();
-        objects.forEach((location, content) -> uploads.put(
-                location,
-                uploader.uploadObject(storage, location, content)
-                        .orTimeout(HEDGING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)));
+        Semaphore permits = new Semaphore(MAX_UPLOADS_PER_CALL);
+        AtomicBoolean hasFailed = new AtomicBoolean();
+        objects.forEach((location, content) -> {
+            permits.acquireUninterruptibly();
+            if (hasFailed.getAndSet(false)) {
+                finishUploads(uploads, objects);
+            }
+            uploads.put(
+                    location,
+                    uploader.uploadObject(storage, location, content)
+                            .orTimeout(HEDGING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                            .whenComplete((ignored, failure) -> {
+                                hasFailed.compareAndSet(false, failure != null);
+                                permits.release();
+                            }));
+        });
+        finishUploads(uploads, objects);
+    }
+
+    /** Waits for {@code uploads}, and clears it. */
+    private void finishUploads(Map<String, CompletableFuture<Void>> uploads, Map<String, byte[]> objects) {
         uploads.forEach((location, upload) -> {
             try {
                 upload.join();
@@ -50,6 +71,7 @@ public final class MetadataUploader implements AutoCloseable {
                 storage.putObject(location, requireNonNull(objects.get(location)));
             }
         });
+        uploads.clear();
     }
 
     @Override

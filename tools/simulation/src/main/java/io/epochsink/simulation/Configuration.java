@@ -76,13 +76,17 @@ public record Configuration(
                 scheduler.drawElement(List.of(4 << 10, 16 << 10, 1 << 20)),
                 scheduler.drawDuration(0.5, 60),
                 drawStoreProfile(scheduler),
-                createSettings(scheduler.drawElement(List.of(256L << 10, JobSettings.DEFAULTS.reportMemoryBytes()))));
+                createSettings(
+                        scheduler.drawElement(List.of(256L << 10, JobSettings.DEFAULTS.reportMemoryBytes())),
+                        scheduler.drawElement(List.of(0, 60, JobSettings.DEFAULTS.maxInlineBytes()))));
     }
 
-    static NodeSettings createSettings(long reportMemoryBytes) {
+    static NodeSettings createSettings(long reportMemoryBytes, int maxInlineBytes) {
         NodeSettings defaults = NodeSettings.DEFAULTS;
         return new NodeSettings(
-                defaults.sessionTimeout(), defaults.job().withReportMemoryBytes(reportMemoryBytes), defaults.commit());
+                defaults.sessionTimeout(),
+                defaults.job().withMemoryLimits(reportMemoryBytes, maxInlineBytes),
+                defaults.commit());
     }
 
     static StoreProfile drawStoreProfile(Scheduler scheduler) {

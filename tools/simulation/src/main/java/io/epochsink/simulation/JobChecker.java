@@ -226,7 +226,8 @@ final class JobChecker {
             List<String> group = alignedGroups.get(aligned.getRound()).stream()
                     .filter(writerIds -> writerIds.get(0).equals(report.getWriterId()))
                     .findAny()
-                    .orElse(List.of());
+                    // The file of inline rows is in a report of no writer.
+                    .orElse(report.getWriterId().isEmpty() ? aligned.getMembersList() : List.of());
             for (StagedFile file : report.getFilesList()) {
                 Set<String> owners = objects.findFile(directory + file.getName()).orElse(List.of()).stream()
                         .map(row -> aligned.getMembers(aligned.getSliceOwners(row.slice())))

@@ -27,14 +27,15 @@ class FileBudgetTest {
 
     @Test
     void backfillShortensEpochsAndMakesFilesPerProcessAndPartition() {
-        cluster.run(scenario -> {
+        cluster.runEachStep(12, (scenario, step) -> {
             long round = scenario.getJob().getRound().getNumber();
 
             List<Integer> fileCounts = saveBacklog(scenario);
 
             assertThat(fileCounts).allMatch(count -> count <= MAX_FILES_IN_MEMORY / 4);
+            // A file for each writer and partition would be over 6,000.
             assertThat(fileCounts.stream().mapToInt(Integer::intValue).sum())
-                    .isBetween(PARTITION_COUNT, 2 * cluster.processCount * PARTITION_COUNT);
+                    .isBetween(PARTITION_COUNT, cluster.sliceCount * PARTITION_COUNT / 4);
             assertThat(scenario.getJob().getRound().getNumber()).isEqualTo(round);
         });
     }

@@ -27,6 +27,9 @@ final class Scenario {
         int processCount = 3;
         int writersPerProcess = 2;
         int sliceCount = 12;
+        /** By default the few simulated records stand for an output that is worth a file. */
+        int maxInlineBytes;
+
         int partitionCount = 1;
         int ungroupedProcessCount;
         long reportMemoryBytes = NodeSettings.DEFAULTS.job().reportMemoryBytes();
@@ -88,7 +91,7 @@ final class Scenario {
                     maxLogBytes,
                     Duration.ofMillis(5),
                     new StoreProfile(Duration.ofMillis(300), Duration.ofSeconds(2), false, false),
-                    Configuration.createSettings(reportMemoryBytes));
+                    Configuration.createSettings(reportMemoryBytes, maxInlineBytes));
         }
     }
 

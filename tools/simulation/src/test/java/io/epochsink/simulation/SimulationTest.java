@@ -25,6 +25,7 @@ class SimulationTest {
                         "chain of snapshots applied",
                         "epoch shortened by its file budget",
                         "file of several writers committed",
+                        "inline rows stored",
                         "late record took effect",
                         "request applied after its committer died",
                         "request applied and answered with an error",

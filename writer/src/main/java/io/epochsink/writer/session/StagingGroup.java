@@ -46,6 +46,8 @@ final class StagingGroup {
     private static final int MAX_UNSAVED_EPOCH_COUNT = 1_024;
     /** Of all members together, so that the report fits one message. */
     private static final int MAX_SOURCE_ERROR_CHARS = 1 << 20;
+    /** Bounds what the connection buffers for one job, outside the stager's memory budget. */
+    private static final int MAX_INLINE_BYTES = 2 << 20;
     /** What fits the report of one writer, if the coordinator sends no budget. One file is reserved for dead letters. */
     private static final StagingLimits DEFAULT_LIMITS =
             new StagingLimits(Limits.MAX_FILES_PER_REPORT - 1, Limits.MAX_MESSAGE_BYTES / 4);
@@ -224,9 +226,11 @@ final class StagingGroup {
             member.session.onReported(reports.get(index), scheduledCloseTime);
         }
         sender.accept(WriterMessage.newBuilder()
-                .setReport(reports.get(0).toBuilder().addAllPeerReports(parts.subList(1, parts.size()))));
-        unsaved.addLast(new ReportedEpoch(nextEpoch, records, reports, staged, scheduledCloseTime));
-        getCutter().recordReportedEpoch(offered, records, staged.files().size());
+                .setReport(reports.get(0).toBuilder()
+                        .addAllInlineRows(staged.inlineRows())
+                        .addAllPeerReports(parts.subList(1, parts.size()))));
+        unsaved.addLast(new ReportedEpoch(nextEpoch, records, reports, staged.withoutRows(), scheduledCloseTime));
+        getCutter().recordReportedEpoch(offered, records, staged.countDataFiles());
         finishEpoch();
     }
 
@@ -304,6 +308,8 @@ final class StagingGroup {
     private static StagingLimits toLimits(FileBudget budget) {
         return new StagingLimits(
                 Math.max(1, budget.getMaxFileCount()),
-                Math.max(1, Math.min(budget.getMaxDescriptionBytes(), DEFAULT_LIMITS.maxDescriptionBytes())));
+                Math.max(1, Math.min(budget.getMaxDescriptionBytes(), DEFAULT_LIMITS.maxDescriptionBytes())),
+                Math.min(budget.getMaxInlineBytes(), MAX_INLINE_BYTES),
+                budget.getMaxInlinePartitionBytes());
     }
 }

@@ -1,9 +1,11 @@
 package io.epochsink.writer.staging;
 
 import io.epochsink.parquet.FileSizeBounds;
+import io.epochsink.protocol.v1.InlineRows;
 import io.epochsink.protocol.v1.PartitionValue;
 import io.epochsink.protocol.v1.StagedFile;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,8 @@ final class EpochDraft {
     private static final int FIXED_DESCRIPTION_BYTES = 160;
 
     private static final int SPLIT_OFFSET_BYTES = 5;
+    /** More files are uploaded by their writers, in parallel, and not all by one coordinator node. */
+    private static final int MAX_INLINE_PARTITION_COUNT = 64;
 
     private final StagingPlan plan;
     private final StagingLimits limits;
@@ -83,6 +87,30 @@ final class EpochDraft {
             deadLetterFile = new FileDraft(DeadLetterWriter.LAYOUT, List.of());
         }
         return deadLetterFile;
+    }
+
+    /** Removes the data files that fit the inline limits, the smallest first, and returns their rows. */
+    synchronized List<InlineRows> takeInlineRows() {
+        List<InlineRows> inlineRows = new ArrayList<>();
+        if (dataFiles.size() > MAX_INLINE_PARTITION_COUNT) {
+            return inlineRows;
+        }
+        dataFiles.sort(Comparator.comparingLong(FileDraft::getDecodedBytes));
+        long remainingBytes = limits.maxInlineBytes();
+        for (FileDraft file : dataFiles) {
+            if (file.computeInlineBytes() > Math.min(limits.maxInlinePartitionBytes(), remainingBytes)) {
+                break;
+            }
+            InlineRows rows = file.encodeInlineRows();
+            remainingBytes -=
+                    rows.getUncompressedBytes() + (long) rows.getContent().size();
+            if (remainingBytes < 0) {
+                break;
+            }
+            inlineRows.add(rows);
+        }
+        dataFiles.subList(0, inlineRows.size()).clear();
+        return inlineRows;
     }
 
     synchronized int getDataFileCount() {

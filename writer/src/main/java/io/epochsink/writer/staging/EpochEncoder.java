@@ -1,6 +1,7 @@
 package io.epochsink.writer.staging;
 
 import io.epochsink.parquet.EncodedFile;
+import io.epochsink.protocol.v1.InlineRows;
 import io.epochsink.writer.record.RowBuilder;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -96,6 +97,7 @@ final class EpochEncoder {
     }
 
     private CompletableFuture<EncodedEpoch> encodeFiles() {
+        List<InlineRows> inlineRows = draft.takeInlineRows();
         List<FileDraft> drafts = draft.getFiles();
         List<EncodedFile> files = Arrays.asList(new EncodedFile[drafts.size()]);
         AtomicInteger nextIndex = new AtomicInteger();
@@ -111,7 +113,8 @@ final class EpochEncoder {
                 .thenApply(ignored -> new EncodedEpoch(
                         files.subList(0, dataFileCount),
                         files.subList(dataFileCount, files.size()),
-                        new StagedEpoch(List.of(), List.of(), maxEventTimeMicros, recordCounts, deadLetterCounts)));
+                        new StagedEpoch(
+                                List.of(), List.of(), maxEventTimeMicros, recordCounts, deadLetterCounts, inlineRows)));
     }
 
     private EncodedFile encodeFile(FileDraft file) {

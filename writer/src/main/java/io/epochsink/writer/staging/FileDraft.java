@@ -4,6 +4,8 @@ import io.epochsink.parquet.EncodedFile;
 import io.epochsink.parquet.ParquetFileWriter;
 import io.epochsink.parquet.ParquetLayout;
 import io.epochsink.parquet.RowBlock;
+import io.epochsink.parquet.RowBlockCodec;
+import io.epochsink.protocol.v1.InlineRows;
 import io.epochsink.protocol.v1.PartitionValue;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +35,14 @@ final class FileDraft {
 
     synchronized int getMaxBlockBytes() {
         return maxBlockBytes;
+    }
+
+    synchronized long computeInlineBytes() {
+        return RowBlockCodec.computeUncompressedBytes(blocks);
+    }
+
+    synchronized InlineRows encodeInlineRows() {
+        return RowBlockCodec.encodeBlocks(blocks).addAllPartition(partition).build();
     }
 
     /** Frees the rows before the pages are concatenated, so at most two copies of the file exist. */

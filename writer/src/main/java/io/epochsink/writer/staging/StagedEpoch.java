@@ -1,11 +1,12 @@
 package io.epochsink.writer.staging;
 
+import io.epochsink.protocol.v1.InlineRows;
 import io.epochsink.protocol.v1.StagedFile;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Stored files that together hold the first records of each slice of a request, once each.
+ * Stored files, and rows for the coordinator to store, that together hold the first records of each slice of a request, once each.
  *
  * @param maxEventTimeMicros by slice, the highest value of the job's event time column; empty if it has none
  * @param recordCounts by slice, how many of its first records are staged, as rows or dead letters; absent means 0
@@ -16,7 +17,27 @@ public record StagedEpoch(
         List<StagedFile> deadLetterFiles,
         Map<Integer, Long> maxEventTimeMicros,
         Map<Integer, Long> recordCounts,
-        Map<Integer, Long> deadLetterCounts) {
+        Map<Integer, Long> deadLetterCounts,
+        List<InlineRows> inlineRows) {
     /** The result for a request without records. */
     public static final StagedEpoch EMPTY = new StagedEpoch(List.of(), List.of(), Map.of(), Map.of(), Map.of());
+
+    public StagedEpoch(
+            List<StagedFile> files,
+            List<StagedFile> deadLetterFiles,
+            Map<Integer, Long> maxEventTimeMicros,
+            Map<Integer, Long> recordCounts,
+            Map<Integer, Long> deadLetterCounts) {
+        this(files, deadLetterFiles, maxEventTimeMicros, recordCounts, deadLetterCounts, List.of());
+    }
+
+    /** Returns what counts against {@link StagingLimits#maxFileCount}. */
+    public int countDataFiles() {
+        return files.size() + inlineRows.size();
+    }
+
+    /** Returns only the counts and event times. */
+    public StagedEpoch withoutRows() {
+        return new StagedEpoch(List.of(), List.of(), maxEventTimeMicros, recordCounts, deadLetterCounts);
+    }
 }

@@ -4,5 +4,13 @@ package io.epochsink.writer.staging;
  * Limits the data files of one request. The first data file, and the dead-letter file, are always allowed.
  *
  * @param maxDescriptionBytes limits the sum of the serialized sizes of the files' {@code StagedFile} messages
+ * @param maxInlineBytes as in {@code FileBudget}
+ * @param maxInlinePartitionBytes as in {@code FileBudget}
  */
-public record StagingLimits(int maxFileCount, long maxDescriptionBytes) {}
+public record StagingLimits(
+        int maxFileCount, long maxDescriptionBytes, long maxInlineBytes, long maxInlinePartitionBytes) {
+    /** Creates limits under which all rows are stored as files. */
+    public StagingLimits(int maxFileCount, long maxDescriptionBytes) {
+        this(maxFileCount, maxDescriptionBytes, 0, 0);
+    }
+}

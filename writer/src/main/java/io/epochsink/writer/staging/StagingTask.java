@@ -104,7 +104,8 @@ final class StagingTask {
                 uploads.startFiles(epoch.deadLetterFiles(), layout.getDeadLetterDataLocation()),
                 epoch.summary().maxEventTimeMicros(),
                 epoch.summary().recordCounts(),
-                epoch.summary().deadLetterCounts());
+                epoch.summary().deadLetterCounts(),
+                epoch.summary().inlineRows());
         return CompletableFuture.allOf(uploads.futures.toArray(CompletableFuture<?>[]::new))
                 .thenApply(ignored -> staged);
     }

@@ -4,8 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.epochsink.parquet.EncodedFile;
+import io.epochsink.parquet.ParquetFileWriter;
+import io.epochsink.parquet.ParquetLayout;
 import io.epochsink.parquet.ParquetMerger;
+import io.epochsink.parquet.RowBlock;
+import io.epochsink.parquet.RowBlockCodec;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.ColumnStatistics;
 import io.epochsink.protocol.v1.StagedFile;
@@ -76,15 +82,8 @@ class RoundTripTest {
     @Property
     void stagesJson(@ForAll("tables") Table table, @ForAll("writeProperties") Map<String, String> properties)
             throws IOException {
-        List<byte[]> payloads = new ArrayList<>();
-        for (Record row : table.rows()) {
-            ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-            try (JsonGenerator generator = new JsonFactory().createGenerator(bytes)) {
-                writeJson(RandomTables.convertToJava(row), generator);
-            }
-            payloads.add(bytes.toByteArray());
-        }
-        StagedEpoch epoch = fixture.stagePayloads(createAlign(table, properties), RecordEncoding.JSON, payloads);
+        StagedEpoch epoch =
+                fixture.stagePayloads(createAlign(table, properties), RecordEncoding.JSON, encodeJson(table));
 
         assertThat(fixture.readDeadLetters(epoch)).isEmpty();
         StagedFile file = epoch.files().get(0);
@@ -118,6 +117,25 @@ class RoundTripTest {
             assertThat(merged).hasSize(1);
             checkFile(merged.get(0).location(), merged.get(0).description(), table, mergeProperties);
         }
+    }
+
+    @Property
+    void combinesInlineRows(@ForAll("tables") Table table, @ForAll("writeProperties") Map<String, String> properties)
+            throws IOException {
+        fixture.limits = new StagingLimits(1, 1 << 20, 1 << 30, 1 << 30);
+        ParquetLayout layout = new ParquetLayout(table.schema(), properties);
+        List<RowBlock> blocks = new ArrayList<>();
+        for (List<byte[]> payloads : Lists.partition(encodeJson(table), 5)) {
+            StagedEpoch epoch = fixture.stagePayloads(createAlign(table, properties), RecordEncoding.JSON, payloads);
+            assertThat(epoch.files()).isEmpty();
+            blocks.addAll(RowBlockCodec.decodeBlocks(epoch.inlineRows().get(0), layout));
+        }
+        ParquetFileWriter writer = new ParquetFileWriter(layout);
+        writer.writeBlocks(blocks);
+        EncodedFile file = writer.finishFile();
+        fixture.storage.putObject("s3://warehouse/combined", file.content());
+
+        checkFile("s3://warehouse/combined", file.description(), table, properties);
     }
 
     private static Align createAlign(Table table, Map<String, String> properties) {
@@ -206,5 +224,17 @@ class RoundTripTest {
         return value instanceof ByteBuffer bytes
                 ? Base64.getEncoder().encodeToString(ByteBuffers.toByteArray(bytes))
                 : value.toString();
+    }
+
+    private static List<byte[]> encodeJson(Table table) throws IOException {
+        List<byte[]> payloads = new ArrayList<>();
+        for (Record row : table.rows()) {
+            ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+            try (JsonGenerator generator = new JsonFactory().createGenerator(bytes)) {
+                writeJson(RandomTables.convertToJava(row), generator);
+            }
+            payloads.add(bytes.toByteArray());
+        }
+        return payloads;
     }
 }

@@ -34,6 +34,7 @@ final class StagingFixture implements AutoCloseable {
     static final StagingLimits LIMITS = new StagingLimits(999, 4 << 20);
 
     final MemoryStorage storage = new MemoryStorage();
+    StagingLimits limits = LIMITS;
     final ParquetEpochStager stager = ParquetEpochStager.create(storage);
 
     static Align createAlign(Schema schema) {
@@ -56,7 +57,7 @@ final class StagingFixture implements AutoCloseable {
 
     CompletableFuture<StagedEpoch> startStaging(Align align, List<ListCursor.Entry> records) {
         return stager.stageEpoch(new StagingRequest(
-                        align, MEMBER_INDEX, EPOCH, List.of(ListCursor.createInput(records)), LIMITS))
+                        align, MEMBER_INDEX, EPOCH, List.of(ListCursor.createInput(records)), limits))
                 .orTimeout(2, TimeUnit.MINUTES);
     }
 

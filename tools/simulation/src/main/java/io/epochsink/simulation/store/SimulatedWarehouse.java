@@ -48,7 +48,7 @@ public record SimulatedWarehouse(
 
     @Override
     public CompletableFuture<PreparedEpoch> writeEpoch(CompletedEpoch epoch) {
-        return callStore(() -> objects.writeEpoch(epoch));
+        return callStore(() -> objects.writeEpoch(SimulatedInlineRows.storeRows(epoch, objects, scheduler)));
     }
 
     @Override

@@ -2,11 +2,13 @@ package io.epochsink.simulation.writer;
 
 import io.epochsink.protocol.StagedFileNames;
 import io.epochsink.protocol.v1.Align;
+import io.epochsink.protocol.v1.InlineRows;
 import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.runtime.EventLoop;
 import io.epochsink.simulation.runtime.Network;
 import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.simulation.store.ObjectStore;
+import io.epochsink.simulation.store.SimulatedInlineRows;
 import io.epochsink.writer.staging.EpochStager;
 import io.epochsink.writer.staging.RecordCursor;
 import io.epochsink.writer.staging.StagedEpoch;
@@ -101,7 +103,16 @@ public record SimulatedStager(
                     StagedFileNames.getStagingLocation(align.getLayout().getDataLocation(), align.getJobUuid());
             List<StagedFile> files = new ArrayList<>();
             Map<String, List<ObjectStore.Row>> rowsByLocation = new TreeMap<>();
+            List<InlineRows> inlineRows = new ArrayList<>();
+            long remainingInlineBytes = request.limits().maxInlineBytes();
             for (List<ObjectStore.Row> rows : rowsByPartition.values()) {
+                InlineRows encoded = SimulatedInlineRows.encodeRows(rows);
+                if (encoded.getUncompressedBytes()
+                        <= Math.min(request.limits().maxInlinePartitionBytes(), remainingInlineBytes / 2)) {
+                    remainingInlineBytes -= 2L * encoded.getUncompressedBytes();
+                    inlineRows.add(encoded);
+                    continue;
+                }
                 String name = names.createName(scheduler.getRandom().nextLong());
                 files.add(StagedFile.newBuilder()
                         .setName(name)
@@ -110,11 +121,14 @@ public record SimulatedStager(
                         .build());
                 rowsByLocation.put(directory + name, rows);
             }
+            StagedEpoch staged = new StagedEpoch(files, List.of(), Map.of(), recordCounts, Map.of(), inlineRows);
+            if (files.isEmpty()) {
+                result.complete(staged);
+                return;
+            }
             network.openChannel(machine, Network.STORE).send(() -> {
                 rowsByLocation.forEach(objects::putFile);
-                network.openChannel(Network.STORE, machine)
-                        .send(() ->
-                                result.complete(new StagedEpoch(files, List.of(), Map.of(), recordCounts, Map.of())));
+                network.openChannel(Network.STORE, machine).send(() -> result.complete(staged));
             });
         }
     }

@@ -69,3 +69,24 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples: [{labels: '{alertname="EpochsinkNoQuorum"}', value: 1}]
+
+  - name: each fault of a table raises its alert, and a busy table raises none
+    interval: 1m
+    input_series:
+      - {series: epochsink_node_ready, values: 1x30}
+      - {series: 'epochsink_table_backlog_age_seconds{table="busy"}', values: 12x30}
+      - {series: 'epochsink_table_unpublished_dead_letters{table="busy"}', values: 5 0 7 2 9 0 5 0 7 2 9 0 5 0 7 2 9 1 5 3 7 2 9 0 5 6}
+      - {series: 'epochsink_table_unpublished_dead_letters{table="idle"}', values: 0x30}
+      - {series: 'epochsink_table_backlog_age_seconds{table="a"}', values: 0+60x30}
+      - {series: 'epochsink_table_task_state{table="b", task="expiry", state="blocked"}', values: 1x30}
+      - {series: 'epochsink_table_task_state{table="c", task="compaction", state="off"}', values: 1x30}
+      - {series: 'epochsink_table_backlog_files{table="c"}', values: 900000x30}
+      - {series: 'epochsink_table_unpublished_dead_letters{table="d"}', values: 3x30}
+    promql_expr_test:
+      - expr: count by (alertname, table) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="EpochsinkCompactionBehind", table="a"}', value: 1}
+          - {labels: '{alertname="EpochsinkMaintenanceFailing", table="b"}', value: 1}
+          - {labels: '{alertname="EpochsinkMaintenanceOff", table="c"}', value: 1}
+          - {labels: '{alertname="EpochsinkDeadLettersUnpublished", table="d"}', value: 1}

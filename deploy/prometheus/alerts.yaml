@@ -109,3 +109,45 @@ groups:
           severity: ticket
         annotations:
           summary: "A TLS certificate expires within 21 days."
+
+  - name: epochsink-tables
+    rules:
+      - alert: EpochsinkCompactionBehind
+        # The age starts again with each committer, so the size counts too.
+        expr: >-
+          (max by (table) (epochsink_table_backlog_age_seconds) > 300
+            or max by (table) (epochsink_table_backlog_files) > 500000)
+          unless max by (table) (epochsink_table_task_state{task="compaction", state="off"}) == 1
+        for: 5m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "Compaction of table {{ $labels.table }} is falling behind."
+
+      - alert: EpochsinkMaintenanceFailing
+        expr: max by (table, task) (epochsink_table_task_state{state=~"failing|blocked"}) == 1
+        for: 15m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "Task {{ $labels.task }} of table {{ $labels.table }} is failing or blocked."
+
+      - alert: EpochsinkMaintenanceOff
+        # Silence it for a table that the catalog or another engine maintains.
+        expr: max by (table) (epochsink_table_task_state{state="off"}) == 1
+        for: 20m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "A property of table {{ $labels.table }} turns off a maintenance task."
+
+      - alert: EpochsinkDeadLettersUnpublished
+        # The count is also positive while dead letters flow, but then it does not keep growing.
+        expr: >-
+          max by (table) (min_over_time(epochsink_table_unpublished_dead_letters[5m]))
+            >= max by (table) (epochsink_table_unpublished_dead_letters offset 5m > 0)
+        for: 10m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "Dead letters of table {{ $labels.table }} do not reach its dead-letter table."

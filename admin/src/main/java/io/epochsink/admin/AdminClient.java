@@ -1,5 +1,7 @@
 package io.epochsink.admin;
 
+import io.epochsink.protocol.v1.GetTableRequest;
+import io.epochsink.protocol.v1.TableStatus;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochsink.protocol.security.TransportSecurity;
@@ -110,7 +112,9 @@ public final class AdminClient implements AutoCloseable {
         return call(stub -> stub.getJob(GetJobRequest.newBuilder().setJob(job).build()));
     }
 
-    public JobStatus getJobStatus(String job) {
+    public TableStatus getTable(String table) { return call(stub -> stub.getTable(GetTableRequest.newBuilder().setTable(table).build())); }
+
+public JobStatus getJobStatus(String job) {
         return getJob(job).getStatus();
     }
 

@@ -178,7 +178,7 @@ final class StatusText {
         return job.getFreshnessMs() == 0 ? "-" : formatMillis(job.getFreshnessMs());
     }
 
-    private static String formatTime(long unixMillis) {
+    static String formatTime(long unixMillis) {
         return Instant.ofEpochMilli(unixMillis).truncatedTo(ChronoUnit.SECONDS).toString();
     }
 
@@ -190,7 +190,7 @@ final class StatusText {
         return history.subList(Math.max(0, history.size() - MAX_HISTORY_ROWS), history.size());
     }
 
-    private static String replaceEmpty(String text, String replacement) {
+    static String replaceEmpty(String text, String replacement) {
         return text.isEmpty() ? replacement : text;
     }
 }

@@ -1,5 +1,6 @@
 package io.epochsink.monitoring;
 
+import io.epochsink.protocol.v1.TableStatus;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -38,7 +39,9 @@ public final class StatusJson {
         return convertMessage(cluster).set("jobs", convertJobs(jobs));
     }
 
-    private static ObjectNode convertMessage(Message message) {
+    public static ObjectNode convertTable(TableStatus table) { return convertMessage(table); }
+
+private static ObjectNode convertMessage(Message message) {
         ObjectNode json = JSON.objectNode();
         for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
             if (field.isRepeated()) {

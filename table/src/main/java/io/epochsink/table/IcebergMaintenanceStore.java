@@ -120,7 +120,7 @@ final class IcebergMaintenanceStore implements MaintenanceStore {
                                 storage,
                                 ((LoadedTable) view).getMetadata(),
                                 formerManifestLists,
-                                this::throwIfCancelled)::mayContain,
+                                calls, this::throwIfCancelled)::mayContain,
                 calls);
     }
 

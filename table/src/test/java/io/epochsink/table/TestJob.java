@@ -194,7 +194,14 @@ final class TestJob {
         return new CompletedEpoch(state, checkpoint, next.build(), System.currentTimeMillis(), reports);
     }
 
-    private StagedFile stageRows(long epoch, int writer, int rowCount) {
+    /** Stores empty files with the names of staged files of {@code epoch}. */
+void storeUnreportedFiles(long epoch, int count) {
+String directory = StagedFileNames.getStagingLocation(state.getLayout().getDataLocation(), state.getUuid());
+StagedFileNames names = new StagedFileNames(ROUND, epoch, 0);
+ThreadLocalRandom.current().longs(count).parallel().forEach(randomBits -> storage.putObject(directory + names.createName(randomBits), new byte[0]));
+}
+
+private StagedFile stageRows(long epoch, int writer, int rowCount) {
         TableLayout layout = state.getLayout();
         Schema schema = SchemaParser.fromJson(layout.getSchemaJson());
         List<Long> rowIds = Stream.generate(() -> 2 * NEXT_ID_PAIR.getAndIncrement() + writer)

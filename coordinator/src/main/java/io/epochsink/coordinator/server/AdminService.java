@@ -1,5 +1,7 @@
 package io.epochsink.coordinator.server;
 
+import io.epochsink.protocol.v1.GetTableRequest;
+import io.epochsink.protocol.v1.TableStatus;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
@@ -123,6 +125,9 @@ final class AdminService extends AdminGrpc.AdminImplBase {
     }
 
     @Override
+public void getTable(GetTableRequest request, StreamObserver<TableStatus> response) { sendResult(response, status.readTable(request.getTable())); }
+
+@Override
     public void listJobs(ListJobsRequest request, StreamObserver<JobList> response) {
         sendResult(
                 response,

@@ -27,7 +27,8 @@ final class Authorizer implements ServerInterceptor {
     private static final Map<String, Set<Role>> ROLES_BY_METHOD = Map.of(
             SessionGrpc.getConnectMethod().getFullMethodName(), Set.of(Role.WRITER),
             CompactionGrpc.getPollMethod().getFullMethodName(), Set.of(Role.COMPACTOR),
-            AdminGrpc.getGetJobMethod().getFullMethodName(), READER_ROLES,
+            AdminGrpc.getGetTableMethod().getFullMethodName(), READER_ROLES,
+AdminGrpc.getGetJobMethod().getFullMethodName(), READER_ROLES,
             AdminGrpc.getListJobsMethod().getFullMethodName(), READER_ROLES,
             AdminGrpc.getGetClusterMethod().getFullMethodName(), READER_ROLES,
             AdminGrpc.getGetLocalStatusMethod().getFullMethodName(), READER_ROLES);

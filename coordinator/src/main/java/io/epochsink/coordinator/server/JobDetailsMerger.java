@@ -52,7 +52,7 @@ final class JobDetailsMerger {
         return isStopped ? status.setPhase(replicated.getPhase()) : status;
     }
 
-    private static TableStatus findCommitterStatus(ClusterState state, String table, List<LocalStatus> reports) {
+    static TableStatus findCommitterStatus(ClusterState state, String table, List<LocalStatus> reports) {
         Ownership owner = state.getTablesOrDefault(table, Ownership.getDefaultInstance());
         return reports.stream()
                 .flatMap(report -> report.getTablesList().stream())

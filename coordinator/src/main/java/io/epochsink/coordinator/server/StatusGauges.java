@@ -1,5 +1,6 @@
 package io.epochsink.coordinator.server;
 
+import io.epochsink.protocol.v1.LocalStatus;
 import io.epochsink.coordinator.node.CoordinatorNode;
 import io.epochsink.coordinator.pool.PoolStatus;
 import io.epochsink.coordinator.raft.ClusterMember;
@@ -79,9 +80,10 @@ final class StatusGauges implements MultiCollector {
     public MetricSnapshots collect() {
         ClusterState state = member.getState();
         LocalStatusRequest request = LocalStatusRequest.newBuilder()
-                .addAllJobs(state.getJobsMap().keySet())
+                .addAllJobs(state.getJobsMap().keySet()).addAllTables(state.getTablesMap().keySet()).addAllTables(state.getDeadLetterDrainsMap().keySet())
                 .build();
-        List<JobStatus> jobs = awaitResult(nodes.readLocalStatus(request)).getJobsList();
+        LocalStatus local = awaitResult(nodes.readLocalStatus(request));
+List<JobStatus> jobs = local.getJobsList();
         var raft = member.getStatus();
         MetricSnapshots.Builder snapshots = MetricSnapshots.builder()
                 .metricSnapshot(createGauge(
@@ -116,7 +118,8 @@ final class StatusGauges implements MultiCollector {
                     pool -> snapshot.dataPoint(createPoint(gauge.reader.applyAsDouble(pool), "pool", pool.pool())));
             snapshots.metricSnapshot(snapshot.build());
         }
-        return snapshots.build();
+        TableGauges.addGauges(snapshots, local.getTablesList());
+return snapshots.build();
     }
 
     private static GaugeSnapshot createPhaseGauge(List<JobStatus> jobs) {
@@ -137,7 +140,7 @@ final class StatusGauges implements MultiCollector {
                 .build();
     }
 
-    private static GaugeDataPointSnapshot createPoint(double value, String... labels) {
+    static GaugeDataPointSnapshot createPoint(double value, String... labels) {
         return GaugeDataPointSnapshot.builder()
                 .value(value)
                 .labels(Labels.of(labels))

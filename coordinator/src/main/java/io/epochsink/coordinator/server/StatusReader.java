@@ -1,5 +1,11 @@
 package io.epochsink.coordinator.server;
 
+import io.epochsink.coordinator.state.DeadLetterDrains;
+import io.epochsink.storage.DeadLetterTable;
+import java.util.Set;
+import com.google.common.collect.Sets;
+import io.epochsink.protocol.v1.TableStatus;
+import java.util.TreeSet;
 import com.google.common.base.Ascii;
 import io.epochsink.coordinator.raft.ClusterMember;
 import io.epochsink.coordinator.raft.ClusterStatus.Member;
@@ -72,7 +78,22 @@ final class StatusReader {
         return getRecentState().thenCompose(state -> readJobs(state, Jobs.listJobs(state), /* summary= */ true));
     }
 
-    ClusterStatus readCluster() {
+    CompletableFuture<TableStatus> readTable(String table) {
+return getRecentState().thenCompose(recent -> member.readState()).thenCompose(state -> {
+Set<String> committedTables = new TreeSet<>(Sets.union(state.getTablesMap().keySet(), state.getDeadLetterDrainsMap().keySet()));
+if (committedTables.contains(table)) { return readCommitter(state, table); }
+String mainTable = committedTables.stream().filter(name -> DeadLetterTable.getTableName(name).equals(table)).findFirst()
+.orElseThrow(() -> Status.NOT_FOUND.withDescription("no job writes to table '%s'; the jobs' tables are %s".formatted(Ascii.truncate(table, 200, "..."), committedTables)).asRuntimeException());
+return readCommitter(state, mainTable).thenApply(main -> {
+if (!main.hasDeadLetterTable() && main.getTasksCount() > 0) {
+throw Status.NOT_FOUND.withDescription("no job of table " + mainTable + " has a dead letter").asRuntimeException();
+}
+return (main.hasDeadLetterTable() ? main.getDeadLetterTable() : main).toBuilder().setTable(table).setOwner(main.getOwner()).build();
+});
+});
+}
+
+ClusterStatus readCluster() {
         ClusterState state = member.getState();
         var raft = member.getStatus();
         ClusterStatus.Builder cluster = ClusterStatus.newBuilder()
@@ -84,7 +105,12 @@ final class StatusReader {
         return cluster.build();
     }
 
-    private CompletableFuture<List<JobDetails>> readJobs(ClusterState state, List<JobState> jobs, boolean summary) {
+    private CompletableFuture<TableStatus> readCommitter(ClusterState state, String table) {
+return nodes.fetchStatus(state, DeadLetterDrains.getTableOwner(state, table).getNodeId(), LocalStatusRequest.newBuilder().addTables(table).build())
+.thenApply(report -> JobDetailsMerger.findCommitterStatus(state, table, List.of(report)));
+}
+
+private CompletableFuture<List<JobDetails>> readJobs(ClusterState state, List<JobState> jobs, boolean summary) {
         Map<String, LocalStatusRequest.Builder> requestsByNode = new HashMap<>();
         Function<Ownership, LocalStatusRequest.Builder> getRequest = owner -> requestsByNode.computeIfAbsent(
                 owner.getNodeId(), id -> LocalStatusRequest.newBuilder().setSummary(summary));

@@ -46,12 +46,10 @@ public record FileOwners(ObjectStorage storage, LoadedTable table) {
     }
 
     private List<String> listLocations(ManifestInfo manifest) {
-        Map<Integer, PartitionSpec> specs = new HashMap<>(table.getMetadata().specsById());
-        specs.putIfAbsent(manifest.getSpecId(), PartitionSpec.unpartitioned());
+        
         List<String> locations = new ArrayList<>();
         try {
-            Manifests.forEachDataFile(
-                    manifest, new ObjectStorageFileIO(storage), specs, file -> locations.add(file.location()));
+            ReferencedFiles.forEachLocation(manifest, new ObjectStorageFileIO(storage), table.getMetadata(), locations::add);
         } catch (NotFoundException e) {
             return List.of();
         }

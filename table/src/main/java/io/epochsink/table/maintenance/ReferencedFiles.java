@@ -1,5 +1,12 @@
 package io.epochsink.table.maintenance;
 
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.concurrent.Executor;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -30,6 +37,7 @@ import org.apache.iceberg.io.FileIO;
 public final class ReferencedFiles {
     private static final double FALSE_POSITIVE_RATE = 1e-4;
     private static final long MIN_CAPACITY = 100_000;
+private static final int READ_CONCURRENCY = 8;
 
     private final String salt = UUID.randomUUID().toString();
     private final BloomFilter<CharSequence> names;
@@ -47,49 +55,33 @@ public final class ReferencedFiles {
             ObjectStorage storage,
             TableMetadata current,
             List<String> formerManifestLists,
-            Runnable checkCancellation) {
-        Set<String> currentLists = new HashSet<>(getManifestLists(current));
-        Set<String> allLists = Sets.union(currentLists, new HashSet<>(formerManifestLists));
-        Map<String, ManifestInfo> manifests = new HashMap<>();
-        for (Snapshot snapshot : current.snapshots()) {
-            ManifestLists.readList(storage, snapshot)
-                    .forEach(manifest -> manifests.put(manifest.getLocation(), manifest));
-        }
-        Set<String> currentManifests = Set.copyOf(manifests.keySet());
-        for (String list : Sets.difference(allLists, currentLists)) {
-            readFile(
-                    false,
-                    () -> ManifestLists.readList(storage, list)
-                            .forEach(manifest -> manifests.putIfAbsent(manifest.getLocation(), manifest)));
-        }
-        ReferencedFiles result = new ReferencedFiles(allLists.size()
-                + manifests.size()
-                + manifests.values().stream()
-                        .mapToLong(ManifestCounts::countLiveFiles)
-                        .sum());
-        allLists.forEach(result::addFile);
-        FileIO io = new ObjectStorageFileIO(storage);
-        for (ManifestInfo manifest : manifests.values()) {
-            checkCancellation.run();
-            result.addFile(manifest.getLocation());
-            // A partition spec can be removed only when no current snapshot uses it.
-            boolean isCurrent = currentManifests.contains(manifest.getLocation());
-            if (!manifest.getHoldsDeleteFiles() && ManifestCounts.countLiveFiles(manifest) > 0) {
-                Map<Integer, PartitionSpec> specs = new HashMap<>(current.specsById());
-                specs.putIfAbsent(manifest.getSpecId(), PartitionSpec.unpartitioned());
-                readFile(
-                        isCurrent,
-                        () -> Manifests.forEachDataFile(manifest, io, specs, file -> result.addFile(file.location())));
-            }
-        }
-        return result;
-    }
+            Executor threads, Runnable checkCancellation) {
+Map<String, ManifestInfo> manifests = new ConcurrentHashMap<>();
+Consumer<ManifestInfo> addManifest = manifest -> manifests.putIfAbsent(manifest.getLocation(), manifest);
+readInParallel(threads, current.snapshots(), snapshot -> ManifestLists.readList(storage, snapshot).forEach(addManifest));
+Set<String> currentManifests = Set.copyOf(manifests.keySet());
+Set<String> currentLists = Set.copyOf(Lists.transform(current.snapshots(), Snapshot::manifestListLocation));
+Set<String> formerLists = Sets.difference(Set.copyOf(formerManifestLists), currentLists);
+readInParallel(threads, formerLists, list -> readFile(false, () -> ManifestLists.readList(storage, list).forEach(addManifest)));
 
-    static List<String> getManifestLists(TableMetadata metadata) {
-        return metadata.snapshots().stream()
-                .map(snapshot -> requireNonNull(snapshot.manifestListLocation(), "A snapshot has no manifest list"))
-                .toList();
-    }
+ReferencedFiles result = new ReferencedFiles(manifests.values().stream().mapToLong(ManifestCounts::countLiveFiles).sum() + manifests.size() + currentLists.size() + formerLists.size());
+Iterables.concat(currentLists, formerLists, manifests.keySet()).forEach(result::addFile);
+FileIO io = new ObjectStorageFileIO(storage);
+readInParallel(threads, manifests.values(), manifest -> {
+checkCancellation.run();
+if (!manifest.getHoldsDeleteFiles() && ManifestCounts.countLiveFiles(manifest) > 0) {
+readFile(currentManifests.contains(manifest.getLocation()), () -> forEachLocation(manifest, io, current, result::addFile));
+}
+});
+return result;
+}
+
+    /** Also reads a manifest of an expired snapshot, whose partition spec may have been removed from {@code table}. */
+static void forEachLocation(ManifestInfo manifest, FileIO io, TableMetadata table, Consumer<String> action) {
+Map<Integer, PartitionSpec> specs = new HashMap<>(table.specsById());
+specs.putIfAbsent(manifest.getSpecId(), PartitionSpec.unpartitioned());
+Manifests.forEachDataFile(manifest, io, specs, file -> action.accept(file.location()));
+}
 
     public boolean mayContain(String location) {
         return names.mightContain(toKey(location));
@@ -104,7 +96,12 @@ public final class ReferencedFiles {
         return salt + location.substring(location.lastIndexOf('/') + 1);
     }
 
-    private static void readFile(boolean isRequired, Runnable read) {
+    private static <T> void readInParallel(Executor threads, Collection<T> files, Consumer<T> read) {
+Lists.partition(List.copyOf(files), files.size() / READ_CONCURRENCY + 1).stream()
+.map(part -> CompletableFuture.runAsync(() -> part.forEach(read), threads)).toList().forEach(CompletableFuture::join);
+}
+
+private static void readFile(boolean isRequired, Runnable read) {
         try {
             read.run();
         } catch (NotFoundException e) {

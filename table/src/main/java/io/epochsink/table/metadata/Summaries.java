@@ -1,5 +1,6 @@
 package io.epochsink.table.metadata;
 
+import io.epochsink.table.api.TableVersion;
 import com.google.common.primitives.Longs;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -20,7 +21,7 @@ public final class Summaries {
     public static final String SOURCE_TIME_PREFIX = "epochsink.source-time.";
 
     /** The minimum source time over the table's jobs. The table property of this name has the latest value. */
-    public static final String TABLE_SOURCE_TIME = "epochsink.table-source-time";
+    public static final String TABLE_SOURCE_TIME = TableVersion.SOURCE_TIME_PROPERTY;
 
     private Summaries() {}
 

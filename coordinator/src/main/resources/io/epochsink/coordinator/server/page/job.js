@@ -4,6 +4,7 @@ import { createBadge, createCard, createLegend, createTable, createTile } from "
 import { createHtml } from "./dom.js";
 import { formatBytes, formatCount, formatMillis, formatQuantity, formatTime } from "./format.js";
 import { classifyJob, computeRowsPerSecond, getLogFraction } from "./health.js";
+import { createTableCard } from "./tables.js";
 import { createWriterCard } from "./writers.js";
 
 const CHART_EPOCH_COUNT = 120;
@@ -39,6 +40,7 @@ export function renderJob(job, history, nowMillis, chartWidth) {
     createCard("timeline", "Rounds and commits: from each epoch's close until it is saved",
       createLegend([...EPOCH_STEPS, ["round", "round"]]), createTimeline(epochs, rounds, job, range)),
     createWriterCard(job),
+    createTableCard([job]),
     createHtml("div", { class: "columns" },
       createCard("rounds", "Recent rounds", "", createTable(ROUND_COLUMNS, getLatest(rounds), "None on this owner.")),
       createCard("refusals", "Recent refusals", "", createTable(REFUSAL_COLUMNS, getLatest(job.recent_refusals), "None on this owner."))),

@@ -3,6 +3,7 @@ import { createBadge, createCard, createTable, createTile } from "./components.j
 import { createHtml, createSvg } from "./dom.js";
 import { formatCount, formatMillis, formatQuantity } from "./format.js";
 import { classifyJob, computeRowsPerSecond } from "./health.js";
+import { createTableCard } from "./tables.js";
 
 const SEVERITY_ORDER = ["bad", "warn", "good", "idle"];
 
@@ -43,6 +44,7 @@ export function renderOverview(cluster) {
   return [
     createTiles(cluster),
     createCard("jobs", "Jobs", "", createTable(JOB_COLUMNS, jobs, "No jobs. Create one with: epochsink job submit FILE")),
+    createTableCard(cluster.jobs),
     nodeCard,
   ];
 }

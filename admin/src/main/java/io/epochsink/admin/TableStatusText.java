@@ -1,0 +1,65 @@
+package io.epochsink.admin;
+
+import java.util.ArrayList;
+import io.epochsink.protocol.v1.CatalogCapability;
+import java.util.stream.Collectors;
+import java.util.List;
+import io.epochsink.protocol.v1.TableStatus;
+import java.util.TreeMap;
+import static io.epochsink.admin.Formats.formatCount;
+import static io.epochsink.admin.Formats.formatMillis;
+import static io.epochsink.admin.StatusText.formatTime;
+import static io.epochsink.admin.StatusText.replaceEmpty;
+
+/** The status of a table for people. */
+final class TableStatusText {
+    private TableStatusText() {}
+
+    static String formatTable(TableStatus status) {
+        TextTable text = new TextTable();
+        text.addRow("Table", status.getTable());
+        text.addRow("Blocked by", replaceEmpty(status.getBlockedBy(), "nothing"));
+        text.addRow("Committer", "%s, %s".formatted(replaceEmpty(status.getOwner(), "none"), replaceEmpty(status.getPolicy(), "policy unknown")));
+        // The committer has not loaded the table, or does not answer.
+        if (status.getTasksCount() == 0) {
+            return text.toString();
+        }
+        addContent(text, status);
+        List<String> sections = new ArrayList<>(List.of(text.toString(), formatTasks(status)));
+        if (status.hasDeadLetterTable()) {
+            sections.add(formatDeadLetters(status));
+        }
+        return String.join("\n\n", sections);
+    }
+
+    private static void addContent(TextTable text, TableStatus status) {
+        text.addRow("Complete until", replaceEmpty(status.getSourceTime(), "unknown: a job of the table has no source time"));
+        text.addRow("Live files", formatCount(status.getLiveFileCount()));
+        text.addRow("Compaction backlog", status.getBacklogFileCount() == 0
+                ? "none"
+                : "%s files, waiting for up to %s".formatted(formatCount(status.getBacklogFileCount()), formatMillis(status.getBacklogAgeMs())));
+        text.addRow("History", status.getSnapshotCount() == 0
+                ? "no snapshots"
+                : "%s snapshots since %s, consecutive since %s".formatted(
+                        formatCount(status.getSnapshotCount()), formatTime(status.getOldestSnapshotUnixMs()), formatTime(status.getConsecutiveSinceUnixMs())));
+        text.addRow("Cleanup", formatCount(status.getDeletedFileCount()) + " files deleted by this committer");
+        status.getCapabilitiesList().stream()
+                .collect(Collectors.groupingBy(CatalogCapability::getState, TreeMap::new, Collectors.mapping(CatalogCapability::getFeature, Collectors.joining(", "))))
+                .forEach((state, features) -> text.addRow("Catalog: " + state, features));
+    }
+
+    private static String formatTasks(TableStatus status) {
+        TextTable text = new TextTable();
+        text.addRow("TASK", "STATE", "REASON");
+        status.getTasksList().forEach(task -> text.addRow(task.getName(), task.getState(), replaceEmpty(task.getReason(), "-")));
+        return text.toString();
+    }
+
+    private static String formatDeadLetters(TableStatus status) {
+        TextTable text = new TextTable();
+        text.addRow("Dead-letter table", status.getDeadLetterTable().getTable());
+        text.addRow("Unpublished", formatCount(status.getUnpublishedDeadLetterCount()));
+        text.addRow("Blocked by", replaceEmpty(status.getDeadLetterTable().getBlockedBy(), "nothing"));
+        return text.toString();
+    }
+}

@@ -1,7 +1,5 @@
 package io.epochsink.admin;
 
-import io.epochsink.protocol.v1.GetTableRequest;
-import io.epochsink.protocol.v1.TableStatus;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochsink.protocol.security.TransportSecurity;
@@ -12,12 +10,14 @@ import io.epochsink.protocol.v1.ClusterStatus;
 import io.epochsink.protocol.v1.DrainNode;
 import io.epochsink.protocol.v1.GetClusterRequest;
 import io.epochsink.protocol.v1.GetJobRequest;
+import io.epochsink.protocol.v1.GetTableRequest;
 import io.epochsink.protocol.v1.JobDetails;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobStatus;
 import io.epochsink.protocol.v1.ListJobsRequest;
 import io.epochsink.protocol.v1.RemoveNodeRequest;
 import io.epochsink.protocol.v1.SourceTimeEdit;
+import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.sources.options.GeneratorOptions;
 import io.epochsink.sources.options.SourceSpecs;
 import io.grpc.Status;
@@ -112,9 +112,12 @@ public final class AdminClient implements AutoCloseable {
         return call(stub -> stub.getJob(GetJobRequest.newBuilder().setJob(job).build()));
     }
 
-    public TableStatus getTable(String table) { return call(stub -> stub.getTable(GetTableRequest.newBuilder().setTable(table).build())); }
+    public TableStatus getTable(String table) {
+        return call(stub ->
+                stub.getTable(GetTableRequest.newBuilder().setTable(table).build()));
+    }
 
-public JobStatus getJobStatus(String job) {
+    public JobStatus getJobStatus(String job) {
         return getJob(job).getStatus();
     }
 

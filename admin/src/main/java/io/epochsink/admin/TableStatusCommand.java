@@ -1,7 +1,7 @@
 package io.epochsink.admin;
 
-import java.util.concurrent.Callable;
 import io.epochsink.monitoring.StatusJson;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -28,7 +28,11 @@ public final class TableStatusCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         try (AdminClient client = connection.openForQuery()) {
-            output.printStatus(command.commandLine().getOut(), () -> client.getTable(table), TableStatusText::formatTable, StatusJson::convertTable);
+            output.printStatus(
+                    command.commandLine().getOut(),
+                    () -> client.getTable(table),
+                    TableStatusText::formatTable,
+                    StatusJson::convertTable);
         }
         return ExitCode.OK;
     }

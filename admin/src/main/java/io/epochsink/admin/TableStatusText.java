@@ -1,15 +1,16 @@
 package io.epochsink.admin;
 
-import java.util.ArrayList;
-import io.epochsink.protocol.v1.CatalogCapability;
-import java.util.stream.Collectors;
-import java.util.List;
-import io.epochsink.protocol.v1.TableStatus;
-import java.util.TreeMap;
 import static io.epochsink.admin.Formats.formatCount;
 import static io.epochsink.admin.Formats.formatMillis;
 import static io.epochsink.admin.StatusText.formatTime;
 import static io.epochsink.admin.StatusText.replaceEmpty;
+
+import io.epochsink.protocol.v1.CatalogCapability;
+import io.epochsink.protocol.v1.TableStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** The status of a table for people. */
 final class TableStatusText {
@@ -19,7 +20,12 @@ final class TableStatusText {
         TextTable text = new TextTable();
         text.addRow("Table", status.getTable());
         text.addRow("Blocked by", replaceEmpty(status.getBlockedBy(), "nothing"));
-        text.addRow("Committer", "%s, %s".formatted(replaceEmpty(status.getOwner(), "none"), replaceEmpty(status.getPolicy(), "policy unknown")));
+        text.addRow(
+                "Committer",
+                "%s, %s"
+                        .formatted(
+                                replaceEmpty(status.getOwner(), "none"),
+                                replaceEmpty(status.getPolicy(), "policy unknown")));
         // The committer has not loaded the table, or does not answer.
         if (status.getTasksCount() == 0) {
             return text.toString();
@@ -33,25 +39,41 @@ final class TableStatusText {
     }
 
     private static void addContent(TextTable text, TableStatus status) {
-        text.addRow("Complete until", replaceEmpty(status.getSourceTime(), "unknown: a job of the table has no source time"));
+        text.addRow(
+                "Complete until",
+                replaceEmpty(status.getSourceTime(), "unknown: a job of the table has no source time"));
         text.addRow("Live files", formatCount(status.getLiveFileCount()));
-        text.addRow("Compaction backlog", status.getBacklogFileCount() == 0
-                ? "none"
-                : "%s files, waiting for up to %s".formatted(formatCount(status.getBacklogFileCount()), formatMillis(status.getBacklogAgeMs())));
-        text.addRow("History", status.getSnapshotCount() == 0
-                ? "no snapshots"
-                : "%s snapshots since %s, consecutive since %s".formatted(
-                        formatCount(status.getSnapshotCount()), formatTime(status.getOldestSnapshotUnixMs()), formatTime(status.getConsecutiveSinceUnixMs())));
+        text.addRow(
+                "Compaction backlog",
+                status.getBacklogFileCount() == 0
+                        ? "none"
+                        : "%s files, waiting for up to %s"
+                                .formatted(
+                                        formatCount(status.getBacklogFileCount()),
+                                        formatMillis(status.getBacklogAgeMs())));
+        text.addRow(
+                "History",
+                status.getSnapshotCount() == 0
+                        ? "no snapshots"
+                        : "%s snapshots since %s, consecutive since %s"
+                                .formatted(
+                                        formatCount(status.getSnapshotCount()),
+                                        formatTime(status.getOldestSnapshotUnixMs()),
+                                        formatTime(status.getConsecutiveSinceUnixMs())));
         text.addRow("Cleanup", formatCount(status.getDeletedFileCount()) + " files deleted by this committer");
         status.getCapabilitiesList().stream()
-                .collect(Collectors.groupingBy(CatalogCapability::getState, TreeMap::new, Collectors.mapping(CatalogCapability::getFeature, Collectors.joining(", "))))
+                .collect(Collectors.groupingBy(
+                        CatalogCapability::getState,
+                        TreeMap::new,
+                        Collectors.mapping(CatalogCapability::getFeature, Collectors.joining(", "))))
                 .forEach((state, features) -> text.addRow("Catalog: " + state, features));
     }
 
     private static String formatTasks(TableStatus status) {
         TextTable text = new TextTable();
         text.addRow("TASK", "STATE", "REASON");
-        status.getTasksList().forEach(task -> text.addRow(task.getName(), task.getState(), replaceEmpty(task.getReason(), "-")));
+        status.getTasksList()
+                .forEach(task -> text.addRow(task.getName(), task.getState(), replaceEmpty(task.getReason(), "-")));
         return text.toString();
     }
 

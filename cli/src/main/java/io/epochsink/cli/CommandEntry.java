@@ -33,8 +33,11 @@ record CommandEntry(String name, String className, String summary) {
                     "cluster status",
                     "io.epochsink.admin.ClusterStatusCommand",
                     "Show the nodes and jobs of a cluster"),
-            new CommandEntry("table status", "io.epochsink.admin.TableStatusCommand", "Show a table's files, compaction backlog and maintenance"),
-new CommandEntry("node", "io.epochsink.admin.NodeCommand", "Drain, add or remove a coordinator node"),
+            new CommandEntry(
+                    "table status",
+                    "io.epochsink.admin.TableStatusCommand",
+                    "Show a table's files, compaction backlog and maintenance"),
+            new CommandEntry("node", "io.epochsink.admin.NodeCommand", "Drain, add or remove a coordinator node"),
             new CommandEntry(
                     "credentials",
                     "io.epochsink.admin.credentials.CredentialsCommand",

@@ -172,27 +172,33 @@ class DeletionSafetyTest extends SequencedTableTest {
     }
 
     @Test
-void oneSweepCoversEveryPageDespiteFailedCalls() {
-saveEpochs(1);
-TestJob other = fixture.startJob(committer, TestJob.createSpec("other"));
-committer.commitEpoch(other);
-for (TestJob owner : List.of(job, other)) { owner.storeUnreportedFiles(1, 2_500); owner.storeUnreportedFiles(2, 100); }
-String data = job.getState().getLayout().getDataLocation();
-var outage = fixture.simulator.addFault(Fault.error(Target.DELETE, 403));
-Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1_100));
+    void oneSweepCoversEveryPageDespiteFailedCalls() {
+        saveEpochs(1);
+        TestJob other = fixture.startJob(committer, TestJob.createSpec("other"));
+        committer.commitEpoch(other);
+        for (TestJob owner : List.of(job, other)) {
+            owner.storeUnreportedFiles(1, 2_500);
+            owner.storeUnreportedFiles(2, 100);
+        }
+        String data = job.getState().getLayout().getDataLocation();
+        var outage = fixture.simulator.addFault(Fault.error(Target.DELETE, 403));
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1_100));
 
-enableMaintenance(fixture.loadTable(), WITHOUT_REWRITES);
-TableFixture.waitUntil("the sweep fails", () -> node.getTaskStatus("orphan-removal").getState().equals("failing"));
-// A second sweep would hide a range that the first has missed.
-fixture.simulator.addFault(Fault.error(Target.PUT, 403).forSubstring("/markers/"));
-outage.close();
+        enableMaintenance(fixture.loadTable(), WITHOUT_REWRITES);
+        TableFixture.waitUntil(
+                "the sweep fails",
+                () -> node.getTaskStatus("orphan-removal").getState().equals("failing"));
+        // A second sweep would hide a range that the first has missed.
+        fixture.simulator.addFault(Fault.error(Target.PUT, 403).forSubstring("/markers/"));
+        outage.close();
 
-TableFixture.waitUntil("the orphans are deleted", () -> fixture.listObjects(data).size() <= 2 * (2 + 100));
-assertThat(fixture.listObjects(data)).hasSize(2 * (2 + 100));
-assertTableHolds(job, other.ids.toArray(Long[]::new));
-}
+        TableFixture.waitUntil(
+                "the orphans are deleted", () -> fixture.listObjects(data).size() <= 2 * (2 + 100));
+        assertThat(fixture.listObjects(data)).hasSize(2 * (2 + 100));
+        assertTableHolds(job, other.ids.toArray(Long[]::new));
+    }
 
-/** Stages as version 0.1 did. */
+    /** Stages as version 0.1 did. */
     private void useLayoutWithoutTableUuid() {
         TableLocations main = TableLocations.readFrom(getMetadata(fixture.loadTable()));
         TableLocations deadLetters = TableLocations.readFrom(getMetadata(fixture.loadDeadLetterTable()));

@@ -1,14 +1,14 @@
 package io.epochsink.table;
 
+import com.google.common.io.MoreFiles;
 import io.epochsink.tablesim.api.Latency;
 import io.epochsink.tablesim.api.SizeLatency;
 import java.io.IOException;
-import java.util.stream.IntStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
-import com.google.common.io.MoreFiles;
-import java.nio.file.Path;
-import java.nio.file.Files;
+import java.util.stream.IntStream;
 
 /**
  * Measures one sweep against an embedded simulator with the latency of S3. Arguments: JOB_COUNT ORPHAN_COUNT
@@ -20,15 +20,22 @@ public final class OrphanRemovalBenchmark {
     public static void main(String[] arguments) throws IOException, InterruptedException {
         Path directory = Files.createTempDirectory("orphan-removal");
         try (TableFixture fixture = new TableFixture(directory)) {
-            runSweep(fixture, Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
+            runSweep(
+                    fixture,
+                    Integer.parseInt(arguments[0]),
+                    Integer.parseInt(arguments[1]),
+                    Integer.parseInt(arguments[2]));
         } finally {
             MoreFiles.deleteRecursively(directory);
         }
     }
 
-    private static void runSweep(TableFixture fixture, int jobCount, int orphanCount, int retainedCount) throws InterruptedException {
+    private static void runSweep(TableFixture fixture, int jobCount, int orphanCount, int retainedCount)
+            throws InterruptedException {
         TestCommitter committer = fixture.openCommitter();
-        List<TestJob> jobs = IntStream.range(0, jobCount).mapToObj(index -> fixture.startJob(committer, TestJob.createSpec("job-" + index))).toList();
+        List<TestJob> jobs = IntStream.range(0, jobCount)
+                .mapToObj(index -> fixture.startJob(committer, TestJob.createSpec("job-" + index)))
+                .toList();
         jobs.forEach(committer::commitEpoch);
         for (TestJob job : jobs) {
             job.storeUnreportedFiles(1, orphanCount / jobCount);
@@ -36,9 +43,19 @@ public final class OrphanRemovalBenchmark {
         }
         // Storage reports times in whole seconds, and only files before the marker are deleted.
         Thread.sleep(1_100);
-        SequencedTableTest.enableMaintenance(fixture.loadTable(), "epochsink.compaction.enabled", "false", "epochsink.manifest-merge.enabled", "false", "epochsink.ledger-trimming.enabled", "false", "write.metadata.delete-after-commit.enabled", "false");
-        fixture.simulator.updateSettings(settings -> settings
-                .withGetLatency(new Latency(20, 100)).withPutLatency(new Latency(30, 200)).withSizeLatency(new SizeLatency(12, 40, 0.3)));
+        SequencedTableTest.enableMaintenance(
+                fixture.loadTable(),
+                "epochsink.compaction.enabled",
+                "false",
+                "epochsink.manifest-merge.enabled",
+                "false",
+                "epochsink.ledger-trimming.enabled",
+                "false",
+                "write.metadata.delete-after-commit.enabled",
+                "false");
+        fixture.simulator.updateSettings(settings -> settings.withGetLatency(new Latency(20, 100))
+                .withPutLatency(new Latency(30, 200))
+                .withSizeLatency(new SizeLatency(12, 40, 0.3)));
         long startNanos = System.nanoTime();
         try (TestNode node = new TestNode(fixture, TestNode.createState(jobs.get(0)))) {
             // The Bloom filter leaves about one orphan in 10,000 to the next sweep.
@@ -47,6 +64,12 @@ public final class OrphanRemovalBenchmark {
             }
         }
         double seconds = (System.nanoTime() - startNanos) / 1e9;
-        System.out.printf(Locale.ROOT, "%d of %d files deleted in %.1f s: %.0f files/s%n", orphanCount, orphanCount + retainedCount, seconds, orphanCount / seconds);
+        System.out.printf(
+                Locale.ROOT,
+                "%d of %d files deleted in %.1f s: %.0f files/s%n",
+                orphanCount,
+                orphanCount + retainedCount,
+                seconds,
+                orphanCount / seconds);
     }
 }

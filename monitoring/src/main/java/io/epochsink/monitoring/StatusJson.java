@@ -1,6 +1,5 @@
 package io.epochsink.monitoring;
 
-import io.epochsink.protocol.v1.TableStatus;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -9,6 +8,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.epochsink.protocol.v1.ClusterStatus;
 import io.epochsink.protocol.v1.JobDetails;
+import io.epochsink.protocol.v1.TableStatus;
 import java.util.List;
 
 /**
@@ -39,9 +39,11 @@ public final class StatusJson {
         return convertMessage(cluster).set("jobs", convertJobs(jobs));
     }
 
-    public static ObjectNode convertTable(TableStatus table) { return convertMessage(table); }
+    public static ObjectNode convertTable(TableStatus table) {
+        return convertMessage(table);
+    }
 
-private static ObjectNode convertMessage(Message message) {
+    private static ObjectNode convertMessage(Message message) {
         ObjectNode json = JSON.objectNode();
         for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
             if (field.isRepeated()) {

@@ -120,7 +120,8 @@ final class IcebergMaintenanceStore implements MaintenanceStore {
                                 storage,
                                 ((LoadedTable) view).getMetadata(),
                                 formerManifestLists,
-                                calls, this::throwIfCancelled)::mayContain,
+                                calls,
+                                this::throwIfCancelled)::mayContain,
                 calls);
     }
 

@@ -195,13 +195,16 @@ final class TestJob {
     }
 
     /** Stores empty files with the names of staged files of {@code epoch}. */
-void storeUnreportedFiles(long epoch, int count) {
-String directory = StagedFileNames.getStagingLocation(state.getLayout().getDataLocation(), state.getUuid());
-StagedFileNames names = new StagedFileNames(ROUND, epoch, 0);
-ThreadLocalRandom.current().longs(count).parallel().forEach(randomBits -> storage.putObject(directory + names.createName(randomBits), new byte[0]));
-}
+    void storeUnreportedFiles(long epoch, int count) {
+        String directory = StagedFileNames.getStagingLocation(state.getLayout().getDataLocation(), state.getUuid());
+        StagedFileNames names = new StagedFileNames(ROUND, epoch, 0);
+        ThreadLocalRandom.current()
+                .longs(count)
+                .parallel()
+                .forEach(randomBits -> storage.putObject(directory + names.createName(randomBits), new byte[0]));
+    }
 
-private StagedFile stageRows(long epoch, int writer, int rowCount) {
+    private StagedFile stageRows(long epoch, int writer, int rowCount) {
         TableLayout layout = state.getLayout();
         Schema schema = SchemaParser.fromJson(layout.getSchemaJson());
         List<Long> rowIds = Stream.generate(() -> 2 * NEXT_ID_PAIR.getAndIncrement() + writer)

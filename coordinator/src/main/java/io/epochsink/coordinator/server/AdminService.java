@@ -1,7 +1,5 @@
 package io.epochsink.coordinator.server;
 
-import io.epochsink.protocol.v1.GetTableRequest;
-import io.epochsink.protocol.v1.TableStatus;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
@@ -21,6 +19,7 @@ import io.epochsink.protocol.v1.ClusterStatus;
 import io.epochsink.protocol.v1.DrainNode;
 import io.epochsink.protocol.v1.GetClusterRequest;
 import io.epochsink.protocol.v1.GetJobRequest;
+import io.epochsink.protocol.v1.GetTableRequest;
 import io.epochsink.protocol.v1.JobDetails;
 import io.epochsink.protocol.v1.JobList;
 import io.epochsink.protocol.v1.JobSpec;
@@ -30,6 +29,7 @@ import io.epochsink.protocol.v1.LocalStatusRequest;
 import io.epochsink.protocol.v1.LogRecord;
 import io.epochsink.protocol.v1.RemoveNodeRequest;
 import io.epochsink.protocol.v1.SourceTimeEdit;
+import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.runtime.Futures;
 import io.epochsink.table.api.InvalidJobException;
 import io.grpc.Status;
@@ -125,9 +125,11 @@ final class AdminService extends AdminGrpc.AdminImplBase {
     }
 
     @Override
-public void getTable(GetTableRequest request, StreamObserver<TableStatus> response) { sendResult(response, status.readTable(request.getTable())); }
+    public void getTable(GetTableRequest request, StreamObserver<TableStatus> response) {
+        sendResult(response, status.readTable(request.getTable()));
+    }
 
-@Override
+    @Override
     public void listJobs(ListJobsRequest request, StreamObserver<JobList> response) {
         sendResult(
                 response,

@@ -25,13 +25,20 @@ final class Authorizer implements ServerInterceptor {
     private static final Set<Role> READER_ROLES = EnumSet.of(Role.ADMIN, Role.MONITOR, Role.COORDINATOR);
     /** A method that is not listed needs the role admin. */
     private static final Map<String, Set<Role>> ROLES_BY_METHOD = Map.of(
-            SessionGrpc.getConnectMethod().getFullMethodName(), Set.of(Role.WRITER),
-            CompactionGrpc.getPollMethod().getFullMethodName(), Set.of(Role.COMPACTOR),
-            AdminGrpc.getGetTableMethod().getFullMethodName(), READER_ROLES,
-AdminGrpc.getGetJobMethod().getFullMethodName(), READER_ROLES,
-            AdminGrpc.getListJobsMethod().getFullMethodName(), READER_ROLES,
-            AdminGrpc.getGetClusterMethod().getFullMethodName(), READER_ROLES,
-            AdminGrpc.getGetLocalStatusMethod().getFullMethodName(), READER_ROLES);
+            SessionGrpc.getConnectMethod().getFullMethodName(),
+            Set.of(Role.WRITER),
+            CompactionGrpc.getPollMethod().getFullMethodName(),
+            Set.of(Role.COMPACTOR),
+            AdminGrpc.getGetTableMethod().getFullMethodName(),
+            READER_ROLES,
+            AdminGrpc.getGetJobMethod().getFullMethodName(),
+            READER_ROLES,
+            AdminGrpc.getListJobsMethod().getFullMethodName(),
+            READER_ROLES,
+            AdminGrpc.getGetClusterMethod().getFullMethodName(),
+            READER_ROLES,
+            AdminGrpc.getGetLocalStatusMethod().getFullMethodName(),
+            READER_ROLES);
 
     private static final Logger LOG = LoggerFactory.getLogger(Authorizer.class);
 

@@ -1,11 +1,11 @@
 package io.epochsink.coordinator.server;
 
-import io.epochsink.protocol.v1.LocalStatus;
 import io.epochsink.coordinator.node.CoordinatorNode;
 import io.epochsink.coordinator.pool.PoolStatus;
 import io.epochsink.coordinator.raft.ClusterMember;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobStatus;
+import io.epochsink.protocol.v1.LocalStatus;
 import io.epochsink.protocol.v1.LocalStatusRequest;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -80,10 +80,12 @@ final class StatusGauges implements MultiCollector {
     public MetricSnapshots collect() {
         ClusterState state = member.getState();
         LocalStatusRequest request = LocalStatusRequest.newBuilder()
-                .addAllJobs(state.getJobsMap().keySet()).addAllTables(state.getTablesMap().keySet()).addAllTables(state.getDeadLetterDrainsMap().keySet())
+                .addAllJobs(state.getJobsMap().keySet())
+                .addAllTables(state.getTablesMap().keySet())
+                .addAllTables(state.getDeadLetterDrainsMap().keySet())
                 .build();
         LocalStatus local = awaitResult(nodes.readLocalStatus(request));
-List<JobStatus> jobs = local.getJobsList();
+        List<JobStatus> jobs = local.getJobsList();
         var raft = member.getStatus();
         MetricSnapshots.Builder snapshots = MetricSnapshots.builder()
                 .metricSnapshot(createGauge(
@@ -119,7 +121,7 @@ List<JobStatus> jobs = local.getJobsList();
             snapshots.metricSnapshot(snapshot.build());
         }
         TableGauges.addGauges(snapshots, local.getTablesList());
-return snapshots.build();
+        return snapshots.build();
     }
 
     private static GaugeSnapshot createPhaseGauge(List<JobStatus> jobs) {

@@ -1,14 +1,10 @@
 package io.epochsink.coordinator.server;
 
-import io.epochsink.coordinator.state.DeadLetterDrains;
-import io.epochsink.storage.DeadLetterTable;
-import java.util.Set;
-import com.google.common.collect.Sets;
-import io.epochsink.protocol.v1.TableStatus;
-import java.util.TreeSet;
 import com.google.common.base.Ascii;
+import com.google.common.collect.Sets;
 import io.epochsink.coordinator.raft.ClusterMember;
 import io.epochsink.coordinator.raft.ClusterStatus.Member;
+import io.epochsink.coordinator.state.DeadLetterDrains;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.ClusterStatus;
@@ -18,14 +14,18 @@ import io.epochsink.protocol.v1.LocalStatusRequest;
 import io.epochsink.protocol.v1.NodeState;
 import io.epochsink.protocol.v1.NodeStatus;
 import io.epochsink.protocol.v1.Ownership;
+import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.runtime.Futures;
+import io.epochsink.storage.DeadLetterTable;
 import io.grpc.Status;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -79,21 +79,33 @@ final class StatusReader {
     }
 
     CompletableFuture<TableStatus> readTable(String table) {
-return getRecentState().thenCompose(recent -> member.readState()).thenCompose(state -> {
-Set<String> committedTables = new TreeSet<>(Sets.union(state.getTablesMap().keySet(), state.getDeadLetterDrainsMap().keySet()));
-if (committedTables.contains(table)) { return readCommitter(state, table); }
-String mainTable = committedTables.stream().filter(name -> DeadLetterTable.getTableName(name).equals(table)).findFirst()
-.orElseThrow(() -> Status.NOT_FOUND.withDescription("no job writes to table '%s'; the jobs' tables are %s".formatted(Ascii.truncate(table, 200, "..."), committedTables)).asRuntimeException());
-return readCommitter(state, mainTable).thenApply(main -> {
-if (!main.hasDeadLetterTable() && main.getTasksCount() > 0) {
-throw Status.NOT_FOUND.withDescription("no job of table " + mainTable + " has a dead letter").asRuntimeException();
-}
-return (main.hasDeadLetterTable() ? main.getDeadLetterTable() : main).toBuilder().setTable(table).setOwner(main.getOwner()).build();
-});
-});
-}
+        return getRecentState().thenCompose(recent -> member.readState()).thenCompose(state -> {
+            Set<String> committedTables = new TreeSet<>(Sets.union(
+                    state.getTablesMap().keySet(),
+                    state.getDeadLetterDrainsMap().keySet()));
+            if (committedTables.contains(table)) {
+                return readCommitter(state, table);
+            }
+            String mainTable = committedTables.stream()
+                    .filter(name -> DeadLetterTable.getTableName(name).equals(table))
+                    .findFirst()
+                    .orElseThrow(() -> Status.NOT_FOUND
+                            .withDescription("no job writes to table '%s'; the jobs' tables are %s"
+                                    .formatted(Ascii.truncate(table, 200, "..."), committedTables))
+                            .asRuntimeException());
+            return readCommitter(state, mainTable).thenApply(main -> {
+                if (!main.hasDeadLetterTable() && main.getTasksCount() > 0) {
+                    throw Status.NOT_FOUND
+                            .withDescription("no job of table " + mainTable + " has a dead letter")
+                            .asRuntimeException();
+                }
+                return (main.hasDeadLetterTable() ? main.getDeadLetterTable() : main)
+                        .toBuilder().setTable(table).setOwner(main.getOwner()).build();
+            });
+        });
+    }
 
-ClusterStatus readCluster() {
+    ClusterStatus readCluster() {
         ClusterState state = member.getState();
         var raft = member.getStatus();
         ClusterStatus.Builder cluster = ClusterStatus.newBuilder()
@@ -106,11 +118,14 @@ ClusterStatus readCluster() {
     }
 
     private CompletableFuture<TableStatus> readCommitter(ClusterState state, String table) {
-return nodes.fetchStatus(state, DeadLetterDrains.getTableOwner(state, table).getNodeId(), LocalStatusRequest.newBuilder().addTables(table).build())
-.thenApply(report -> JobDetailsMerger.findCommitterStatus(state, table, List.of(report)));
-}
+        return nodes.fetchStatus(
+                        state,
+                        DeadLetterDrains.getTableOwner(state, table).getNodeId(),
+                        LocalStatusRequest.newBuilder().addTables(table).build())
+                .thenApply(report -> JobDetailsMerger.findCommitterStatus(state, table, List.of(report)));
+    }
 
-private CompletableFuture<List<JobDetails>> readJobs(ClusterState state, List<JobState> jobs, boolean summary) {
+    private CompletableFuture<List<JobDetails>> readJobs(ClusterState state, List<JobState> jobs, boolean summary) {
         Map<String, LocalStatusRequest.Builder> requestsByNode = new HashMap<>();
         Function<Ownership, LocalStatusRequest.Builder> getRequest = owner -> requestsByNode.computeIfAbsent(
                 owner.getNodeId(), id -> LocalStatusRequest.newBuilder().setSummary(summary));

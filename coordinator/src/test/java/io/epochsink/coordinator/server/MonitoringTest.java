@@ -1,11 +1,11 @@
 package io.epochsink.coordinator.server;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.epochsink.coordinator.server.TestServers.createJobFile;
 import static io.epochsink.coordinator.server.TestServers.waitUntil;
 import static io.epochsink.coordinator.server.TestStream.createJoin;
 import static io.epochsink.protocol.security.TransportSecurity.LOOPBACK_PLAINTEXT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -99,17 +99,20 @@ class MonitoringTest {
     }
 
     @Test
-void describesATableAndNamesTheTablesIfItIsUnknown() throws Exception {
-AdminClient client = servers.openClient(LOOPBACK_PLAINTEXT);
-String table = client.getJobStatus("parcels").getTable();
+    void describesATableAndNamesTheTablesIfItIsUnknown() throws Exception {
+        AdminClient client = servers.openClient(LOOPBACK_PLAINTEXT);
+        String table = client.getJobStatus("parcels").getTable();
 
-assertThat(client.getTable(table).getTasksList()).extracting(task -> task.getName() + " " + task.getState())
-.containsExactly("expiry on", "compaction on", "orphan-removal on", "ledger-trimming on");
-assertThat(fetchBody("/metrics").lines()).contains("epochsink_table_task_state{state=\"on\",table=\"%s\",task=\"expiry\"} 1.0".formatted(table));
-assertThatThrownBy(() -> client.getTable("db.other")).hasMessageContainingAll("no job writes to table 'db.other'", table);
-}
+        assertThat(client.getTable(table).getTasksList())
+                .extracting(task -> task.getName() + " " + task.getState())
+                .containsExactly("expiry on", "compaction on", "orphan-removal on", "ledger-trimming on");
+        assertThat(fetchBody("/metrics").lines())
+                .contains("epochsink_table_task_state{state=\"on\",table=\"%s\",task=\"expiry\"} 1.0".formatted(table));
+        assertThatThrownBy(() -> client.getTable("db.other"))
+                .hasMessageContainingAll("no job writes to table 'db.other'", table);
+    }
 
-@Test
+    @Test
     void removesTheSeriesOfADeletedJob() throws Exception {
         AdminClient client = servers.openClient(LOOPBACK_PLAINTEXT);
         client.submitJob(createJobFile("temporary"));

@@ -1,21 +1,22 @@
 package io.epochsink.coordinator.table;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import io.epochsink.table.api.CommitIntent;
-import java.time.Duration;
-import java.util.List;
-import io.epochsink.testing.ManualEventLoop;
-import java.util.Map;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Maps;
-import java.util.Optional;
 import com.google.common.reflect.Reflection;
+import io.epochsink.coordinator.table.CatalogCapabilities.Feature;
+import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.SnapshotInfo;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
+import io.epochsink.testing.ManualEventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.epochsink.coordinator.table.CatalogCapabilities.Feature;
 
 class CatalogCapabilitiesTest {
     private static final CommitIntent FENCE = new CommitIntent.Fence(Map.of());
@@ -102,8 +103,10 @@ class CatalogCapabilitiesTest {
     }
 
     private TableVersion createVersion() {
-        Map<Long, SnapshotInfo> snapshots = Maps.toMap(snapshotIds, id -> new SnapshotInfo(id, -1, id, 0, SnapshotInfo.Origin.OWN, "", Map.of(), false));
+        Map<Long, SnapshotInfo> snapshots = Maps.toMap(
+                snapshotIds, id -> new SnapshotInfo(id, -1, id, 0, SnapshotInfo.Origin.OWN, "", Map.of(), false));
         long headId = Collections.max(snapshotIds);
-        return new TableVersion("uuid", headId, headId, snapshots, Map.of(), Map.of(), Map.of(), Map.of(), List.of(), 0, "");
+        return new TableVersion(
+                "uuid", headId, headId, snapshots, Map.of(), Map.of(), Map.of(), Map.of(), List.of(), 0, "");
     }
 }

@@ -35,7 +35,7 @@ public record TableVersion(
         long firstCommitUnixMillis,
         String locations) {
     public static final String DEAD_LETTER_PROPERTY = "epochsink.dead-letter-locations";
-public static final String SOURCE_TIME_PROPERTY = "epochsink.table-source-time";
+    public static final String SOURCE_TIME_PROPERTY = "epochsink.table-source-time";
 
     /** A tag or a branch. A retention value is null if the reference does not set it. */
     public record Reference(

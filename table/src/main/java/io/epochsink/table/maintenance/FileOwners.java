@@ -6,15 +6,11 @@ import io.epochsink.table.api.StoredFile;
 import io.epochsink.table.api.StoredFile.EpochFile;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.ledger.Ledger;
-import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.v1.EpochManifest;
 import io.epochsink.table.v1.ManifestInfo;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
-import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.exceptions.NotFoundException;
 
@@ -46,10 +42,11 @@ public record FileOwners(ObjectStorage storage, LoadedTable table) {
     }
 
     private List<String> listLocations(ManifestInfo manifest) {
-        
+
         List<String> locations = new ArrayList<>();
         try {
-            ReferencedFiles.forEachLocation(manifest, new ObjectStorageFileIO(storage), table.getMetadata(), locations::add);
+            ReferencedFiles.forEachLocation(
+                    manifest, new ObjectStorageFileIO(storage), table.getMetadata(), locations::add);
         } catch (NotFoundException e) {
             return List.of();
         }

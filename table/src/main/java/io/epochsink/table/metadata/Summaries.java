@@ -1,7 +1,7 @@
 package io.epochsink.table.metadata;
 
-import io.epochsink.table.api.TableVersion;
 import com.google.common.primitives.Longs;
+import io.epochsink.table.api.TableVersion;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.apache.iceberg.Snapshot;

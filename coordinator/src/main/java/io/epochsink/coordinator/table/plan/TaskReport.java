@@ -11,7 +11,8 @@ import java.util.Optional;
 /** Adds the state of maintenance to {@code status}. {@code suspension} says why no task runs; it is empty if they do. */
 record TaskReport(TableStatus.Builder status, TableVersion version, String suspension) {
     void addHistory() {
-        status.setSnapshotCount(version.snapshots().size()).setSourceTime(version.properties().getOrDefault(TableVersion.SOURCE_TIME_PROPERTY, ""));
+        status.setSnapshotCount(version.snapshots().size())
+                .setSourceTime(version.properties().getOrDefault(TableVersion.SOURCE_TIME_PROPERTY, ""));
         version.snapshots().values().stream()
                 .filter(snapshot -> snapshot.origin() != SnapshotInfo.Origin.GUARD)
                 .findFirst()

@@ -1,5 +1,7 @@
 package io.epochsink.admin;
 
+import io.epochsink.protocol.v1.UnknownFieldPolicy;
+import io.epochsink.protocol.v1.TimestampUnit;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.BadRecordPolicy;
@@ -41,6 +43,8 @@ public final class JobFile {
             "epoch_interval",
             "source",
             "on_bad_record",
+            "on_unknown_field",
+            "timestamp_unit",
             "truncate_timestamps",
             "max_snapshots_per_request",
             "event_time_column",
@@ -105,6 +109,9 @@ public final class JobFile {
                         "idle_slice_timeout", Duration.ofMillis(1), Duration.ofDays(7), DEFAULT_IDLE_SLICE_TIMEOUT))
                 .setMaxSnapshotsPerRequest(getInt("max_snapshots_per_request", Limits.MAX_SNAPSHOTS_PER_REQUEST, 1));
         find("on_bad_record").ifPresent(value -> spec.setBadRecordPolicy(value.parseText(JobFile::parsePolicy)));
+        find("on_unknown_field")
+                .ifPresent(value -> spec.setUnknownFieldPolicy(value.parseText(JobFile::parseUnknownFieldPolicy)));
+        find("timestamp_unit").ifPresent(value -> spec.setTimestampUnit(value.parseText(JobFile::parseTimestampUnit)));
         find("truncate_timestamps")
                 .ifPresent(value -> spec.setTruncateTimestamps(value.parseText(JobFile::parseBoolean)));
         readSource(spec, defaultStartTime);
@@ -218,6 +225,24 @@ public final class JobFile {
             throw new IllegalArgumentException("'" + name + "' does not match " + Limits.NAME);
         }
         return name;
+    }
+
+    private static UnknownFieldPolicy parseUnknownFieldPolicy(String text) {
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "dead_letter" -> UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_DEAD_LETTER;
+            case "ignore" -> UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_IGNORE;
+            default -> throw new IllegalArgumentException("expected dead_letter or ignore, but found '" + text + "'");
+        };
+    }
+
+    private static TimestampUnit parseTimestampUnit(String text) {
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "s" -> TimestampUnit.TIMESTAMP_UNIT_SECONDS;
+            case "ms" -> TimestampUnit.TIMESTAMP_UNIT_MILLISECONDS;
+            case "us" -> TimestampUnit.TIMESTAMP_UNIT_MICROSECONDS;
+            case "ns" -> TimestampUnit.TIMESTAMP_UNIT_NANOSECONDS;
+            default -> throw new IllegalArgumentException("expected s, ms, us or ns, but found '" + text + "'");
+        };
     }
 
     private static BadRecordPolicy parsePolicy(String text) {

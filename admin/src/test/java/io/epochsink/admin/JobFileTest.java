@@ -1,5 +1,7 @@
 package io.epochsink.admin;
 
+import io.epochsink.protocol.v1.UnknownFieldPolicy;
+import io.epochsink.protocol.v1.TimestampUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -77,6 +79,8 @@ class JobFileTest {
                 min_writers: 300
                 epoch_interval: 250ms
                 on_bad_record: fail
+                on_unknown_field: ignore
+                timestamp_unit: ms
                 max_snapshots_per_request: 8
                 event_time_column: event_time
                 idle_slice_timeout: 1.5m
@@ -86,6 +90,8 @@ class JobFileTest {
         assertThat(spec.getMinWriterCount()).isEqualTo(300);
         assertThat(spec.getEpochIntervalMs()).isEqualTo(250);
         assertThat(spec.getBadRecordPolicy()).isEqualTo(BadRecordPolicy.BAD_RECORD_POLICY_FAIL);
+        assertThat(spec.getUnknownFieldPolicy()).isEqualTo(UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_IGNORE);
+        assertThat(spec.getTimestampUnit()).isEqualTo(TimestampUnit.TIMESTAMP_UNIT_MILLISECONDS);
         assertThat(spec.getMaxSnapshotsPerRequest()).isEqualTo(8);
         assertThat(spec.getEventTimeColumn()).isEqualTo("event_time");
         assertThat(spec.getIdleSliceTimeoutMs()).isEqualTo(90_000);

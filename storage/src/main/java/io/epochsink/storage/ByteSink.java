@@ -71,28 +71,19 @@ public final class ByteSink extends OutputStream {
 
     public void writeLong(long value) {
         int start = allocate(Long.BYTES);
-        setInt(start, (int) value);
-        setInt(start + Integer.BYTES, (int) (value >>> Integer.SIZE));
+        LittleEndian.setLong(bytes, start, value);
     }
 
     public void setInt(int offset, int value) {
-        byte[] target = bytes;
-        target[offset] = (byte) value;
-        target[offset + 1] = (byte) (value >>> 8);
-        target[offset + 2] = (byte) (value >>> 16);
-        target[offset + 3] = (byte) (value >>> 24);
+        LittleEndian.setInt(bytes, offset, value);
     }
 
     public int getInt(int offset) {
-        byte[] source = bytes;
-        return (source[offset] & 0xFF)
-                | (source[offset + 1] & 0xFF) << 8
-                | (source[offset + 2] & 0xFF) << 16
-                | source[offset + 3] << 24;
+        return LittleEndian.getInt(bytes, offset);
     }
 
     public long getLong(int offset) {
-        return Integer.toUnsignedLong(getInt(offset)) | (long) getInt(offset + Integer.BYTES) << Integer.SIZE;
+        return LittleEndian.getLong(bytes, offset);
     }
 
     /** Writes an unsigned LEB128 integer. */

@@ -1,5 +1,6 @@
 package io.epochsink.writer.record;
 
+import io.epochsink.protocol.v1.JobSpec;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
@@ -12,6 +13,8 @@ public final class ExactValues {
     static final long SECONDS_PER_DAY = 86_400;
 
     private static final int NANOS_PER_MICRO = 1_000;
+    private static final int NANOS_PER_SECOND = 1_000_000_000;
+    private static final int MAX_EPOCH_NUMBER_EXPONENT = 30;
     private static final long MIN_EPOCH_DAY = LocalDate.of(0, 1, 1).toEpochDay();
     private static final long MAX_EPOCH_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
 
@@ -58,6 +61,45 @@ public final class ExactValues {
                             + " set truncate_timestamps in the job to drop the extra digits");
         }
         return seconds * MICROS_PER_SECOND + nanos / NANOS_PER_MICRO;
+    }
+
+    /** Converts a count of the job's {@code timestamp_unit} since the epoch to microseconds. */
+    public static long convertEpochNumber(Field field, long count, JobSpec spec) throws InvalidValueException {
+        int unitsPerSecond = getUnitsPerSecond(field, spec);
+        return convertToMicros(
+                field,
+                Math.floorDiv(count, unitsPerSecond),
+                Math.floorMod(count, unitsPerSecond) * (NANOS_PER_SECOND / unitsPerSecond),
+                spec.getTruncateTimestamps());
+    }
+
+    /** Like {@link #convertEpochNumber(Field, long, JobSpec)}, for a count that may have a fraction. */
+    public static long convertEpochNumber(Field field, BigDecimal count, JobSpec spec) throws InvalidValueException {
+        long nanosPerUnit = NANOS_PER_SECOND / getUnitsPerSecond(field, spec);
+        // The cost of setScale grows with the exponent.
+        if (Math.abs((long) count.precision() - count.scale()) > MAX_EPOCH_NUMBER_EXPONENT) {
+            throw new InvalidValueException(field, count + " is out of range");
+        }
+        BigDecimal nanos = count.multiply(BigDecimal.valueOf(nanosPerUnit));
+        BigDecimal seconds = nanos.movePointLeft(9).setScale(0, RoundingMode.FLOOR);
+        BigDecimal nanosOfSecond = nanos.subtract(seconds.movePointRight(9));
+        // A finer digit only has to make the value inexact in microseconds.
+        int inexactBit = nanosOfSecond.stripTrailingZeros().scale() > 0 ? 1 : 0;
+        // The conversion through double saturates, and is exact for all valid years.
+        return convertToMicros(
+                field, (long) seconds.doubleValue(), nanosOfSecond.intValue() | inexactBit, spec.getTruncateTimestamps());
+    }
+
+    private static int getUnitsPerSecond(Field field, JobSpec spec) throws InvalidValueException {
+        return switch (spec.getTimestampUnit()) {
+            case TIMESTAMP_UNIT_SECONDS -> 1;
+            case TIMESTAMP_UNIT_MILLISECONDS -> 1_000;
+            case TIMESTAMP_UNIT_MICROSECONDS -> 1_000_000;
+            case TIMESTAMP_UNIT_NANOSECONDS -> NANOS_PER_SECOND;
+            case TIMESTAMP_UNIT_NONE, UNRECOGNIZED ->
+                throw new InvalidValueException(
+                        field, "a number has no unit; set timestamp_unit in the job to s, ms, us or ns");
+        };
     }
 
     static void checkFixedLength(Field field, int length) throws InvalidValueException {

@@ -1,5 +1,7 @@
 package io.epochsink.writer.record;
 
+import java.util.stream.Collectors;
+import java.util.Locale;
 import com.fasterxml.jackson.core.io.SerializedString;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +29,6 @@ public final class Field {
     public final boolean isRequired;
     public final Field[] children;
 
-    final SerializedString jsonName;
     /** Numbers the fields of a schema so that siblings are consecutive. */
     final int ordinal;
 
@@ -46,6 +47,7 @@ public final class Field {
 
     private final String path;
     private final Map<String, Field> childrenByName = new HashMap<>();
+    private final Map<String, List<Field>> childrenByLowerCaseName;
     private final Map<Integer, Field> childrenById = new HashMap<>();
 
     private static final class Counters {
@@ -60,7 +62,6 @@ public final class Field {
         kind = FieldKind.classifyType(type);
         id = field.fieldId();
         name = field.name();
-        jsonName = new SerializedString(name);
         isRequired = field.isRequired();
         index = position.index();
         path = position.path();
@@ -91,6 +92,7 @@ public final class Field {
             childrenById.put(child.fieldId(), children[childIndex]);
             childLevelBytes += children[childIndex].levelBytes;
         }
+        childrenByLowerCaseName = Stream.of(children).collect(Collectors.groupingBy(child -> child.name.toLowerCase(Locale.ROOT)));
         endOrdinal = counters.nextOrdinal;
         endColumn = counters.nextColumn;
         levelBytes = type.isNestedType() ? childLevelBytes : 1 + Integer.signum(repetitionLevel);
@@ -117,6 +119,22 @@ public final class Field {
 
     private Stream<Field> streamUnrepeatedFields() {
         return kind == FieldKind.STRUCT ? Stream.of(children).flatMap(Field::streamUnrepeatedFields) : Stream.of(this);
+    }
+
+    /** Returns the child with exactly this name, or else the only one that differs in letter case, or else null. */
+    public @Nullable Field findChildIgnoringCase(String childName) throws InvalidValueException {
+        Field child = childrenByName.get(childName);
+        if (child != null) {
+            return child;
+        }
+        List<Field> matches = childrenByLowerCaseName.getOrDefault(childName.toLowerCase(Locale.ROOT), List.of());
+        if (matches.size() > 1) {
+            throw new InvalidValueException(
+                    this,
+                    InvalidValueException.quoteText(childName) + " differs only in letter case from both \""
+                            + matches.get(0).name + "\" and \"" + matches.get(1).name + '"');
+        }
+        return matches.isEmpty() ? null : matches.get(0);
     }
 
     public Field getChild(String childName) throws InvalidValueException {

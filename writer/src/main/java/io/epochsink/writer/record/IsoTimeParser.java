@@ -1,78 +1,103 @@
 package io.epochsink.writer.record;
 
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 
 /**
- * Parses ISO 8601 calendar dates and times, in basic or extended format, from the JSON parser's buffer. {@code
+ * Parses ISO 8601 calendar dates and times, in basic or extended format, from UTF-8 bytes. {@code
  * DateTimeFormatter} costs more than the rest of a record, and takes at most nine fraction digits.
  */
-final class IsoTimeParser {
+public final class IsoTimeParser {
     private static final int NANO_DIGITS = 9;
 
-    private final Field field;
-    private final char[] text;
-    private final int start;
-    private final int end;
+    private static final List<String> UTC_NAMES = List.of("UTC", "GMT");
+
+    private final boolean truncatesTimestamps;
+    private FieldKind kind = FieldKind.TIMESTAMPTZ;
+    private byte[] text = {};
+    private int end;
     private int position;
     private int nanos;
+    // Consecutive records usually have the same date.
+    private int lastDateDigits = -1;
+    private long lastEpochDay;
 
-    IsoTimeParser(Field field, char[] text, int start, int length) {
-        this.field = field;
-        this.text = text;
-        this.start = start;
-        end = start + length;
-        position = start;
+    /** What is wrong with the text. It has no stack trace, like the exception that it becomes. */
+    private static final class SyntaxException extends Exception {
+        private static final long serialVersionUID = 1L;
+
+        SyntaxException(String problem) {
+            super(problem, null, false, false);
+        }
+    }
+
+    public IsoTimeParser(boolean truncatesTimestamps) {
+        this.truncatesTimestamps = truncatesTimestamps;
     }
 
     /** Returns days since the epoch for a date, and otherwise microseconds since the epoch or since midnight. */
-    long parseValue(boolean truncatesTimestamps) throws InvalidValueException {
+    public long parseValue(Field field, byte[] bytes, int start, int length) throws InvalidValueException {
+        kind = field.kind;
+        text = bytes;
+        position = start;
+        end = start + length;
+        nanos = 0;
         try {
-            if (field.kind == FieldKind.DATE) {
+            if (kind == FieldKind.DATE) {
                 long epochDay = parseDate();
                 expectEnd();
                 return epochDay;
             }
-            long seconds = field.kind == FieldKind.TIME ? parseTime() : parseTimestamp();
+            long seconds = kind == FieldKind.TIME ? parseTime() : parseTimestamp();
             expectEnd();
             return ExactValues.convertToMicros(field, seconds, nanos, truncatesTimestamps);
-        } catch (DateTimeException e) {
-            throw createError("is not valid: " + e.getMessage());
+        } catch (DateTimeException | SyntaxException e) {
+            String quoted = InvalidValueException.quoteText(new String(bytes, start, length, StandardCharsets.UTF_8));
+            throw new InvalidValueException(field, quoted + (e instanceof SyntaxException ? " " : " is not valid: ") + e.getMessage());
         }
     }
 
-    private long parseTimestamp() throws InvalidValueException {
+    private long parseTimestamp() throws SyntaxException {
         long epochDay = parseDate();
         if (!skipCharacter('T') && !skipCharacter(' ') && !skipCharacter('t')) {
             throw createSyntaxError();
         }
         long seconds = epochDay * ExactValues.SECONDS_PER_DAY + parseTime();
         if (position == end) {
-            if (field.kind == FieldKind.TIMESTAMPTZ) {
-                throw createError("has no UTC offset, such as Z or +01:00");
+            if (kind == FieldKind.TIMESTAMPTZ) {
+                throw new SyntaxException("has no UTC offset, such as Z or +01:00");
             }
             return seconds;
         }
         int offsetSeconds = parseOffset();
-        if (field.kind == FieldKind.TIMESTAMP) {
-            throw createError("has a UTC offset, which only a timestamptz column can apply");
+        skipZoneName();
+        if (kind == FieldKind.TIMESTAMP) {
+            throw new SyntaxException("has a UTC offset, which only a timestamptz column can apply");
         }
         return seconds - offsetSeconds;
     }
 
-    private long parseDate() throws InvalidValueException {
+    private long parseDate() throws SyntaxException {
         int year = parseTwoDigits() * 100 + parseTwoDigits();
         boolean isExtended = skipCharacter('-');
         int month = parseTwoDigits();
         if (isExtended != skipCharacter('-')) {
             throw createSyntaxError();
         }
-        return LocalDate.of(year, month, parseTwoDigits()).toEpochDay();
+        int day = parseTwoDigits();
+        int dateDigits = (year * 100 + month) * 100 + day;
+        if (dateDigits != lastDateDigits) {
+            lastEpochDay = LocalDate.of(year, month, day).toEpochDay();
+            lastDateDigits = dateDigits;
+        }
+        return lastEpochDay;
     }
 
-    private int parseTime() throws InvalidValueException {
+    private int parseTime() throws SyntaxException {
         int hour = parseTwoDigits();
         boolean isExtended = skipCharacter(':');
         int minute = parseTwoDigits();
@@ -86,7 +111,7 @@ final class IsoTimeParser {
         return LocalTime.of(hour, minute, second).toSecondOfDay();
     }
 
-    private void parseFraction() throws InvalidValueException {
+    private void parseFraction() throws SyntaxException {
         if (!isAtDigit()) {
             throw createSyntaxError();
         }
@@ -99,9 +124,12 @@ final class IsoTimeParser {
         }
     }
 
-    private int parseOffset() throws InvalidValueException {
+    private int parseOffset() throws SyntaxException {
         skipCharacter(' ');
         if (skipCharacter('Z') || skipCharacter('z')) {
+            return 0;
+        }
+        if (skipUtcName() && (position == end || text[position] == '[')) {
             return 0;
         }
         int sign = skipCharacter('+') ? 1 : -1;
@@ -114,7 +142,28 @@ final class IsoTimeParser {
         return sign * ZoneOffset.ofHoursMinutesSeconds(hours, minutes, seconds).getTotalSeconds();
     }
 
-    private int parseTwoDigits() throws InvalidValueException {
+    private boolean skipUtcName() {
+        int nameLength = 3;
+        boolean matches = end - position >= nameLength
+                && text[position] >= 'A'
+                && UTC_NAMES.contains(new String(text, position, nameLength, StandardCharsets.UTF_8));
+        position += matches ? nameLength : 0;
+        return matches;
+    }
+
+    /** Skips a suffix such as {@code [Europe/Zurich]}. The offset before it has already determined the instant. */
+    private void skipZoneName() throws SyntaxException {
+        if (skipCharacter('[')) {
+            while (position < end && text[position] != ']') {
+                position++;
+            }
+            if (!skipCharacter(']')) {
+                throw createSyntaxError();
+            }
+        }
+    }
+
+    private int parseTwoDigits() throws SyntaxException {
         if (position + 2 > end || !isDigit(text[position]) || !isDigit(text[position + 1])) {
             throw createSyntaxError();
         }
@@ -126,7 +175,7 @@ final class IsoTimeParser {
         return position < end && isDigit(text[position]);
     }
 
-    private static boolean isDigit(char character) {
+    private static boolean isDigit(byte character) {
         return character >= '0' && character <= '9';
     }
 
@@ -138,24 +187,19 @@ final class IsoTimeParser {
         return matches;
     }
 
-    private void expectEnd() throws InvalidValueException {
+    private void expectEnd() throws SyntaxException {
         if (position != end) {
             throw createSyntaxError();
         }
     }
 
-    private InvalidValueException createSyntaxError() {
-        String example = switch (field.kind) {
+    private SyntaxException createSyntaxError() {
+        String example = switch (kind) {
             case DATE -> "2027-01-31";
             case TIME -> "23:59:00.123";
             case TIMESTAMP -> "2027-01-31T23:59:00.123";
             default -> "2027-01-31T23:59:00.123+01:00";
         };
-        return createError("is not an ISO 8601 value such as " + example);
-    }
-
-    private InvalidValueException createError(String problem) {
-        return new InvalidValueException(
-                field, InvalidValueException.quoteText(new String(text, start, end - start)) + " " + problem);
+        return new SyntaxException("is not an ISO 8601 value such as " + example);
     }
 }

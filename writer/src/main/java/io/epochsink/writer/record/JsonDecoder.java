@@ -1,151 +1,141 @@
 package io.epochsink.writer.record;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonLocation;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.core.json.JsonReadFeature;
-import com.google.protobuf.UnsafeByteOperations;
+import com.google.common.base.Utf8;
 import io.epochsink.protocol.v1.JobSpec;
-import java.io.IOException;
+import io.epochsink.protocol.v1.UnknownFieldPolicy;
+import io.epochsink.writer.record.JsonReader.Token;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes one JSON object to a row, or refuses it as a whole. */
 public final class JsonDecoder implements RecordDecoder {
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
-    /** A factory's symbol table retains the keys that it has read, so it is replaced after this much input. */
-    private static final int MAX_BYTES_PER_FACTORY = 1 << 20;
+    /** A schema registry's serializer writes a zero byte and a schema id before the JSON. */
+    private static final int REGISTRY_HEADER_BYTES = 5;
 
-    private static final JsonFactory PROTOTYPE = JsonFactory.builder()
-            .disable(JsonFactory.Feature.CHARSET_DETECTION)
-            .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-            // Whether a record is valid must not depend on the names that earlier records put in the symbol table.
-            .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
-            // Python's json module writes NaN and Infinity without quotes.
-            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
-            .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
-            .streamReadConstraints(StreamReadConstraints.builder()
-                    .maxNestingDepth(RecordLimits.MAX_NESTING_DEPTH)
-                    .maxNumberLength(JsonScalars.MAX_NUMBER_LENGTH)
-                    .maxNameLength(RecordLimits.MAX_RECORD_BYTES)
-                    .build())
-            .build();
-
+    private final JsonReader reader = new JsonReader();
     private final JsonScalars scalars;
-    private JsonFactory factory = PROTOTYPE.copy();
-    private long factoryBytes;
+    private final boolean ignoresUnknownFields;
+    private @Nullable JsonKeys[] keysByOrdinal = {};
 
+    /** All calls of {@link #decodeRecord} must use the same schema. */
     public JsonDecoder(JobSpec spec) {
-        scalars = new JsonScalars(spec.getTruncateTimestamps());
+        scalars = new JsonScalars(reader, spec);
+        ignoresUnknownFields = spec.getUnknownFieldPolicy() == UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_IGNORE;
     }
 
     @Override
     public void decodeRecord(byte[] bytes, int offset, int length, RowBuilder row) throws InvalidValueException {
-        JsonFactory currentFactory = factory;
-        factoryBytes += length;
-        if (factoryBytes > MAX_BYTES_PER_FACTORY) {
-            factory = PROTOTYPE.copy();
-            factoryBytes = 0;
-        }
-        // Jackson accepts overlong sequences and encoded surrogates.
-        if (!UnsafeByteOperations.unsafeWrap(bytes, offset, length).isValidUtf8()) {
-            throw new InvalidValueException("the record is not valid UTF-8");
-        }
-        // In valid UTF-8, this first byte is followed by two more.
-        boolean hasMark = length > 0
-                && bytes[offset] == BYTE_ORDER_MARK[0]
-                && bytes[offset + 1] == BYTE_ORDER_MARK[1]
-                && bytes[offset + 2] == BYTE_ORDER_MARK[2];
-        int skipped = hasMark ? BYTE_ORDER_MARK.length : 0;
-        try (JsonParser parser = currentFactory.createParser(bytes, offset + skipped, length - skipped)) {
-            if (parser.nextToken() == null) {
+        reader.startRecord(bytes, offset, length, measurePrefix(bytes, offset, length));
+        try {
+            if (reader.countRemainingBytes() == 0) {
                 throw new InvalidValueException("the record is empty");
             }
-            readFields(row.getRoot(), parser, row);
-            int end = offset + skipped + (int) parser.currentLocation().getByteOffset();
-            checkOnlyWhitespace(bytes, end, offset + length);
-        } catch (JsonProcessingException e) {
-            JsonLocation location = e.getLocation();
-            String position = location == null ? "" : " at byte " + (skipped + location.getByteOffset());
-            throw new InvalidValueException("invalid JSON" + position + ": " + e.getOriginalMessage());
-        } catch (IOException e) {
-            throw new InvalidValueException("invalid JSON: " + e.getMessage());
+            readFields(row.getRoot(), reader.readToken(), row);
+            int trailingBytes = reader.countRemainingBytes();
+            if (trailingBytes > 0) {
+                throw new InvalidValueException("the record has " + trailingBytes + " bytes after its JSON object");
+            }
+        } catch (InvalidValueException e) {
+            // A wrong encoding is the cause of whatever else was found.
+            int prefixLength = measurePrefix(bytes, offset, length);
+            throw Utf8.isWellFormed(bytes, offset + prefixLength, length - prefixLength)
+                    ? e
+                    : new InvalidValueException("the record is not valid UTF-8");
         }
     }
 
-    private static void checkOnlyWhitespace(byte[] bytes, int start, int end) throws InvalidValueException {
-        for (int index = start; index < end; index++) {
-            byte next = bytes[index];
-            if (next != ' ' && next != '\t' && next != '\r' && next != '\n') {
-                throw new InvalidValueException("the record has " + (end - index) + " bytes after its JSON object");
+    private static int measurePrefix(byte[] bytes, int offset, int length) {
+        if (length > REGISTRY_HEADER_BYTES && bytes[offset] == 0) {
+            return REGISTRY_HEADER_BYTES;
+        }
+        int markLength = BYTE_ORDER_MARK.length;
+        boolean hasMark = length >= markLength
+                && bytes[offset] == BYTE_ORDER_MARK[0]
+                && Arrays.equals(bytes, offset, offset + markLength, BYTE_ORDER_MARK, 0, markLength);
+        return hasMark ? markLength : 0;
+    }
+
+    private void readValue(Field field, RowBuilder row) throws InvalidValueException {
+        Token token = reader.readToken();
+        if (token == Token.NULL) {
+            row.writeNull(field);
+        } else if (field.children.length == 0) {
+            scalars.writeToken(field, token, row);
+        } else if (field.kind == FieldKind.STRUCT) {
+            row.startStruct(field);
+            readFields(field, token, row);
+            row.endStruct(field);
+        } else if (field.kind == FieldKind.MAP && token == Token.OBJECT) {
+            readMembers(field, row);
+        } else {
+            readArray(field, token, row);
+        }
+    }
+
+    private void readFields(Field struct, Token token, RowBuilder row) throws InvalidValueException {
+        if (token != Token.OBJECT) {
+            throw scalars.createMismatch(struct, "an object", token);
+        }
+        JsonKeys keys = getKeys(struct, row);
+        JsonKeys.Key key = keys.start;
+        for (boolean isFirst = true; reader.moveToNextItem('}', isFirst); isFirst = false) {
+            key = keys.readKey(key, reader);
+            if (key.field != null) {
+                readValue(key.field, row);
+            } else {
+                skipUnknownField(struct, key.name);
             }
         }
     }
 
-    private void readValue(Field field, JsonToken token, JsonParser parser, RowBuilder row)
-            throws IOException, InvalidValueException {
-        if (token == JsonToken.VALUE_NULL) {
-            row.writeNull(field);
-        } else if (field.kind == FieldKind.STRUCT) {
-            row.startStruct(field);
-            readFields(field, parser, row);
-            row.endStruct(field);
-        } else if (field.kind == FieldKind.MAP && token == JsonToken.START_OBJECT) {
-            readMembers(field, parser, row);
-        } else if (field.kind == FieldKind.MAP || field.kind == FieldKind.LIST) {
-            readArray(field, parser, row);
-        } else {
-            scalars.writeToken(field, token, parser, row);
+    /** A null loses nothing, so it is skipped under every policy. */
+    private void skipUnknownField(Field struct, String name) throws InvalidValueException {
+        Token token = reader.readToken();
+        if (token != Token.NULL && !ignoresUnknownFields) {
+            throw new InvalidValueException(
+                    struct,
+                    "the table has no field " + InvalidValueException.quoteText(name)
+                            + "; add the column, or set on_unknown_field in the job");
         }
+        reader.skipValue(token);
     }
 
-    private void readFields(Field struct, JsonParser parser, RowBuilder row) throws IOException, InvalidValueException {
-        if (!parser.isExpectedStartObjectToken()) {
-            throw JsonScalars.createMismatch(struct, "an object", parser);
-        }
-        for (Field field = readName(struct, 0, parser);
-                field != null;
-                field = readName(struct, field.index + 1, parser)) {
-            readValue(field, parser.nextToken(), parser, row);
-        }
-    }
-
-    /** Returns null at the end of the object. A name in the order of the schema is matched without being decoded. */
-    private static @Nullable Field readName(Field struct, int expectedIndex, JsonParser parser)
-            throws IOException, InvalidValueException {
-        if (expectedIndex == struct.children.length) {
-            parser.nextToken();
-        } else if (parser.nextFieldName(struct.children[expectedIndex].jsonName)) {
-            return struct.children[expectedIndex];
-        }
-        return parser.hasToken(JsonToken.FIELD_NAME) ? struct.getChild(parser.currentName()) : null;
-    }
-
-    private void readArray(Field list, JsonParser parser, RowBuilder row) throws IOException, InvalidValueException {
-        if (!parser.isExpectedStartArrayToken()) {
-            throw JsonScalars.createMismatch(list, list.kind == FieldKind.MAP ? "an object" : "an array", parser);
+    private void readArray(Field list, Token token, RowBuilder row) throws InvalidValueException {
+        if (token != Token.ARRAY) {
+            throw scalars.createMismatch(list, list.kind == FieldKind.MAP ? "an object" : "an array", token);
         }
         row.startList(list);
-        for (JsonToken token = parser.nextToken(); token != JsonToken.END_ARRAY; token = parser.nextToken()) {
+        for (boolean isFirst = true; reader.moveToNextItem(']', isFirst); isFirst = false) {
             row.startElement(list);
-            readValue(list.children[0], token, parser, row);
+            readValue(list.children[0], row);
         }
         row.endList(list);
     }
 
-    private void readMembers(Field map, JsonParser parser, RowBuilder row) throws IOException, InvalidValueException {
+    private void readMembers(Field map, RowBuilder row) throws InvalidValueException {
         Field entry = map.children[0];
         row.startList(map);
-        while (parser.nextToken() == JsonToken.FIELD_NAME) {
+        for (boolean isFirst = true; reader.moveToNextItem('}', isFirst); isFirst = false) {
             row.startElement(map);
             row.startStruct(entry);
-            scalars.writeToken(entry.children[0], JsonToken.FIELD_NAME, parser, row);
-            readValue(entry.children[1], parser.nextToken(), parser, row);
+            reader.readKey();
+            scalars.writeToken(entry.children[0], Token.KEY, row);
+            readValue(entry.children[1], row);
             row.endStruct(entry);
         }
         row.endList(map);
+    }
+
+    private JsonKeys getKeys(Field struct, RowBuilder row) {
+        if (keysByOrdinal.length == 0) {
+            keysByOrdinal = new JsonKeys[row.getRoot().endOrdinal];
+        }
+        JsonKeys keys = keysByOrdinal[struct.ordinal];
+        if (keys == null) {
+            keys = new JsonKeys(struct);
+            keysByOrdinal[struct.ordinal] = keys;
+        }
+        return keys;
     }
 }

@@ -28,7 +28,7 @@ final class Partitioner {
     /** One per partition field; null for the void transform, whose source column may have been dropped. */
     private final @Nullable BoundTransform[] transforms;
 
-    private record BoundTransform(Field source, Function<Object, Object> function, Type resultType) {}
+    private record BoundTransform(Field source, Function<Object, Object> function, Type resultType, boolean isTruncate) {}
 
     Partitioner(Field root, PartitionSpec spec) {
         transforms = new BoundTransform[spec.fields().size()];
@@ -45,7 +45,7 @@ final class Partitioner {
         }
         Field source = root.getDescendant(field.sourceId());
         Type sourceType = source.type;
-        return new BoundTransform(source, bindFunction(transform, sourceType), transform.getResultType(sourceType));
+        return new BoundTransform(source, bindFunction(transform, sourceType), transform.getResultType(sourceType), transform.toString().startsWith("truncate"));
     }
 
     /** Iceberg computes hours and days through {@code java.time}, which costs as much as decoding a typed row. */
@@ -97,6 +97,12 @@ final class Partitioner {
         if (result instanceof BigDecimal decimal
                 && decimal.precision() > ((Types.DecimalType) transform.resultType()).precision()) {
             throw new InvalidValueException(field, "the partition value " + decimal + " exceeds the type's precision");
+        }
+        // Truncation wraps around near the type's minimum, and readers' filters would then skip the row's partition.
+        if (transform.isTruncate()
+                && (value instanceof Integer || value instanceof Long)
+                && ((Number) result).longValue() > ((Number) value).longValue()) {
+            throw new InvalidValueException(field, "the partition value of " + value + " is below the type's minimum");
         }
         if (value instanceof byte[] source && source.length > RecordLimits.MAX_PARTITION_VALUE_BYTES) {
             int sizeBytes =

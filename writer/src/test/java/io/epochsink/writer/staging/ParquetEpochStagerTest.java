@@ -77,7 +77,7 @@ class ParquetEpochStagerTest {
                 .addSlices(Slice.newBuilder().setName("a.jsonl"))
                 .addSlices(Slice.newBuilder().setName("b.jsonl"))
                 .build();
-        String halfValid = "{\"id\":2,\"tags\":[\"x\",\"y\",3]}";
+        String halfValid = "{\"id\":2,\"tags\":[\"x\",\"y\"],\"weight\":true}";
         byte[] rejected = RecordLimits.encodeRejectedRecord("too long", ByteBuffer.wrap(new byte[] {1, 0, 2}));
         StagedEpoch epoch = fixture.startStaging(
                         align,
@@ -101,7 +101,7 @@ class ParquetEpochStagerTest {
                                 20L,
                                 StagingFixture.EPOCH,
                                 ByteBuffer.wrap(halfValid.getBytes(UTF_8)),
-                                "field tags.element (string): expected a string, but found 3"),
+                                "field weight (double): expected a number, but found true"),
                         List.of(
                                 "parcels",
                                 0,

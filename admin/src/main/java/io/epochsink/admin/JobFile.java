@@ -1,12 +1,12 @@
 package io.epochsink.admin;
 
-import io.epochsink.protocol.v1.UnknownFieldPolicy;
-import io.epochsink.protocol.v1.TimestampUnit;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.Column;
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.TimestampUnit;
+import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import io.epochsink.sources.events.EventModel;
 import io.epochsink.sources.options.ApplicationOptions;
 import io.epochsink.sources.options.Durations;

@@ -1,13 +1,13 @@
 package io.epochsink.admin;
 
-import io.epochsink.protocol.v1.UnknownFieldPolicy;
-import io.epochsink.protocol.v1.TimestampUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.Column;
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.TimestampUnit;
+import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import io.epochsink.sources.options.JsonlOptions;
 import io.epochsink.sources.options.SourceSpecs;
 import java.io.IOException;

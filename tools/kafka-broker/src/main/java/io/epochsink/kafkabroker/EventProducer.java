@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -35,6 +36,13 @@ public final class EventProducer {
      */
     public static long produceEvents(String bootstrapServers, String topic, EventModel model)
             throws IOException, InterruptedException {
+        return produceEvents(bootstrapServers, topic, model, model::encodeJson);
+    }
+
+    /** Like {@link #produceEvents(String, String, EventModel)}, with another value for each slice and offset. */
+    public static long produceEvents(
+            String bootstrapServers, String topic, EventModel model, BiFunction<Integer, Long, byte[]> valueEncoder)
+            throws IOException, InterruptedException {
         AtomicReference<@Nullable Exception> firstError = new AtomicReference<>();
         int sliceCount = model.getOptions().sliceCount();
         long[] nextOffsets = new long[sliceCount];
@@ -51,7 +59,7 @@ public final class EventProducer {
                     while (dueMicros[slice] <= nowMicros) {
                         long offset = nextOffsets[slice]++;
                         var unused = producer.send(
-                                new ProducerRecord<>(topic, slice, null, model.encodeJson(slice, offset)),
+                                new ProducerRecord<>(topic, slice, null, valueEncoder.apply(slice, offset)),
                                 createOffsetCheck(offset, firstError));
                         dueMicros[slice] = model.getScheduledMicros(slice, offset + 1);
                         eventCount++;

@@ -87,7 +87,10 @@ public final class ExactValues {
         int inexactBit = nanosOfSecond.stripTrailingZeros().scale() > 0 ? 1 : 0;
         // The conversion through double saturates, and is exact for all valid years.
         return convertToMicros(
-                field, (long) seconds.doubleValue(), nanosOfSecond.intValue() | inexactBit, spec.getTruncateTimestamps());
+                field,
+                (long) seconds.doubleValue(),
+                nanosOfSecond.intValue() | inexactBit,
+                spec.getTruncateTimestamps());
     }
 
     private static int getUnitsPerSecond(Field field, JobSpec spec) throws InvalidValueException {

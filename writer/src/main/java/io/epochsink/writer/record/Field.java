@@ -1,11 +1,10 @@
 package io.epochsink.writer.record;
 
-import java.util.stream.Collectors;
-import java.util.Locale;
-import com.fasterxml.jackson.core.io.SerializedString;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Type;
@@ -92,7 +91,8 @@ public final class Field {
             childrenById.put(child.fieldId(), children[childIndex]);
             childLevelBytes += children[childIndex].levelBytes;
         }
-        childrenByLowerCaseName = Stream.of(children).collect(Collectors.groupingBy(child -> child.name.toLowerCase(Locale.ROOT)));
+        childrenByLowerCaseName =
+                Stream.of(children).collect(Collectors.groupingBy(child -> child.name.toLowerCase(Locale.ROOT)));
         endOrdinal = counters.nextOrdinal;
         endColumn = counters.nextColumn;
         levelBytes = type.isNestedType() ? childLevelBytes : 1 + Integer.signum(repetitionLevel);

@@ -1,11 +1,11 @@
 package io.epochsink.writer.record;
 
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
+import java.util.List;
 
 /**
  * Parses ISO 8601 calendar dates and times, in basic or extended format, from UTF-8 bytes. {@code
@@ -57,7 +57,8 @@ public final class IsoTimeParser {
             return ExactValues.convertToMicros(field, seconds, nanos, truncatesTimestamps);
         } catch (DateTimeException | SyntaxException e) {
             String quoted = InvalidValueException.quoteText(new String(bytes, start, length, StandardCharsets.UTF_8));
-            throw new InvalidValueException(field, quoted + (e instanceof SyntaxException ? " " : " is not valid: ") + e.getMessage());
+            throw new InvalidValueException(
+                    field, quoted + (e instanceof SyntaxException ? " " : " is not valid: ") + e.getMessage());
         }
     }
 

@@ -279,7 +279,8 @@ final class JsonReader {
         }
         position = index;
         if (index == end || bytes[index] < ' ') {
-            throw createSyntaxError(index == end ? "a string has no closing quote" : "a string has a control character");
+            throw createSyntaxError(
+                    index == end ? "a string has no closing quote" : "a string has a control character");
         }
     }
 

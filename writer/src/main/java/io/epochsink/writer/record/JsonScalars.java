@@ -135,8 +135,9 @@ final class JsonScalars {
             // Refuses the suffixes and hexadecimal digits of Java's syntax.
             parseNumber(field, token, "a number");
         }
-        double value =
-                field.kind == FieldKind.FLOAT ? NumberInput.parseFloat(text, true) : NumberInput.parseDouble(text, true);
+        double value = field.kind == FieldKind.FLOAT
+                ? NumberInput.parseFloat(text, true)
+                : NumberInput.parseDouble(text, true);
         boolean isInteger = text.indexOf('.') < 0 && text.indexOf('e') < 0 && text.indexOf('E') < 0;
         if (!isInteger && Double.isFinite(value) && value != 0) {
             return value;
@@ -145,7 +146,8 @@ final class JsonScalars {
         if (Double.isInfinite(value) || (value == 0 && number.signum() != 0)) {
             throw new InvalidValueException(field, text + " is out of range");
         }
-        MathContext significantDigits = new MathContext(number.stripTrailingZeros().precision());
+        MathContext significantDigits =
+                new MathContext(number.stripTrailingZeros().precision());
         if (new BigDecimal(value).round(significantDigits).compareTo(number) != 0) {
             throw new InvalidValueException(field, "the integer " + text + " would lose digits");
         }

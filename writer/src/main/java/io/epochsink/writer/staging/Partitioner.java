@@ -28,7 +28,8 @@ final class Partitioner {
     /** One per partition field; null for the void transform, whose source column may have been dropped. */
     private final @Nullable BoundTransform[] transforms;
 
-    private record BoundTransform(Field source, Function<Object, Object> function, Type resultType, boolean isTruncate) {}
+    private record BoundTransform(
+            Field source, Function<Object, Object> function, Type resultType, boolean isTruncate) {}
 
     Partitioner(Field root, PartitionSpec spec) {
         transforms = new BoundTransform[spec.fields().size()];
@@ -45,7 +46,11 @@ final class Partitioner {
         }
         Field source = root.getDescendant(field.sourceId());
         Type sourceType = source.type;
-        return new BoundTransform(source, bindFunction(transform, sourceType), transform.getResultType(sourceType), transform.toString().startsWith("truncate"));
+        return new BoundTransform(
+                source,
+                bindFunction(transform, sourceType),
+                transform.getResultType(sourceType),
+                transform.toString().startsWith("truncate"));
     }
 
     /** Iceberg computes hours and days through {@code java.time}, which costs as much as decoding a typed row. */

@@ -35,8 +35,22 @@ class JsonDecoderTest {
     private static final ObjectMapper MAPPER =
             new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
     private static final List<String> STRING_PARTS = List.of(
-            "a", "parcel", "0123456789abcdef", " !#[]", "\177", "é¢", "東", "😀", "\\\"", "\\\\", "\\/", "\\b\\f\\n\\r\\t",
-            "\\u0000", "\\u00E9", "\\u6771", "\\ud83d\\ude00");
+            "a",
+            "parcel",
+            "0123456789abcdef",
+            " !#[]",
+            "\177",
+            "é¢",
+            "東",
+            "😀",
+            "\\\"",
+            "\\\\",
+            "\\/",
+            "\\b\\f\\n\\r\\t",
+            "\\u0000",
+            "\\u00E9",
+            "\\u6771",
+            "\\ud83d\\ude00");
     private static final String SYNTAX_CHARACTERS = "\"\\{}[],:.-+eEu0 \n";
 
     private final Random random = new Random(1);
@@ -60,7 +74,9 @@ class JsonDecoderTest {
             assertThat(actual.isPresent()).as(() -> new String(json, UTF_8)).isEqualTo(expected.isPresent());
             if (expected.isPresent()) {
                 validCount++;
-                assertThat(actual).contains(expected.get().isTextual() ? expected.get().asText() : new String(json, UTF_8).strip());
+                assertThat(actual)
+                        .contains(
+                                expected.get().isTextual() ? expected.get().asText() : new String(json, UTF_8).strip());
             }
         }
         assertThat(validCount).isBetween(30_000, 70_000);
@@ -73,14 +89,18 @@ class JsonDecoderTest {
             assertThat(decodeValue("double", text.getBytes(UTF_8))).as(text).contains(Double.parseDouble(text));
             assertThat(decodeValue("float", text.getBytes(UTF_8))).as(text).contains(Float.parseFloat(text));
             long integer = generateInteger();
-            assertThat(decodeValue("long", Long.toString(integer).getBytes(UTF_8))).contains(integer);
+            assertThat(decodeValue("long", Long.toString(integer).getBytes(UTF_8)))
+                    .contains(integer);
         }
     }
 
     /** Returns nothing for a null or a bad record. Quotes follow the record, as other bytes do in a log. */
     private Optional<Object> decodeValue(String column, byte[] json) {
         ByteBuffer record = ByteBuffer.allocate(json.length + 32);
-        int length = record.put(("{\"" + column + "\":").getBytes(UTF_8)).put(json).put((byte) '}').position();
+        int length = record.put(("{\"" + column + "\":").getBytes(UTF_8))
+                .put(json)
+                .put((byte) '}')
+                .position();
         record.put("\"}\"}\"}\"}".getBytes(UTF_8));
         batch.rollBackRow();
         row.startRow();
@@ -117,7 +137,8 @@ class JsonDecoderTest {
                     case 1 -> generateFraction();
                     case 2 -> Long.toString(generateInteger());
                     case 6 -> "[" + joinItems(",", () -> generateValue(depth + 1)) + "]";
-                    case 7 -> "{" + joinItems(",", () -> generateString() + space + ":" + generateValue(depth + 1)) + "}";
+                    case 7 ->
+                        "{" + joinItems(",", () -> generateString() + space + ":" + generateValue(depth + 1)) + "}";
                     default -> generateString();
                 }
                 + space;
@@ -136,7 +157,8 @@ class JsonDecoderTest {
     }
 
     private String generateFraction() {
-        String integerPart = random.nextInt(8) == 0 ? "-0" : Long.toString(generateInteger() >> random.nextInt(Long.SIZE));
+        String integerPart =
+                random.nextInt(8) == 0 ? "-0" : Long.toString(generateInteger() >> random.nextInt(Long.SIZE));
         String fraction = "0".repeat(random.nextInt(4)) + (random.nextLong() >>> random.nextInt(1, Long.SIZE));
         return integerPart + "." + fraction + (random.nextInt(4) == 0 ? "e" + random.nextInt(-9, 9) : "");
     }

@@ -1,7 +1,5 @@
 package io.epochsink.writer.staging;
 
-import io.epochsink.protocol.v1.UnknownFieldPolicy;
-import io.epochsink.protocol.v1.TimestampUnit;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -10,6 +8,8 @@ import static org.apache.iceberg.types.Types.NestedField.required;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.protocol.v1.Align;
+import io.epochsink.protocol.v1.TimestampUnit;
+import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.iceberg.Schema;

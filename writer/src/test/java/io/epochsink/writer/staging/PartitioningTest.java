@@ -87,7 +87,8 @@ class PartitioningTest {
     @ParameterizedTest
     @CsvSource({"int, -2147483648, -2147483600", "long, -9223372036854775801, -9223372036854775800"})
     void refusesAValueWhoseTruncationWrapsAround(String type, String refused, String lowestAccepted) {
-        StagedEpoch epoch = stageValues(createSpec(createSchema(type), "truncate[100]"), List.of(refused, lowestAccepted));
+        StagedEpoch epoch =
+                stageValues(createSpec(createSchema(type), "truncate[100]"), List.of(refused, lowestAccepted));
         assertThat(epoch.files()).map(StagedFile::getRowCount).containsExactly(1L);
         assertThat((String) fixture.readDeadLetters(epoch).get(0).getField("reason"))
                 .contains("the partition value of " + refused + " is below the type's minimum");

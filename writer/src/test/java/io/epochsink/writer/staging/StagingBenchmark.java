@@ -9,6 +9,7 @@ import io.epochsink.protocol.v1.Align;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.PropertiesFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,16 +21,26 @@ import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.data.Record;
+import org.apache.iceberg.data.parquet.InternalWriter;
+import org.apache.iceberg.inmemory.InMemoryOutputFile;
+import org.apache.iceberg.io.FileAppender;
+import org.apache.iceberg.parquet.Parquet;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.DateTimeUtil;
 
 /**
  * Measures staging alone; journal/parquet-encoding.md has the commands.
  *
  * <ul>
  *   <li>{@code encode JSON|ROW ROWS_PER_FILE}: one thread, without storage, after a warm-up.
+ *   <li>{@code library dictionary|plain ROWS_PER_FILE}: the same rows through Iceberg's Parquet writer, without decoding.
  *   <li>{@code paced PROPERTIES_FILE WRITER_COUNT SECONDS}: one epoch a second from a cold start, with uploads.
  *   <li>{@code merge PROPERTIES_FILE FILE_COUNT}: compaction of staged files, including its GETs.
  * </ul>
@@ -62,6 +73,7 @@ public final class StagingBenchmark {
         int count = Integer.parseInt(arguments[2]);
         switch (arguments[0]) {
             case "encode" -> measureEncoding(RecordEncoding.valueOf(arguments[1]), count);
+            case "library" -> measureLibrary(arguments[1].equals("dictionary"), count);
             case "merge" -> measureMerging(Path.of(arguments[1]), count);
             default -> measurePacedStaging(Path.of(arguments[1]), count, Integer.parseInt(arguments[3]));
         }
@@ -98,20 +110,57 @@ public final class StagingBenchmark {
         StagingFixture fixture = new StagingFixture();
         fixture.storage.discardsContent = true;
         StagingRequest request = createRequest(encoding, rowCount, 0);
+        measureFiles(
+                encoding.name(),
+                rowCount,
+                () -> fixture.stager.stageEpoch(request).join().files().get(0).getSizeBytes());
+    }
+
+    private static void measureLibrary(boolean usesDictionaries, int rowCount) {
+        Random random = new Random(0);
+        List<Record> rows = new ArrayList<>();
+        for (int index = 0; index < rowCount; index++) {
+            Object[] values = generateValues(random, index);
+            Record row = GenericRecord.create(SCHEMA);
+            for (int column = 0; column < values.length; column++) {
+                row.set(
+                        column,
+                        values[column] instanceof Instant time ? DateTimeUtil.microsFromInstant(time) : values[column]);
+            }
+            rows.add(row);
+        }
+        measureFiles("parquet-java", rowCount, () -> {
+            InMemoryOutputFile file = new InMemoryOutputFile();
+            try (FileAppender<Record> appender = Parquet.write(file)
+                    .schema(SCHEMA)
+                    .createWriterFunc(type -> InternalWriter.createWriter(SCHEMA, type))
+                    .set(TableProperties.PARQUET_COMPRESSION, "zstd")
+                    .set(TableProperties.PARQUET_COMPRESSION_LEVEL, "1")
+                    .set("parquet.enable.dictionary", Boolean.toString(usesDictionaries))
+                    .build()) {
+                appender.addAll(rows);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            return file.toByteArray().length;
+        });
+    }
+
+    /** {@code fileWriter} writes one file and returns its size. */
+    private static void measureFiles(String label, int rowCount, LongSupplier fileWriter) {
         int fileCount = Math.max(1, 1_000_000 / rowCount);
         long bestNanos = Long.MAX_VALUE;
         long sizeBytes = 0;
         for (int round = 0; round < 5; round++) {
             long startNanos = SYSTEM.getProcessCpuTime();
             for (int index = 0; index < fileCount; index++) {
-                sizeBytes =
-                        fixture.stager.stageEpoch(request).join().files().get(0).getSizeBytes();
+                sizeBytes = fileWriter.getAsLong();
             }
             bestNanos = Math.min(bestNanos, SYSTEM.getProcessCpuTime() - startNanos);
         }
         System.out.printf(
                 "%s, %d rows: %d bytes and %.0f us per file, %.0f rows/s%n",
-                encoding, rowCount, sizeBytes, bestNanos / 1e3 / fileCount, 1e9 * fileCount * rowCount / bestNanos);
+                label, rowCount, sizeBytes, bestNanos / 1e3 / fileCount, 1e9 * fileCount * rowCount / bestNanos);
     }
 
     private static void measurePacedStaging(Path propertiesFile, int writerCount, int seconds)
@@ -153,18 +202,7 @@ public final class StagingBenchmark {
         RowEncoder encoder = RowEncoder.create(ALIGN.getLayout());
         List<ListCursor.Entry> records = new ArrayList<>();
         for (int index = 0; index < rowCount; index++) {
-            Object[] values = {
-                new UUID(random.nextLong(), random.nextLong()).toString(),
-                Instant.ofEpochSecond(1_800_000_000L, random.nextInt(1_000_000) * 1_000L),
-                "parcel-" + random.nextInt(1_000_000),
-                random.nextInt(50_000),
-                List.of("picked_up", "scanned", "in_transit", "delivered").get(random.nextInt(4)),
-                "depot-" + random.nextInt(200),
-                random.nextLong(100_000),
-                random.nextInt(90_000_000) / 1e6,
-                random.nextInt(180_000_000) / 1e6,
-                (long) index
-            };
+            Object[] values = generateValues(random, index);
             records.add(
                     encoding == RecordEncoding.ROW
                             ? ListCursor.Entry.create(index % 5, index, encoding, encoder.encodeValues(values))
@@ -172,6 +210,21 @@ public final class StagingBenchmark {
         }
         return new StagingRequest(
                 ALIGN, memberIndex, 1, List.of(ListCursor.createInput(records)), StagingFixture.LIMITS);
+    }
+
+    private static Object[] generateValues(Random random, int index) {
+        return new Object[] {
+            new UUID(random.nextLong(), random.nextLong()).toString(),
+            Instant.ofEpochSecond(1_800_000_000L, random.nextInt(1_000_000) * 1_000L),
+            "parcel-" + random.nextInt(1_000_000),
+            random.nextInt(50_000),
+            List.of("picked_up", "scanned", "in_transit", "delivered").get(random.nextInt(4)),
+            "depot-" + random.nextInt(200),
+            random.nextLong(100_000),
+            random.nextInt(90_000_000) / 1e6,
+            random.nextInt(180_000_000) / 1e6,
+            (long) index
+        };
     }
 
     private static String formatJson(Object[] values) {

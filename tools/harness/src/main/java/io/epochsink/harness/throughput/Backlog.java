@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** A fixed set of generated events that are all due, offered through each type of source. */
 final class Backlog {
@@ -26,14 +27,20 @@ final class Backlog {
     private final ObjectNode generatorSection;
     private final EventModel model;
 
-    Backlog(int recordBytes, long totalBytes) {
+    private final ExtraColumns extraColumns;
+
+    /** {@code tailFactor} is the ratio of the payload's length at p99 to its median. */
+    Backlog(int recordBytes, int tailFactor, ExtraColumns extraColumns, long eventCount) {
+        this.extraColumns = extraColumns;
+        int payloadBytes = Math.max(0, recordBytes - EMPTY_EVENT_BYTES);
         generatorSection = createSection("generator")
                 .put("slices", SLICE_COUNT)
                 .put("start_time", "2026-01-01T00:00:00Z")
                 .put("duration", "100s")
-                .put("events_per_second", (double) totalBytes / recordBytes / 100)
+                .put("events_per_second", (double) eventCount / 100)
                 .put("hot_keys", 0)
-                .put("payload_bytes", Math.max(0, recordBytes - EMPTY_EVENT_BYTES));
+                .put("payload_bytes", payloadBytes)
+                .put("payload_bytes_p99", (long) tailFactor * payloadBytes);
         var spec = SourceSpecs.resolveSpec(generatorSection, Path.of(""), Instant.EPOCH);
         model = new EventModel(JOB_NAME, (GeneratorOptions) SourceSpecs.parseOptions(spec));
     }
@@ -56,7 +63,7 @@ final class Backlog {
             try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(file), 1 << 20)) {
                 long eventCount = model.countDueEvents(slice, EventModel.NEVER);
                 for (long offset = 0; offset < eventCount; offset++) {
-                    output.write(model.encodeJson(slice, offset));
+                    output.write(encodeJson(slice, offset));
                     output.write('\n');
                 }
             }
@@ -67,8 +74,20 @@ final class Backlog {
     /** Returns the source section of a job that reads the topic. */
     ObjectNode writeTopic(KafkaBroker broker) throws IOException, InterruptedException {
         broker.createTopic(JOB_NAME, SLICE_COUNT, Map.of("max.message.bytes", Integer.toString(8 << 20)));
-        EventProducer.produceEvents(broker.getBootstrapServers(), JOB_NAME, model);
+        EventProducer.produceEvents(broker.getBootstrapServers(), JOB_NAME, model, this::encodeJson);
         return createSection("kafka").put("topic", JOB_NAME).put("bootstrap_servers", broker.getBootstrapServers());
+    }
+
+    /** Returns the mean JSON size of the first slice's events. */
+    double computeMeanRecordBytes() {
+        return LongStream.range(0, model.countDueEvents(0, EventModel.NEVER))
+                .map(offset -> encodeJson(0, offset).length)
+                .average()
+                .orElseThrow();
+    }
+
+    private byte[] encodeJson(int slice, long offset) {
+        return extraColumns.addValues(model.encodeJson(slice, offset), offset * SLICE_COUNT + slice);
     }
 
     private static ObjectNode createSection(String type) {

@@ -28,7 +28,8 @@ final class BacklogRun {
 
     private BacklogRun() {}
 
-    static Result saveBacklog(Path directory, ObjectNode sourceSection, long eventCount) throws IOException {
+    static Result saveBacklog(Path directory, ObjectNode sourceSection, ExtraColumns extraColumns, long eventCount)
+            throws IOException {
         var options = new ClusterOptions(
                 directory,
                 /* coordinatorCount= */ 1,
@@ -50,7 +51,7 @@ final class BacklogRun {
                     cluster.getProcesses(Role.WRITER).get(0).findHandle().orElseThrow();
             Duration startCpuTime = readCpuTime(writer);
             long startNanos = System.nanoTime();
-            startup.submitJobs(List.of(createJob(directory, sourceSection)));
+            startup.submitJobs(List.of(createJob(directory, sourceSection, extraColumns)));
             if (!WallClock.waitUntil(TIMEOUT, Duration.ofMillis(100), () -> isSaved(admin, eventCount))) {
                 throw new IllegalStateException(
                         "The backlog of " + eventCount + " events is not saved after " + TIMEOUT);
@@ -72,7 +73,7 @@ final class BacklogRun {
         return rowCount == eventCount;
     }
 
-    private static JobFile createJob(Path directory, ObjectNode sourceSection) {
+    private static JobFile createJob(Path directory, ObjectNode sourceSection, ExtraColumns extraColumns) {
         ObjectNode job = sourceSection
                 .objectNode()
                 .put("name", Backlog.JOB_NAME)
@@ -82,6 +83,7 @@ final class BacklogRun {
         job.set("source", sourceSection);
         ObjectNode columns = job.putObject("columns");
         EventModel.COLUMNS.forEach(column -> columns.put(column.getName(), column.getType()));
+        extraColumns.addColumns(columns);
         return JobFile.parse(job.toString(), directory);
     }
 

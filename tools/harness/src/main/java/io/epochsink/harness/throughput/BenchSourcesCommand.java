@@ -24,6 +24,8 @@ import picocli.CommandLine.Option;
             "The generator appends typed rows through the writer library; jsonl and kafka carry the same events as JSON."
         })
 public final class BenchSourcesCommand implements Callable<Integer> {
+    private static final int SAMPLE_EVENT_COUNT = 50_000;
+
     enum SourceType {
         GENERATOR,
         JSONL,
@@ -33,11 +35,27 @@ public final class BenchSourcesCommand implements Callable<Integer> {
     @Option(names = "--sources", split = ",", paramLabel = "TYPE", description = "The source types to measure.")
     private List<SourceType> sourceTypes = List.of(SourceType.values());
 
-    @Option(names = "--record-bytes", split = ",", paramLabel = "N", description = "Record sizes, as JSON.")
+    @Option(
+            names = "--record-bytes",
+            split = ",",
+            paramLabel = "N",
+            description = "Median record sizes, as JSON without extra columns.")
     private List<Integer> recordSizes = List.of(264, 16_384);
 
     @Option(names = "--backlog-mib", paramLabel = "N", description = "The size of each backlog.")
     private int backlogMib = 2_048;
+
+    @Option(
+            names = "--tail-factor",
+            paramLabel = "N",
+            description = "The payload column's length at p99, as a multiple of its median.")
+    private int tailFactor = 1;
+
+    @Option(
+            names = "--extra-columns",
+            paramLabel = "N",
+            description = "Columns of mixed types besides the generator's ten. The generator source leaves them null.")
+    private int extraColumnCount;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -58,7 +76,11 @@ public final class BenchSourcesCommand implements Callable<Integer> {
     /** A run that fails keeps its directory, which holds the logs. */
     private void measureSource(SourceType type, int recordBytes) throws IOException, InterruptedException {
         Path directory = Files.createTempDirectory("epochsink-sources").toRealPath();
-        Backlog backlog = new Backlog(recordBytes, (long) backlogMib << 20);
+        ExtraColumns extraColumns = new ExtraColumns(extraColumnCount);
+        double meanBytes =
+                new Backlog(recordBytes, tailFactor, extraColumns, SAMPLE_EVENT_COUNT).computeMeanRecordBytes();
+        Backlog backlog =
+                new Backlog(recordBytes, tailFactor, extraColumns, (long) (backlogMib / meanBytes * (1 << 20)));
         long eventCount = backlog.countEvents();
         try (KafkaBroker broker =
                 type == SourceType.KAFKA ? KafkaBroker.start(directory.resolve("kafka"), Map.of()) : null) {
@@ -67,17 +89,17 @@ public final class BenchSourcesCommand implements Callable<Integer> {
                     : type == SourceType.JSONL
                             ? backlog.writeFiles(directory.resolve("events"))
                             : backlog.getGeneratorSection();
-            BacklogRun.Result result = BacklogRun.saveBacklog(directory, section, eventCount);
+            BacklogRun.Result result = BacklogRun.saveBacklog(directory, section, extraColumns, eventCount);
             double eventsPerCpuSecond =
                     1e9 * eventCount / result.writerCpuTime().toNanos();
             System.out.printf(
                     Locale.ROOT,
                     "%-10s %12d %10d %17.0f %13.1f %13.0f%n",
                     type.name().toLowerCase(Locale.ROOT),
-                    recordBytes,
+                    Math.round(meanBytes),
                     eventCount,
                     eventsPerCpuSecond,
-                    eventsPerCpuSecond * recordBytes / 1e6,
+                    eventsPerCpuSecond * meanBytes / 1e6,
                     1e9 * eventCount / result.elapsedTime().toNanos());
         }
         MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);

@@ -19,7 +19,7 @@ final class SliceWatchdog {
     private record Activity(long nextOffset, long timeNanos) {}
 
     private final LongSupplier nanoClock;
-    private Map<SliceWriter, Activity> lastActivities = Map.of();
+    private Map<SliceWriter, Activity> lastActivities = new LinkedHashMap<>();
 
     SliceWatchdog(LongSupplier nanoClock) {
         this.nanoClock = nanoClock;

@@ -21,6 +21,7 @@ class SliceWatchdogTest {
         slices.get(2).setCapacity(0);
         slices.get(3).revoke();
         SliceWatchdog watchdog = new SliceWatchdog(() -> nowNanos);
+        assertThat(watchdog.checkSlices()).isEmpty();
         watchdog.setSlices(List.copyOf(slices));
         assertThat(watchdog.checkSlices()).isEmpty();
 

@@ -93,13 +93,6 @@
       <artifactId>epochsink-ports</artifactId>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>io.epochsink</groupId>
-      <artifactId>epochsink-table</artifactId>
-      <version>${project.version}</version>
-      <type>test-jar</type>
-      <scope>test</scope>
-    </dependency>
     <!-- Tests read rows back with Iceberg's own reader, which loads Hadoop's configuration classes. -->
     <dependency>
       <groupId>org.apache.iceberg</groupId>
@@ -177,4 +170,25 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- With -Dmaven.test.skip Maven builds no test-jar, but would still resolve it. -->
+    <profile>
+      <id>table-fixtures</id>
+      <activation>
+        <property>
+          <name>!maven.test.skip</name>
+        </property>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>io.epochsink</groupId>
+          <artifactId>epochsink-table</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>

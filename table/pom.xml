@@ -142,10 +142,6 @@
             <goals>
               <goal>test-jar</goal>
             </goals>
-            <configuration>
-              <!-- Maven resolves the dependency even with -Dmaven.test.skip. -->
-              <skip>false</skip>
-            </configuration>
           </execution>
         </executions>
       </plugin>

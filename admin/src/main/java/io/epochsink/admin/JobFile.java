@@ -41,6 +41,7 @@ public final class JobFile {
             "writers",
             "min_writers",
             "epoch_interval",
+            "idle_epoch_interval",
             "source",
             "on_bad_record",
             "on_unknown_field",
@@ -108,6 +109,13 @@ public final class JobFile {
                 .setIdleSliceTimeoutMs(getMillis(
                         "idle_slice_timeout", Duration.ofMillis(1), Duration.ofDays(7), DEFAULT_IDLE_SLICE_TIMEOUT))
                 .setMaxSnapshotsPerRequest(getInt("max_snapshots_per_request", Limits.MAX_SNAPSHOTS_PER_REQUEST, 1));
+        if (find("idle_epoch_interval").isPresent()) {
+            spec.setIdleEpochIntervalMs(getMillis(
+                    "idle_epoch_interval",
+                    Duration.ofMillis(spec.getEpochIntervalMs()),
+                    Duration.ofDays(1),
+                    Duration.ZERO));
+        }
         find("on_bad_record").ifPresent(value -> spec.setBadRecordPolicy(value.parseText(JobFile::parsePolicy)));
         find("on_unknown_field")
                 .ifPresent(value -> spec.setUnknownFieldPolicy(value.parseText(JobFile::parseUnknownFieldPolicy)));

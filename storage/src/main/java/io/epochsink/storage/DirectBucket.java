@@ -87,10 +87,15 @@ final class DirectBucket {
         }
         long keyHash = gateways.size() == 1 ? 0 : computeChecksum(request.path().getBytes(StandardCharsets.UTF_8));
         Gateway gateway = gateways.get((int) ((keyHash + attemptIndex) % gateways.size()));
+        long startNanos = System.nanoTime();
         var unused = credentials
                 .get()
                 .thenCompose(keys -> gateway.endpoint().sendRequest(signRequest(request, gateway, keys)))
                 .whenComplete((response, failure) -> {
+                    if (request.body() != null) {
+                        UploadLatencies.recordRequest(
+                                gateway.endpoint().getHostHeader(), request.body().length, startNanos);
+                    }
                     if (failure == null && !isTransientError(response)) {
                         result.complete(response);
                         return;

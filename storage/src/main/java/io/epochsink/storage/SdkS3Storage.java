@@ -103,8 +103,18 @@ final class SdkS3Storage implements ObjectStorage {
                     override.apiCallAttemptTimeout(S3Timeouts.getUploadTimeout(content.length));
                 })
                 .build();
-        PutObjectResponse response =
-                callService("write", location, () -> client.putObject(request, createBody(content)));
+        long startNanos = System.nanoTime();
+        PutObjectResponse response;
+        try {
+            response = callService("write", location, () -> client.putObject(request, createBody(content)));
+        } finally {
+            UploadLatencies.recordRequest(
+                    settings.endpoint() == null
+                            ? target.bucket()
+                            : settings.endpoint().getHost(),
+                    content.length,
+                    startNanos);
+        }
         // S3 acknowledges a PUT without a body, but the SDK also accepts a page from a proxy or a web console.
         if (response.eTag() == null
                 && !response.sdkHttpResponse().matchingHeaders("Content-Length").contains("0")) {

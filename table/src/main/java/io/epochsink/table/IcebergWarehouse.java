@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.iceberg.SchemaParser;
@@ -86,7 +87,12 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
 
     @Override
     public CompletableFuture<PreparedEpoch> writeEpoch(CompletedEpoch epoch) {
-        return calls.submitCall(() -> epochWriter.writeEpoch(epoch));
+        return writeEpoch(epoch, encoded -> {});
+    }
+
+    @Override
+    public CompletableFuture<PreparedEpoch> writeEpoch(CompletedEpoch epoch, Consumer<PreparedEpoch> onEncoded) {
+        return calls.submitCall(() -> epochWriter.writeEpoch(epoch, onEncoded));
     }
 
     @Override

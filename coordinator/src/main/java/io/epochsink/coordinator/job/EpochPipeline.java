@@ -4,18 +4,22 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.CoordinatorMessage;
 import io.epochsink.protocol.v1.CoordinatorRecord;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.Progress;
+import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.table.api.InvalidJobException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +51,9 @@ final class EpochPipeline {
     private boolean writing;
     private boolean isAbandoned;
     private boolean hasBacklog;
+    /** Whether epochs may be skipped, because the last one was empty and no member has had a record since. */
+    private boolean isIdle;
+
     private long nextWriteNanos;
     private @Nullable Throwable writeError;
 
@@ -82,11 +89,22 @@ final class EpochPipeline {
         return last == null || last.isComplete() ? null : last;
     }
 
-    /** Takes the next step with the last closed epoch, if it is complete and not yet prepared. */
+    /** Takes the next step with the last closed epoch, if it has all its reports or drafts and is not yet prepared. */
     void prepareCompleteEpoch() {
         PendingEpoch last = unsavedEpochs.peekLast();
         if (last != null && last.isComplete() && !last.isPrepared()) {
             prepareEpoch(last);
+        } else if (last != null && !last.isComplete() && last.draft.needsWrite()) {
+            last.draft.startWrite(drafts -> startWrite(last, drafts));
+        }
+    }
+
+    /** Ends an idle period, because a member has records. */
+    void onRecordsWaiting() {
+        if (isIdle) {
+            isIdle = false;
+            context.schedule.scheduleImmediateClose();
+            context.alarm.wakeNow();
         }
     }
 
@@ -108,7 +126,7 @@ final class EpochPipeline {
     /** Called when the round ends. The records of an epoch that was not prepared are due for the next round. */
     void abandonUnpreparedEpoch() {
         if (hasUnpreparedEpoch()) {
-            context.schedule.expedite();
+            context.schedule.scheduleImmediateClose();
             isAbandoned = true;
             if (!writing) {
                 unsavedEpochs.getLast().releaseReports();
@@ -148,10 +166,14 @@ final class EpochPipeline {
             writeEpoch(epoch);
         } else if (epoch.endsAt(Jobs.getLastPrepared(context.job))) {
             epoch.markPrepared();
+            // A writer that forms no group does not answer probes.
+            isIdle = alignedJob.getSpec().getIdleEpochIntervalMs() > 0
+                    && written.getCheckpoint().getEndOffsetsList().equals(lastPrepared.getEndOffsetsList())
+                    && groupsByStream.values().stream().allMatch(group -> group.isDeclared);
             lastPrepared = written.getCheckpoint();
             hasBacklog = epoch.hasBacklog();
             if (hasBacklog) {
-                context.schedule.expedite();
+                context.schedule.scheduleImmediateClose();
             }
         } else if (!context.storageChecker.hasPendingCheck()) {
             context.propose(round, CoordinatorRecord.newBuilder().setPrepareEpoch(written));
@@ -169,7 +191,7 @@ final class EpochPipeline {
         writing = true;
         epoch.reservation.releaseUnusedBytes();
         context.loop.whenComplete(
-                context.environment.warehouse().writeEpoch(epoch.createCompletedEpoch(alignedJob, lastPrepared)),
+                epoch.draft.takeWrite(epoch.getReports()).orElseGet(() -> startWrite(epoch, epoch.getReports())),
                 written -> {
                     epoch.markWritten(written);
                     finishWrite(null);
@@ -184,6 +206,14 @@ final class EpochPipeline {
                     nextWriteNanos = context.loop.getNanoTime() + WRITE_RETRY_DELAY.toNanos();
                     finishWrite(error);
                 });
+    }
+
+    private CompletableFuture<PreparedEpoch> startWrite(PendingEpoch epoch, Collection<Report> reports) {
+        return context.environment
+                .warehouse()
+                .writeEpoch(
+                        epoch.createCompletedEpoch(alignedJob, lastPrepared, reports),
+                        encoded -> context.loop.execute(() -> context.onEpochEncoded.accept(encoded)));
     }
 
     private void finishWrite(@Nullable Throwable error) {
@@ -217,6 +247,13 @@ final class EpochPipeline {
                 || !context.alarm.checkDeadline(context.schedule.getDueNanos())) {
             return false;
         }
+        if (isIdle
+                && !context.schedule.isIdleCloseDue(
+                        Duration.ofMillis(alignedJob.getSpec().getIdleEpochIntervalMs()))) {
+            sendIdleProbe();
+            return false;
+        }
+        isIdle = false;
         PendingEpoch epoch = new PendingEpoch(
                 context.loop,
                 getClosedEpoch() + 1,
@@ -229,6 +266,20 @@ final class EpochPipeline {
         unsavedEpochs.addLast(epoch);
         progress.setClosedEpoch(epoch.number).setScheduledCloseUnixMs(epoch.getScheduledCloseUnixMillis());
         return true;
+    }
+
+    /** It is sent instead of a close, so a record that it finds is saved only one round trip later than otherwise. */
+    private void sendIdleProbe() {
+        long previousNanos = context.schedule.skipClose();
+        if (unsavedEpochs.isEmpty()) {
+            context.history.recordIdleUntil(previousNanos);
+        }
+        context.lagDetector.recordClose();
+        context.alarm.wakeAt(context.schedule.getDueNanos());
+        CoordinatorMessage probe = context.newMessage()
+                .setProgress(progress.clone().setIsIdleProbe(true))
+                .build();
+        groupsByStream.keySet().forEach(stream -> stream.send(probe));
     }
 
     /**

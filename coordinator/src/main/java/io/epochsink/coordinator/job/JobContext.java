@@ -6,6 +6,7 @@ import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.CoordinatorMessage;
 import io.epochsink.protocol.v1.CoordinatorRecord;
 import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.Refusal;
 import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.RoundId;
@@ -35,6 +36,8 @@ final class JobContext {
     JobState job;
 
     boolean tableShared;
+
+    Consumer<PreparedEpoch> onEpochEncoded = epoch -> {};
 
     JobContext(JobEnvironment environment, JobState job, Runnable advance, Consumer<WriterStream> onStorageMismatch) {
         this.environment = environment;

@@ -14,6 +14,8 @@ import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobStatus;
 import io.epochsink.protocol.v1.Join;
 import io.epochsink.protocol.v1.Leave;
+import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.protocol.v1.RecordsWaiting;
 import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.RoundId;
@@ -23,6 +25,7 @@ import io.epochsink.protocol.v1.WriterMessage;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,11 +83,18 @@ public final class JobCoordinator {
         }
     }
 
+    /** Sets what receives each epoch that is about to be prepared, although it may never be. */
+    public void setEncodedEpochListener(Consumer<PreparedEpoch> listener) {
+        context.onEpochEncoded = listener;
+    }
+
     public void onMessage(WriterStream stream, WriterMessage message) {
         switch (message.getBodyCase()) {
             case JOIN -> onJoin(stream, message.getJoin());
             case REPORT -> onReport(stream, message.getReport());
             case STAGING_STATUS -> onStagingStatus(stream, message.getStagingStatus());
+            case DRAFT_REPORT -> onDraftReport(stream, message.getDraftReport());
+            case RECORDS_WAITING -> onRecordsWaiting(stream, message.getRecordsWaiting());
             case LEAVE -> onLeave(stream, message.getLeave());
             case ADD_SLICES -> onAddSlices(stream, message.getAddSlices());
             case FAIL_JOB -> onFailJob(stream, message.getFailJob());
@@ -162,6 +172,20 @@ public final class JobCoordinator {
         WriterSession session = context.sessions.findOnStream(status.getWriterId(), stream);
         if (session != null && isMember(session, status.getRound()) && phase instanceof RunningRound running) {
             running.onStagingStatus(session, status);
+        }
+    }
+
+    private void onDraftReport(WriterStream stream, Report draft) {
+        WriterSession session = context.sessions.findOnStream(draft.getWriterId(), stream);
+        if (session != null && isMember(session, draft.getRound()) && phase instanceof RunningRound running) {
+            running.onDraftReport(session, draft);
+        }
+    }
+
+    private void onRecordsWaiting(WriterStream stream, RecordsWaiting message) {
+        WriterSession session = context.sessions.findOnStream(message.getWriterId(), stream);
+        if (session != null && isMember(session, message.getRound()) && phase instanceof RunningRound running) {
+            running.pipeline.onRecordsWaiting();
         }
     }
 

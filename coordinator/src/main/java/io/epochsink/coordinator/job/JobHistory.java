@@ -20,6 +20,8 @@ final class JobHistory {
     /** A storm of thousands of refusals must not make logging the bottleneck of the round. */
     private static final int MAX_REFUSAL_LINES_PER_SECOND = 10;
 
+    private static final long LATE_PREPARE_MICROS = 1_000_000;
+
     private final String job;
     private final EventLoop loop;
     private final JobObserver observer;
@@ -84,12 +86,27 @@ final class JobHistory {
         }
     }
 
+    /** Records that no member had an unsaved record at {@code nanos}. */
+    void recordIdleUntil(long nanos) {
+        lastSavedCloseNanos = nanos;
+    }
+
     void recordSavedEpoch(PendingEpoch epoch) {
         EpochTimeline timeline = epoch.completeTimeline()
                 .setFreshnessMs(getFreshness().toMillis())
                 .build();
         lastSavedCloseNanos = epoch.closedNanos;
         epochs.add(timeline);
+        if (timeline.getPreparedMicros() - timeline.getClosedMicros() >= LATE_PREPARE_MICROS) {
+            LOG.info(
+                    "Job {}: epoch {} was late. Its last report, from {}, took {} ms, its metadata {} ms more, and the log {} ms",
+                    job,
+                    epoch.number,
+                    epoch.getLastReporter(),
+                    (timeline.getReportedMicros() - timeline.getClosedMicros()) / 1_000,
+                    (timeline.getWrittenMicros() - timeline.getReportedMicros()) / 1_000,
+                    (timeline.getPreparedMicros() - timeline.getWrittenMicros()) / 1_000);
+        }
         observer.onEpochSaved(job, timeline);
     }
 

@@ -115,14 +115,7 @@ final class MemberGroup {
 
     /** Advances the members past a valid report. Returns a report for each member; the first has the files. */
     List<Report> acceptReport(Report report) {
-        List<Report> parts = new ArrayList<>(members.size());
-        parts.add(report.toBuilder().clearPeerReports().build());
-        for (Report peer : report.getPeerReportsList()) {
-            parts.add(peer.toBuilder()
-                    .setRound(report.getRound())
-                    .setEpoch(report.getEpoch())
-                    .build());
-        }
+        List<Report> parts = splitReport(report);
         lastRecordCount = 0;
         for (int index = 0; index < members.size(); index++) {
             members.get(index).acceptReport(parts.get(index));
@@ -131,6 +124,19 @@ final class MemberGroup {
             }
         }
         step = StagingStep.STAGING_STEP_UNSPECIFIED;
+        return parts;
+    }
+
+    /** Returns a report for each member; the first has the files. */
+    List<Report> splitReport(Report report) {
+        List<Report> parts = new ArrayList<>(members.size());
+        parts.add(report.toBuilder().clearPeerReports().build());
+        for (Report peer : report.getPeerReportsList()) {
+            parts.add(peer.toBuilder()
+                    .setRound(report.getRound())
+                    .setEpoch(report.getEpoch())
+                    .build());
+        }
         return parts;
     }
 

@@ -17,6 +17,7 @@ import io.epochsink.table.api.CompletedEpoch;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -34,6 +35,7 @@ final class PendingEpoch {
     final long number;
     final long closedNanos;
     final ReportMemory.Reservation reservation;
+    final EpochDraft draft;
     private final EventLoop loop;
     private final long scheduledNanos;
     private final long closedUnixMillis;
@@ -42,9 +44,10 @@ final class PendingEpoch {
     private final EpochTimeline.Builder timeline = EpochTimeline.newBuilder();
     private final Set<List<PartitionValue>> inlinePartitions = new HashSet<>();
     private int reportCount;
+    private String lastReporter = "";
     private int stagingMemberCount;
     private boolean hasBacklog;
-    private boolean hasDeadLetters;
+
     private @Nullable PreparedEpoch written;
     private boolean prepared;
 
@@ -55,6 +58,7 @@ final class PendingEpoch {
         this.number = number;
         this.scheduledNanos = scheduledNanos;
         this.memberCount = memberCount;
+        draft = new EpochDraft(memberCount);
         closedNanos = loop.getNanoTime();
         closedUnixMillis = loop.getUnixMillis();
         Duration delay = loop.getElapsed(scheduledNanos);
@@ -74,15 +78,17 @@ final class PendingEpoch {
             hasBacklog |= parts.get(index).getHasBacklog();
         }
         reportCount += parts.size();
+        lastReporter = group.stream.getDescription();
+        draft.addReports(group, parts);
         Report report = parts.get(0);
         stagingMemberCount += report.getFilesCount() > 0 ? parts.size() : 0;
-        hasDeadLetters |= report.getDeadLetterFilesCount() > 0;
         int previousPartitionCount = inlinePartitions.size();
         for (InlineRows rows : report.getInlineRowsList()) {
             inlinePartitions.add(rows.getPartitionList());
             timeline.setInlineBytes(
                     timeline.getInlineBytes() + rows.getContent().size());
         }
+
         timeline.setReportedMicros(getElapsedMicros())
                 .setFileCount(timeline.getFileCount()
                         + report.getFilesCount()
@@ -91,12 +97,13 @@ final class PendingEpoch {
                 .setRowCount(timeline.getRowCount() + countDataRows(report));
     }
 
-    boolean isComplete() {
-        return reportCount == memberCount;
+    /** Returns the description of the process that sent the latest report. */
+    String getLastReporter() {
+        return lastReporter;
     }
 
-    boolean hasDeadLetters() {
-        return hasDeadLetters;
+    boolean isComplete() {
+        return reportCount == memberCount;
     }
 
     boolean hasBacklog() {
@@ -108,14 +115,19 @@ final class PendingEpoch {
         return stagingMemberCount;
     }
 
-    /** Sums up the reports of a complete epoch. */
-    CompletedEpoch createCompletedEpoch(JobState job, Checkpoint previous) {
+    /** Returns the reports that have arrived, by member index. */
+    Collection<Report> getReports() {
+        return reportsByMember.values();
+    }
+
+    /** Sums up {@code reports}, which has one report of each member. */
+    CompletedEpoch createCompletedEpoch(JobState job, Checkpoint previous, Collection<Report> reports) {
         long[] endOffsets = new long[Jobs.getSliceCount(job)];
         long[] endFingerprints = new long[endOffsets.length];
         BitSet coveredSlices = new BitSet();
         long rowCount = 0;
         long deadLetterCount = 0;
-        for (Report report : reportsByMember.values()) {
+        for (Report report : reports) {
             for (SliceRange range : report.getRangesList()) {
                 checkState(
                         !coveredSlices.get(range.getSlice()),
@@ -147,21 +159,20 @@ final class PendingEpoch {
         if (Arrays.stream(endFingerprints).anyMatch(fingerprint -> fingerprint != 0)) {
             Arrays.stream(endFingerprints).forEach(checkpoint::addEndFingerprints);
         }
-        long sourceTimeMicros = computeSourceTime(previous);
+        long sourceTimeMicros = computeSourceTime(previous, reports);
         if (sourceTimeMicros != Long.MIN_VALUE) {
             checkpoint.setSourceTimeMicros(sourceTimeMicros);
         }
-        return new CompletedEpoch(
-                job, previous, checkpoint.build(), closedUnixMillis, List.copyOf(reportsByMember.values()));
+        return new CompletedEpoch(job, previous, checkpoint.build(), closedUnixMillis, List.copyOf(reports));
     }
 
     /**
      * Returns the minimum long if there is no watermark. It stays where it is while every slice is idle, and moves back only
      * from a time in the future, which version 0.1.0 could report and store.
      */
-    private long computeSourceTime(Checkpoint previous) {
+    private long computeSourceTime(Checkpoint previous, Collection<Report> reports) {
         long limitMicros = TimeUnit.MILLISECONDS.toMicros(closedUnixMillis + MAX_SOURCE_TIME_LEAD.toMillis());
-        long reportedMicros = reportsByMember.values().stream()
+        long reportedMicros = reports.stream()
                 .filter(Report::hasSourceTimeMicros)
                 .mapToLong(Report::getSourceTimeMicros)
                 .min()
@@ -189,6 +200,7 @@ final class PendingEpoch {
     void releaseReports() {
         reportsByMember.clear();
         inlinePartitions.clear();
+        draft.clear();
         reservation.release();
     }
 

@@ -107,6 +107,7 @@ public final class ReportMemory {
         private long borrowedBytes;
         private long usedBytes;
         private long largestRequestBytes = 1;
+        private long draftBytes;
 
         private Reservation(Account account) {
             this.account = account;
@@ -145,6 +146,15 @@ public final class ReportMemory {
                 resize(ownBytes, borrowedBytes + missingBytes);
             }
             usedBytes += heapBytes;
+            return true;
+        }
+
+        /** Drafts are not reserved, so that they never displace a report. They add at most an eighth to the job's share. */
+        boolean tryAllocateDraft(long heapBytes) {
+            if (draftBytes + heapBytes > ownBytes / 8) {
+                return false;
+            }
+            draftBytes += heapBytes;
             return true;
         }
 

@@ -104,6 +104,20 @@ final class RunningRound implements Phase {
         }
     }
 
+    void onDraftReport(WriterSession session, Report draft) {
+        MemberGroup group = getGroup(session);
+        PendingEpoch epoch = pipeline.findIncompleteEpoch();
+        if (epoch != null
+                && draft.getEpoch() == epoch.number
+                && group.findValidationError(draft).isEmpty()
+                && epoch.reservation.tryAllocateDraft(ReportMemory.estimateHeapBytes(draft))) {
+            epoch.draft.addReports(group, group.splitReport(draft));
+            if (epoch.draft.needsWrite()) {
+                context.alarm.wakeNow();
+            }
+        }
+    }
+
     void onStagingStatus(WriterSession session, StagingStatus status) {
         MemberGroup group = getGroup(session);
         if (status.getEpoch() == group.getReportedEpoch() + 1) {

@@ -21,6 +21,7 @@ import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.protocol.v1.WriterMessage;
 import io.epochsink.runtime.Alarm;
+import io.epochsink.runtime.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -213,9 +214,18 @@ public final class CoordinatorNode {
                 .onGrant(new TermSupervisor.Grant<>(
                         job.getOwner().getTerm(),
                         FormatVersions.isLatest(state),
-                        loop -> new JobCoordinator(
-                                environment.createJobEnvironment(loop, reportMemory), state.getClusterUuid(), job),
+                        loop -> createCoordinator(loop, state, job),
                         coordinator -> coordinator.onJobState(job, tableShared)));
+    }
+
+    /** The committer of a table with one job runs on that job's node, so it can hear of an epoch before the log does. */
+    private JobCoordinator createCoordinator(EventLoop loop, ClusterState state, JobState job) {
+        JobCoordinator coordinator =
+                new JobCoordinator(environment.createJobEnvironment(loop, reportMemory), state.getClusterUuid(), job);
+        coordinator.setEncodedEpochListener(
+                epoch -> Optional.ofNullable(committers.get(job.getSpec().getTable()))
+                        .ifPresent(supervisor -> supervisor.runTask(committer -> committer.onEpochEncoded(epoch))));
+        return coordinator;
     }
 
     private void updateCommitter(ClusterState state, String table, Ownership owner, List<JobState> jobs) {

@@ -5,7 +5,9 @@ import io.epochsink.monitoring.ErrorMessages;
 import io.epochsink.monitoring.HttpResponse;
 import io.epochsink.monitoring.Monitored;
 import io.epochsink.monitoring.StatusJson;
+import io.epochsink.monitoring.UploadMetrics;
 import io.epochsink.protocol.v1.ClusterStatus;
+import io.epochsink.storage.UploadLatencies;
 import io.grpc.Status;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -45,6 +47,7 @@ final class CoordinatorMonitor implements Monitored {
 
     @Override
     public void registerMetrics(PrometheusRegistry registry) {
+        UploadLatencies.setListener(UploadMetrics.registerHistogram(registry));
         registry.register((MultiCollector) metrics::scrape);
     }
 

@@ -15,11 +15,11 @@ import java.util.Queue;
  * Learns from a table's commit calls when an extra call is worth making: a hedge, or a read during a call.
  *
  * <p>A catalog that serves one call at a time never answers a later call before an earlier one. So a hedge that
- * overtakes shows that calls overlap, whatever their latencies are, and only that pays for further hedges.
+ * overtakes shows that calls overlap, whatever their latencies are, and only that adds tokens for further hedges.
  */
 final class CallPolicy {
     private static final int MAX_CALLS_IN_FLIGHT = 4;
-    /** Each further hedge on one base needs this much more credit, so that a wrong guess queues only one call. */
+    /** Each further hedge on one base needs this many more tokens, so that a wrong guess queues only one call. */
     private static final int RESERVE_PER_HEDGE = 8;
     /** Hedging a call that is this fast gains nothing that is noticeable within an epoch. */
     private static final Duration MIN_HEDGE_DELAY = Duration.ofMillis(100);
@@ -29,24 +29,47 @@ final class CallPolicy {
     private static final int MIN_SAMPLE_COUNT = 5;
     private static final int POLLS_PER_HEDGE_DELAY = 4;
 
+    /** A slow catalog gets earlier hedges, but still fewer calls per second than one that answers within an epoch. */
+    private static final Duration MAX_HEDGE_DELAY =
+            Duration.ofMillis(Integer.getInteger("epochsink.max-hedge-ms", 600));
+    /** A hedge repeats the catalog's whole work, so it must be expected to end the attempt this much earlier. */
+    private static final Duration MIN_HEDGE_GAIN = Duration.ofMillis(Integer.getInteger("epochsink.min-gain-ms", 30));
+
+    private static final int MIN_GAIN_SAMPLE_COUNT = 48;
+    /** Where calls overlap, about 40% of hedges overtake, which adds 2.4 tokens for each one taken. */
+    private static final CallBudget.Settings HEDGE_BUDGET = new CallBudget.Settings(
+            /* initialTokens= */ 8,
+            /* tokensPerSuccess= */ 6,
+            /* maxTokens= */ 32,
+            /* initialProbeInterval= */ Integer.getInteger("epochsink.first-probe", 256),
+            /* maxProbeInterval= */ Integer.getInteger("epochsink.max-probe", 2_048));
+
+    private static final CallBudget.Settings POLL_BUDGET = new CallBudget.Settings(
+            /* initialTokens= */ 64,
+            /* tokensPerSuccess= */ 32,
+            /* maxTokens= */ 256,
+            /* initialProbeInterval= */ 8,
+            /* maxProbeInterval= */ 128);
+
     /** A commit call that has been sent. */
     record Call(long number, long startNanos) {}
 
     private final EventLoop loop;
     private final CommitSettings settings;
-    private final Credit hedgeCredit;
-    private final Credit pollCredit;
-    private final Queue<Duration> recentLatencies = EvictingQueue.create(64);
+    private final CallBudget hedgeBudget;
+    private final CallBudget pollBudget;
+    private final Queue<Duration> recentLatencies = EvictingQueue.create(128);
     private final Map<Long, Call> callsInFlight = new HashMap<>();
     private Duration hedgeDelay = INITIAL_HEDGE_DELAY;
+    private Duration typicalLatency = INITIAL_HEDGE_DELAY;
+    private boolean isHedgeGainSufficient = true;
     private long callCount;
 
     CallPolicy(EventLoop loop, CommitSettings settings) {
         this.loop = loop;
         this.settings = settings;
-        // Where calls overlap, about 40% of hedges overtake, which earns 2.4 units for each one spent.
-        hedgeCredit = new Credit(loop, () -> hedgeDelay, /* initialBalance= */ 8, /* reward= */ 6, /* limit= */ 32);
-        pollCredit = new Credit(loop, () -> hedgeDelay, /* initialBalance= */ 64, /* reward= */ 32, /* limit= */ 256);
+        hedgeBudget = new CallBudget(loop, () -> typicalLatency, HEDGE_BUDGET);
+        pollBudget = new CallBudget(loop, () -> typicalLatency, POLL_BUDGET);
     }
 
     long getCallCount() {
@@ -62,14 +85,15 @@ final class CallPolicy {
         boolean allowed = switch (settings.hedging()) {
             case OFF -> false;
             case ALWAYS -> true;
-            case ADAPTIVE -> hedgeCredit.isAvailable((racingCallCount - 1) * RESERVE_PER_HEDGE);
+            case ADAPTIVE ->
+                isHedgeGainSufficient && hedgeBudget.isAvailable((racingCallCount - 1) * RESERVE_PER_HEDGE);
         };
         return allowed && racingCallCount < MAX_CALLS_IN_FLIGHT ? Optional.of(hedgeDelay) : Optional.empty();
     }
 
     /** Returns the interval of reads while a call is in flight; empty if the table is read only after replies. */
     Optional<Duration> findPollInterval() {
-        return settings.pollDuringCalls() && pollCredit.isAvailable(0)
+        return settings.pollDuringCalls() && pollBudget.isAvailable(0)
                 ? Optional.of(hedgeDelay.dividedBy(POLLS_PER_HEDGE_DELAY))
                 : Optional.empty();
     }
@@ -79,14 +103,14 @@ final class CallPolicy {
      * request gains no time, lacks the epochs that become ready meanwhile, and shuts out other clients.
      */
     Optional<Call> findBlockingCall() {
-        return settings.hedging() == HedgingMode.ADAPTIVE && hedgeCredit.isExhausted()
+        return settings.hedging() == HedgingMode.ADAPTIVE && hedgeBudget.isExhausted()
                 ? Optional.ofNullable(callsInFlight.get(callCount))
                 : Optional.empty();
     }
 
     Call startCall(boolean hedge) {
         if (hedge) {
-            hedgeCredit.spend();
+            hedgeBudget.acquireToken();
         }
         Call call = new Call(++callCount, loop.getNanoTime());
         callsInFlight.put(call.number(), call);
@@ -96,40 +120,60 @@ final class CallPolicy {
     void endCall(Call call, CallOutcome outcome) {
         callsInFlight.remove(call.number());
         if (outcome instanceof CallOutcome.Throttled) {
-            hedgeCredit.forfeit();
-            pollCredit.forfeit();
+            hedgeBudget.clearTokens();
+            pollBudget.clearTokens();
         } else if (!(outcome instanceof CallOutcome.Failed)) {
             // Only against the preceding call: one call that was lost must not make every later one an overtaker.
             if (callsInFlight.containsKey(call.number() - 1)) {
-                hedgeCredit.earn();
+                hedgeBudget.addTokens();
             }
             recordLatency(loop.getElapsed(call.startNanos()));
         }
     }
 
     void recordPoll() {
-        pollCredit.spend();
+        pollBudget.acquireToken();
     }
 
     /** A read showed a commit at least one poll interval before any reply did. */
     void recordEarlySettlement(Duration lead) {
         if (lead.compareTo(hedgeDelay.dividedBy(POLLS_PER_HEDGE_DELAY)) >= 0) {
-            pollCredit.earn();
+            pollBudget.addTokens();
         }
     }
 
     String describe() {
         boolean hedging = settings.hedging() == HedgingMode.ALWAYS
-                || (settings.hedging() == HedgingMode.ADAPTIVE && !hedgeCredit.isExhausted());
+                || (settings.hedging() == HedgingMode.ADAPTIVE && isHedgeGainSufficient && !hedgeBudget.isExhausted());
         return (hedging ? "hedging after " + hedgeDelay.toMillis() + " ms" : "one call at a time")
-                + (settings.pollDuringCalls() && !pollCredit.isExhausted() ? ", polling during calls" : "");
+                + (settings.pollDuringCalls() && !pollBudget.isExhausted() ? ", polling during calls" : "");
     }
 
     private void recordLatency(Duration latency) {
         recentLatencies.add(latency);
         if (recentLatencies.size() >= MIN_SAMPLE_COUNT) {
             List<Duration> sorted = recentLatencies.stream().sorted().toList();
-            hedgeDelay = Comparators.max(MIN_HEDGE_DELAY, sorted.get((int) (HEDGE_QUANTILE * sorted.size())));
+            typicalLatency = Comparators.max(MIN_HEDGE_DELAY, sorted.get((int) (HEDGE_QUANTILE * sorted.size())));
+            hedgeDelay = Comparators.min(typicalLatency, MAX_HEDGE_DELAY);
+            isHedgeGainSufficient = sorted.size() < MIN_GAIN_SAMPLE_COUNT
+                    || estimateHedgeGain(sorted).compareTo(MIN_HEDGE_GAIN) >= 0;
         }
+    }
+
+    /** Returns the mean time that a hedge saves, over all pairs of a call that would be hedged and any other. */
+    private Duration estimateHedgeGain(List<Duration> latencies) {
+        long[] latencyNanos = latencies.stream().mapToLong(Duration::toNanos).toArray();
+        long gainNanos = 0;
+        int pairCount = 0;
+        for (long firstNanos : latencyNanos) {
+            long remainingNanos = firstNanos - hedgeDelay.toNanos();
+            if (remainingNanos > 0) {
+                for (long hedgeNanos : latencyNanos) {
+                    gainNanos += Math.max(0, remainingNanos - hedgeNanos);
+                }
+                pairCount += latencyNanos.length;
+            }
+        }
+        return Duration.ofNanos(gainNanos / Math.max(1, pairCount));
     }
 }

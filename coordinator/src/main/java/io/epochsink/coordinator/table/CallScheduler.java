@@ -9,6 +9,7 @@ import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.TableView;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,10 +32,21 @@ final class CallScheduler {
     /** An older request is built again, which checks that its files still exist. */
     private static final Duration MAX_REQUEST_AGE = Duration.ofSeconds(5);
 
+    /** Bounds how long the maintenance in a prebuilt request has been planned when the request is sent. */
+    private static final Duration MAX_PREBUILD_AGE = Duration.ofSeconds(1);
+
     private static final Duration SLOW_ATTEMPT = Duration.ofSeconds(1);
 
     private record BuiltRequest(
             TableView base, List<CommitIntent> intents, BuildResult.Built result, long builtNanos) {}
+
+    /** A request whose build started before the planner had its intent {@code expected}. */
+    private record Prebuild(
+            TableView base,
+            CommitIntent expected,
+            List<CommitIntent> intents,
+            CompletableFuture<BuildResult> result,
+            long startNanos) {}
 
     /** The calls on one base. */
     private static final class Attempt {
@@ -65,6 +77,7 @@ final class CallScheduler {
     private final CatalogCapabilities capabilities;
     private final Consumer<BuildResult> onUnbuilt;
     private @Nullable Attempt attempt;
+    private @Nullable Prebuild prebuild;
     private long throttledUntilNanos;
     private String error = "";
 
@@ -100,6 +113,11 @@ final class CallScheduler {
     /** Returns whether no call on the current head is being built or in flight. */
     boolean isIdle() {
         return attempt == null || (!attempt.building && attempt.callsInFlight == 0);
+    }
+
+    void prebuildRequest(TableView view, CommitIntent expected, List<CommitIntent> intents) {
+        prebuild = new Prebuild(
+                view, expected, intents, context.store.buildRequest(view, intents), context.loop.getNanoTime());
     }
 
     /** Sends the intents of {@code composer} on {@code view} and returns true, if a call is due. */
@@ -165,13 +183,33 @@ final class CallScheduler {
     }
 
     private void buildRequest(Attempt current, TableView view, List<CommitIntent> intents) {
+        Prebuild started = prebuild;
+        prebuild = null;
+        if (started != null
+                && started.base().equals(view)
+                && intents.contains(started.expected())
+                && !started.result().isCompletedExceptionally()
+                && context.loop.getElapsed(started.startNanos()).compareTo(MAX_PREBUILD_AGE) < 0) {
+            // A file that the early build missed may have been stored since, so only a new build can discard an epoch.
+            sendWhenBuilt(current, view, started.intents(), started.result(), unbuilt -> {});
+        } else {
+            sendWhenBuilt(current, view, intents, context.store.buildRequest(view, intents), onUnbuilt);
+        }
+    }
+
+    private void sendWhenBuilt(
+            Attempt current,
+            TableView view,
+            List<CommitIntent> intents,
+            CompletableFuture<BuildResult> build,
+            Consumer<BuildResult> unbuiltHandler) {
         current.building = true;
         context.loop.whenComplete(
-                context.store.buildRequest(view, intents),
+                build,
                 result -> {
                     current.building = false;
                     if (!(result instanceof BuildResult.Built built)) {
-                        onUnbuilt.accept(result);
+                        unbuiltHandler.accept(result);
                     } else if (attempt == current) {
                         current.lastRequest = new BuiltRequest(view, intents, built, context.loop.getNanoTime());
                         sendRequest(current, current.lastRequest);

@@ -5,8 +5,10 @@ import io.epochsink.table.api.CommitIntent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** What the jobs of a table need, given one view: updates for the log, and the content of the next request. */
 final class CommitPlan {
@@ -39,6 +41,10 @@ final class CommitPlan {
     /** Returns which saved epoch the view lacks; empty if it has all. */
     String getRollback() {
         return rollback;
+    }
+
+    Set<String> getJobsWithEpochs() {
+        return epochs.stream().map(CommitIntent.JobEpochs::job).collect(Collectors.toSet());
     }
 
     List<JobUpdate> getUpdates() {

@@ -3,7 +3,6 @@ package io.epochsink.coordinator.table;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.TableView;
-import java.time.Duration;
 import java.util.Optional;
 
 /** Plans the commits that add data to one table: the jobs' epochs, or their dead letters. */
@@ -14,9 +13,9 @@ interface DataPlanner {
     /** Returns, as of the last plan, why no file of the table may be deleted; empty if files may be. */
     String getDeletionBlocker();
 
-    /** Returns the least time between the starts of two commits. */
-    default Duration getMinCommitInterval() {
-        return Duration.ZERO;
+    /** Returns whether to start the commit of the last plan now, given when the previous commit started. */
+    default boolean checkCommitDue(long lastCommitNanos) {
+        return true;
     }
 
     /** Takes the reason for which an intent gave no request. */

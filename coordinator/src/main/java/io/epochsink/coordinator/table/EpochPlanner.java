@@ -2,10 +2,10 @@ package io.epochsink.coordinator.table;
 
 import io.epochsink.coordinator.state.Proposer;
 import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.TableView;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,19 +21,12 @@ import org.slf4j.LoggerFactory;
 final class EpochPlanner implements DataPlanner {
     private static final Logger LOG = LoggerFactory.getLogger(EpochPlanner.class);
 
-    /**
-     * Jobs on a shared table close their epochs at different times. Committing each at once would add a snapshot per
-     * job and epoch, and leave other clients no time in which to commit.
-     */
-    private static final int MAX_COMMITS_PER_INTERVAL = 2;
-
-    private static final Duration MAX_SPACED_INTERVAL = Duration.ofSeconds(2);
-
     private final CommitContext context;
     private final Proposer proposer;
+    private final CommitBatcher batcher;
     private final Predicate<TableView> needsFence;
     private Map<String, JobReconciler> reconcilers = Map.of();
-    private Duration minCommitInterval = Duration.ZERO;
+
     private String deletionBlocker = "";
     private String jobError = "";
 
@@ -41,6 +34,7 @@ final class EpochPlanner implements DataPlanner {
     EpochPlanner(CommitContext context, Predicate<TableView> needsFence) {
         this.context = context;
         this.needsFence = needsFence;
+        batcher = new CommitBatcher(context.loop, context.alarm);
         proposer = new Proposer(context.environment.log(), context.loop, context.alarm);
     }
 
@@ -55,14 +49,7 @@ final class EpochPlanner implements DataPlanner {
             next.put(job.getSpec().getName(), reconciler);
         }
         reconcilers = next;
-        int shortestIntervalMillis = jobs.stream()
-                .mapToInt(job -> job.getSpec().getEpochIntervalMs())
-                .min()
-                .orElse(0);
-        minCommitInterval = jobs.size() == 1
-                ? Duration.ZERO
-                : Duration.ofMillis(Math.min(shortestIntervalMillis, MAX_SPACED_INTERVAL.toMillis()))
-                        .dividedBy(MAX_COMMITS_PER_INTERVAL);
+        batcher.setJobs(jobs);
     }
 
     @Override
@@ -88,7 +75,21 @@ final class EpochPlanner implements DataPlanner {
             plan.requireFence();
         }
         deletionBlocker = jobError.isEmpty() ? plan.getRollback() : jobError;
+        batcher.setReadyJobs(plan.getJobsWithEpochs());
         return plan.findIntent();
+    }
+
+    /** Returns the intent that {@link #planIntent} will return for {@code view} if the only job prepares {@code next}. */
+    Optional<CommitIntent> predictIntent(TableView view, PreparedEpoch next) {
+        if (reconcilers.size() != 1) {
+            return Optional.empty();
+        }
+        return reconcilers
+                .values()
+                .iterator()
+                .next()
+                .predictEpochs(view, next)
+                .map(job -> new CommitIntent.Epochs(List.of(job)));
     }
 
     @Override
@@ -97,8 +98,8 @@ final class EpochPlanner implements DataPlanner {
     }
 
     @Override
-    public Duration getMinCommitInterval() {
-        return minCommitInterval;
+    public boolean checkCommitDue(long lastCommitNanos) {
+        return batcher.checkCommitDue(lastCommitNanos);
     }
 
     /** The job leaves the request, so that it does not hold up the others. */

@@ -12,6 +12,7 @@ import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.TableView;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,6 +87,17 @@ final class JobReconciler {
         }
         if (failure != null && !Jobs.isFailed(job)) {
             addUpdate(plan, JobUpdate.newBuilder().setFailJob(failure));
+        }
+    }
+
+    /** Returns {@code next} as the content of a request on {@code view}, if it follows the job's watermark there. */
+    Optional<CommitIntent.JobEpochs> predictEpochs(TableView view, PreparedEpoch next) {
+        try {
+            return view.findWatermark(getName())
+                    .filter(watermark -> watermark.digest().equals(next.getPreviousDigest()))
+                    .map(watermark -> new CommitIntent.JobEpochs(getName(), job.getUuid(), List.of(next)));
+        } catch (InvalidJobException unreadableWatermark) {
+            return Optional.empty();
         }
     }
 

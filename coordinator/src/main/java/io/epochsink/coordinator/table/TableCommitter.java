@@ -4,6 +4,7 @@ import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.Proposer;
 import io.epochsink.protocol.v1.FinishDrain;
 import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.runtime.Alarm;
 import io.epochsink.table.api.TableView;
@@ -60,6 +61,14 @@ public final class TableCommitter {
         } else if (drain == null || drain.id() != drainId) {
             drain = new Drain(drainId, sequencer.getAppliedRequestCount());
             context.alarm.wakeNow();
+        }
+    }
+
+    /** Takes an epoch that is not prepared yet, and stores its manifest list in parallel with the epoch's other files. */
+    public void onEpochEncoded(PreparedEpoch epoch) {
+        TableView view = context.loader.getView();
+        if (view != null && !Boolean.getBoolean("epochsink.no-prebuild")) {
+            epochs.predictIntent(view, epoch).ifPresent(intent -> sequencer.prebuildRequest(view, intent));
         }
     }
 

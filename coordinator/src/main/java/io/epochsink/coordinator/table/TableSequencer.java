@@ -67,6 +67,11 @@ final class TableSequencer {
         }
     }
 
+    /** Builds the request for an intent that the planner is expected to have soon. It is sent only if that happens. */
+    void prebuildRequest(TableView view, CommitIntent expected) {
+        calls.prebuildRequest(view, expected, composer.composeDataRequest(view, expected));
+    }
+
     /** Starts the load that a planner has requested, or that is due to notice changes by other clients. */
     void startDueLoad() {
         context.loader.requestPeriodicLoad(context.environment.settings().idleLoadInterval());
@@ -143,8 +148,7 @@ final class TableSequencer {
     private void sendData(TableView view, Supplier<List<CommitIntent>> intents) {
         if (!calls.isIdle()) {
             calls.sendIfDue(view, intents);
-        } else if (context.alarm.checkTimeout(dataCommitNanos, planner.getMinCommitInterval())
-                && calls.sendIfDue(view, intents)) {
+        } else if (planner.checkCommitDue(dataCommitNanos) && calls.sendIfDue(view, intents)) {
             dataCommitNanos = context.loop.getNanoTime();
         }
     }

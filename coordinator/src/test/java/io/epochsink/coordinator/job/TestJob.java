@@ -119,6 +119,7 @@ final class TestJob implements Warehouse {
     }
 
     final ManualEventLoop loop = new ManualEventLoop();
+    final List<CompletedEpoch> writtenEpochs = new ArrayList<>();
     final CompletableFuture<Boolean> schemaCheck = new CompletableFuture<>();
     final ReportMemory reportMemory = new ReportMemory(JobSettings.DEFAULTS.reportMemoryBytes());
     Function<String, CompletableFuture<OptionalLong>> fileSizeReader =
@@ -159,6 +160,7 @@ final class TestJob implements Warehouse {
 
     @Override
     public CompletableFuture<PreparedEpoch> writeEpoch(CompletedEpoch epoch) {
+        writtenEpochs.add(epoch);
         return CompletableFuture.completedFuture(PreparedEpoch.newBuilder()
                 .setCheckpoint(epoch.checkpoint().toBuilder().setDigest(ByteString.copyFromUtf8("digest")))
                 .setPreviousDigest(epoch.previous().getDigest())

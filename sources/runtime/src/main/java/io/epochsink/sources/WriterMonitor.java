@@ -1,6 +1,8 @@
 package io.epochsink.sources;
 
 import io.epochsink.monitoring.Monitored;
+import io.epochsink.monitoring.UploadMetrics;
+import io.epochsink.storage.UploadLatencies;
 import io.epochsink.writer.Writer;
 import io.epochsink.writer.WriterStatistics;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
@@ -26,6 +28,7 @@ final class WriterMonitor implements Monitored {
 
     @Override
     public void registerMetrics(PrometheusRegistry registry) {
+        UploadLatencies.setListener(UploadMetrics.registerHistogram(registry));
         Metrics metrics = new Metrics(registry);
         metrics.addGauge("members", "Writers in a round", Double::sum, writer -> writer.isMember() ? 1 : 0);
         metrics.addGauge("slices", "Assigned slices", Double::sum, WriterStatistics::sliceCount);

@@ -6,6 +6,7 @@ import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.TableLayout;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * The catalog and the object storage, as the coordinator's state machines see them.
@@ -24,6 +25,17 @@ public interface Warehouse {
      * Stores the epoch's manifest and ledger entry, and returns the epoch with its digest and store state set.
      */
     CompletableFuture<PreparedEpoch> writeEpoch(CompletedEpoch epoch);
+
+    /**
+     * Like {@link #writeEpoch(CompletedEpoch)}, but first passes the result to {@code onEncoded}, on any thread, and
+     * possibly before its objects are stored.
+     */
+    default CompletableFuture<PreparedEpoch> writeEpoch(CompletedEpoch epoch, Consumer<PreparedEpoch> onEncoded) {
+        return writeEpoch(epoch).thenApply(written -> {
+            onEncoded.accept(written);
+            return written;
+        });
+    }
 
     /** Loads the job's table, and returns whether it exists and has a schema other than that of the job's layout. */
     CompletableFuture<Boolean> hasSchemaChanged(JobState job);

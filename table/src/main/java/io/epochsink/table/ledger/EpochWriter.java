@@ -31,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpec;
@@ -55,8 +56,8 @@ public final class EpochWriter {
         this.uploader = uploader;
     }
 
-    /** Blocks until every object is stored. The objects are stored in parallel. */
-    public PreparedEpoch writeEpoch(CompletedEpoch epoch) {
+    /** Blocks until every object is stored. The objects are stored in parallel, after {@code onEncoded} has received the result. */
+    public PreparedEpoch writeEpoch(CompletedEpoch epoch, Consumer<PreparedEpoch> onEncoded) {
         Encoders encoders =
                 encodersByLayout.asMap().computeIfAbsent(epoch.job().getLayout(), EpochWriter::createEncoders);
         LedgerEntry.Builder entry = describeEpoch(epoch, encoders.data().getLocations());
@@ -76,14 +77,16 @@ public final class EpochWriter {
                 .setStoreState(Ledger.computeState(completeEntry, digest).toByteString())
                 .build();
         uploads.put(Ledger.getEntryLocation(checkpoint), content);
-        uploader.withProperties(epoch.job().getLayout()::getStoragePropertiesList)
-                .storeObjects(uploads);
-        return PreparedEpoch.newBuilder()
+        PreparedEpoch prepared = PreparedEpoch.newBuilder()
                 .setCheckpoint(checkpoint)
                 .setPreviousDigest(epoch.previous().getDigest())
                 .setClosedAtUnixMs(epoch.closedAtUnixMillis())
                 .setManifest(completeEntry.getData().toByteString())
                 .build();
+        onEncoded.accept(prepared);
+        uploader.withProperties(epoch.job().getLayout()::getStoragePropertiesList)
+                .storeObjects(uploads);
+        return prepared;
     }
 
     private static List<StagedFile> listFiles(CompletedEpoch epoch, Function<Report, List<StagedFile>> selectFiles) {

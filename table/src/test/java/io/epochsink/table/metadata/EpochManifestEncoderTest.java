@@ -39,7 +39,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Compares the direct encoder with Iceberg's manifest writer, through Iceberg's manifest reader. */
+/** Compares the manifest of serialized file descriptions with one that is written from the original values. */
 class EpochManifestEncoderTest {
     private static final TableLocations LOCATIONS =
             new TableLocations("table", "mem://data", "mem://metadata", "mem://ledger");

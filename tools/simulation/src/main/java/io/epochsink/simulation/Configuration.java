@@ -59,6 +59,7 @@ public record Configuration(
                     .setWriterCount(writerCount)
                     .setMinWriterCount(scheduler.drawChance(0.7) ? 1 : random.nextInt(1, writerCount + 1))
                     .setEpochIntervalMs(scheduler.drawElement(List.of(300, 1_000, 1_000, 2_000)))
+                    .setIdleEpochIntervalMs(scheduler.drawElement(List.of(0, 0, 3_600_000)))
                     .setFixedSliceCount(scheduler.drawChance(0.7) ? sliceCount : 0)
                     .setMaxSnapshotsPerRequest(scheduler.drawElement(List.of(1, 1, 4)))
                     .build());

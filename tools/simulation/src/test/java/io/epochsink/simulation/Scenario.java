@@ -24,6 +24,7 @@ final class Scenario {
     /** The sizes of a scenario. Job i writes to table i. */
     static final class Builder {
         int jobCount = 1;
+        int idleEpochIntervalMillis;
         int processCount = 3;
         int writersPerProcess = 2;
         int sliceCount = 12;
@@ -75,6 +76,7 @@ final class Scenario {
                             .setMinWriterCount(1)
                             .setFixedSliceCount(sliceCount)
                             .setEpochIntervalMs(1_000)
+                            .setIdleEpochIntervalMs(idleEpochIntervalMillis)
                             .setMaxSnapshotsPerRequest(1)
                             .build())
                     .toList();

@@ -56,6 +56,10 @@ final class GroupCutter {
         maxBytes = Math.min(INITIAL_BYTES_PER_LOG * cutters.size(), MAX_INITIAL_BYTES);
     }
 
+    boolean hasPendingBytes() {
+        return cutters.stream().anyMatch(cutter -> cutter.getPendingBytes() > 0);
+    }
+
     /** Cuts the next epoch. The byte limit is divided with max-min fairness, so the smallest logs are cut first. */
     List<LogEpoch> cutEpoch() {
         LogEpoch[] epochs = new LogEpoch[cutters.size()];

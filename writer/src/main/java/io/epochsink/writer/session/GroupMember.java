@@ -57,6 +57,15 @@ final class GroupMember {
 
     /** Advances the reported event times, and returns the fields that every writer of a group reports for itself. */
     Report recordStagedEpoch(LogEpoch records, StagedEpoch staged, int maxSourceErrorChars) {
+        return createReport(records, staged, maxSourceErrorChars, reportedTimes);
+    }
+
+    /** Returns what {@link #recordStagedEpoch} would, without its effect. */
+    Report createDraftReport(LogEpoch records, StagedEpoch staged, int maxSourceErrorChars) {
+        return createReport(records, staged, maxSourceErrorChars, reportedTimes.copySlices(assignment.getSlicesList()));
+    }
+
+    private Report createReport(LogEpoch records, StagedEpoch staged, int maxSourceErrorChars, SourceTimes times) {
         LogEpoch.Summary summary = records.getSummary();
         Report.Builder report = Report.newBuilder()
                 .setWriterId(assignment.getWriterId())
@@ -66,8 +75,8 @@ final class GroupMember {
                 .setMaxLogBytes(summary.log().maxBytes())
                 .setSourceError(Ascii.truncate(session.getSourceError(), maxSourceErrorChars, "..."));
         if (hasEventTime) {
-            reportedTimes.addEpoch(assignment.getSlicesList(), staged.maxEventTimeMicros());
-            reportedTimes.getMinimum(summary).ifPresent(report::setSourceTimeMicros);
+            times.addEpoch(assignment.getSlicesList(), staged.maxEventTimeMicros());
+            times.getMinimum(summary).ifPresent(report::setSourceTimeMicros);
         }
         return report.build();
     }

@@ -6,6 +6,7 @@ import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.FileBudget;
 import io.epochsink.protocol.v1.Progress;
+import io.epochsink.protocol.v1.RecordsWaiting;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.WriterMessage;
@@ -30,6 +31,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,8 @@ final class StagingGroup {
     private static final Duration STATUS_INTERVAL = Duration.ofSeconds(1);
     // Far above any window that a coordinator grants; it bounds memory if closed_epoch is invalid.
     private static final int MAX_UNSAVED_EPOCH_COUNT = 1_024;
+    /** With more files, the parallel metadata upload saves little beside the cost of sending the report twice. */
+    private static final int MAX_DRAFT_FILE_COUNT = 64;
     /** Of all members together, so that the report fits one message. */
     private static final int MAX_SOURCE_ERROR_CHARS = 1 << 20;
     /** Bounds what the connection buffers for one job, outside the stager's memory budget. */
@@ -139,6 +143,9 @@ final class StagingGroup {
             limits = progress.hasBudget() ? toLimits(progress.getBudget()) : DEFAULT_LIMITS;
         }
         startDueEpoch();
+        if (progress.getIsIdleProbe()) {
+            answerIdleProbe();
+        }
     }
 
     static CompletableFuture<Void> combineFutures(Stream<? extends CompletableFuture<?>> futures) {
@@ -195,9 +202,13 @@ final class StagingGroup {
             reportEpoch(records, records, StagedEpoch.EMPTY);
             return;
         }
+        long number = nextEpoch;
         staging = context.stager()
-                .stageEpoch(new StagingRequest(
-                        align, members.get(0).assignment.getMemberIndex(), nextEpoch, inputs, limits));
+                .stageEpoch(
+                        new StagingRequest(align, members.get(0).assignment.getMemberIndex(), number, inputs, limits),
+                        encoded -> continueAfter(
+                                CompletableFuture.completedFuture(encoded),
+                                draft -> sendDraftReport(number, records, draft)));
         continueAfter(staging, staged -> {
             checkState(!staged.recordCounts().isEmpty(), "The stager omitted every record of epoch %s", nextEpoch);
             if (records.stream().allMatch(epoch -> GroupCutter.hasRecordCounts(epoch, staged.recordCounts()))) {
@@ -208,6 +219,59 @@ final class StagingGroup {
                         shortened -> reportEpoch(records, shortened, staged));
             }
         });
+    }
+
+    /** Lets the coordinator store the epoch's metadata in parallel with its files. A shortened epoch has no draft. */
+    private void sendDraftReport(long epoch, List<LogEpoch> records, StagedEpoch encoded) {
+        if (Boolean.getBoolean("epochsink.no-drafts")
+                || epoch != nextEpoch
+                || !align.getIsGroup()
+                || encoded.files().isEmpty()
+                || encoded.files().size() > MAX_DRAFT_FILE_COUNT
+                || !records.stream().allMatch(cut -> GroupCutter.hasRecordCounts(cut, encoded.recordCounts()))) {
+            return;
+        }
+        List<Report> parts = IntStream.range(0, members.size())
+                .mapToObj(index -> members.get(index)
+                        .createDraftReport(records.get(index), encoded, MAX_SOURCE_ERROR_CHARS / members.size()))
+                .toList();
+        sender.accept(WriterMessage.newBuilder()
+                .setDraftReport(parts.get(0).toBuilder()
+                        .setRound(align.getRound())
+                        .setEpoch(epoch)
+                        .addAllFiles(encoded.files())
+                        .addAllDeadLetterFiles(encoded.deadLetterFiles())
+                        .addAllInlineRows(encoded.inlineRows())
+                        .addAllPeerReports(parts.subList(1, parts.size()))));
+    }
+
+    /** A source error also needs an epoch, because only a report carries it. */
+    private void answerIdleProbe() {
+        if (isStopped || cutter == null || isEpochInProgress) {
+            return;
+        }
+        isEpochInProgress = true;
+        continueAfter(CompletableFuture.supplyAsync(this::hasPendingRecords, context.logExecutor()), hasRecords -> {
+            if (hasRecords
+                    || members.stream()
+                            .anyMatch(member -> !member.session.getSourceError().isEmpty())) {
+                sender.accept(WriterMessage.newBuilder()
+                        .setRecordsWaiting(RecordsWaiting.newBuilder()
+                                .setWriterId(members.get(0).assignment.getWriterId())
+                                .setRound(align.getRound())));
+            }
+            isEpochInProgress = false;
+            startDueEpoch();
+        });
+    }
+
+    /** Runs on the log executor. */
+    private boolean hasPendingRecords() {
+        if (isStopped) {
+            return false;
+        }
+        members.forEach(member -> member.session.beforeEpochClose());
+        return getCutter().hasPendingBytes();
     }
 
     private void reportEpoch(List<LogEpoch> offered, List<LogEpoch> records, StagedEpoch staged) {

@@ -2,6 +2,7 @@ package io.epochsink.writer.staging;
 
 import io.epochsink.protocol.v1.Align;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Turns the records of one staging group's epoch into Parquet files in object storage. */
 public interface EpochStager {
@@ -14,6 +15,14 @@ public interface EpochStager {
      * record is staged.
      */
     CompletableFuture<StagedEpoch> stageEpoch(StagingRequest request);
+
+    /**
+     * Like {@link #stageEpoch(StagingRequest)}, but may first pass the expected result to {@code onEncoded}, on any
+     * thread, while the files are being stored. The actual result can differ from it.
+     */
+    default CompletableFuture<StagedEpoch> stageEpoch(StagingRequest request, Consumer<StagedEpoch> onEncoded) {
+        return stageEpoch(request);
+    }
 
     /** Prepares in the background for the first epoch of a round. */
     default void warmUp(Align align) {}

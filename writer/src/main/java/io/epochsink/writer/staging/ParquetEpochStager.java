@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,7 +48,12 @@ public final class ParquetEpochStager implements EpochStager, AutoCloseable {
 
     @Override
     public CompletableFuture<StagedEpoch> stageEpoch(StagingRequest request) {
-        StagingTask task = new StagingTask(resources, storage, request);
+        return stageEpoch(request, encoded -> {});
+    }
+
+    @Override
+    public CompletableFuture<StagedEpoch> stageEpoch(StagingRequest request, Consumer<StagedEpoch> onEncoded) {
+        StagingTask task = new StagingTask(resources, storage, request, onEncoded);
         pendingTasks.add(task);
         var unused = task.getResult().whenComplete((staged, failure) -> pendingTasks.remove(task));
         if (isClosed) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Takes one request through lease, encoding and upload. The lease ends only when nothing references the files.
@@ -32,11 +33,13 @@ final class StagingTask {
     private final StagingMemory memory;
     private final ObjectStorage storage;
     private final StagingRequest request;
+    private final Consumer<StagedEpoch> onEncoded;
     private final CompletableFuture<StagedEpoch> result = new CompletableFuture<>();
     private volatile long firstRecordBytes;
     private volatile boolean isProbe;
 
-    StagingTask(Resources resources, ObjectStorage storage, StagingRequest request) {
+    StagingTask(Resources resources, ObjectStorage storage, StagingRequest request, Consumer<StagedEpoch> onEncoded) {
+        this.onEncoded = onEncoded;
         this.resources = resources;
         this.storage = storage;
         this.request = request;
@@ -106,6 +109,7 @@ final class StagingTask {
                 epoch.summary().recordCounts(),
                 epoch.summary().deadLetterCounts(),
                 epoch.summary().inlineRows());
+        onEncoded.accept(staged);
         return CompletableFuture.allOf(uploads.futures.toArray(CompletableFuture<?>[]::new))
                 .thenApply(ignored -> staged);
     }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -40,9 +41,17 @@ public record SimulatedStager(
         int partitionCount,
         Supplier<Duration> encodingTime)
         implements EpochStager {
+    /** The production stager discards encoded files when uploads fail and memory is short. */
+    private static final double DISCARD_PROBABILITY = 0.01;
+
     @Override
     public CompletableFuture<StagedEpoch> stageEpoch(StagingRequest request) {
-        Staging staging = new Staging(request);
+        return stageEpoch(request, encoded -> {});
+    }
+
+    @Override
+    public CompletableFuture<StagedEpoch> stageEpoch(StagingRequest request, Consumer<StagedEpoch> onEncoded) {
+        Staging staging = new Staging(request, onEncoded);
         staging.readRecords();
         return staging.result;
     }
@@ -50,12 +59,14 @@ public record SimulatedStager(
     private final class Staging {
         final CompletableFuture<StagedEpoch> result = new CompletableFuture<>();
         private final StagingRequest request;
+        private final Consumer<StagedEpoch> onEncoded;
         private final RecordCursor cursor;
         private final Map<Long, List<ObjectStore.Row>> rowsByPartition = new TreeMap<>();
         private final Map<Integer, Long> recordCounts = new TreeMap<>();
         private final BitSet truncatedSlices = new BitSet();
 
-        Staging(StagingRequest request) {
+        Staging(StagingRequest request, Consumer<StagedEpoch> onEncoded) {
+            this.onEncoded = onEncoded;
             this.request = request;
             cursor = request.openCursor();
         }
@@ -124,6 +135,12 @@ public record SimulatedStager(
             StagedEpoch staged = new StagedEpoch(files, List.of(), Map.of(), recordCounts, Map.of(), inlineRows);
             if (files.isEmpty()) {
                 result.complete(staged);
+                return;
+            }
+            onEncoded.accept(staged);
+            if (scheduler.drawChance(DISCARD_PROBABILITY)) {
+                scheduler.countBranch("drafted files replaced by others");
+                uploadFiles();
                 return;
             }
             network.openChannel(machine, Network.STORE).send(() -> {

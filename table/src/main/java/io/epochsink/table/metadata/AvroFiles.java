@@ -1,5 +1,6 @@
 package io.epochsink.table.metadata;
 
+
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,6 +19,7 @@ import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.io.BinaryEncoder;
 import org.apache.avro.io.Encoder;
 import org.apache.avro.io.EncoderFactory;
+import org.jspecify.annotations.Nullable;
 
 /** Verifies Avro files, and writes ones whose records are encoded field by field, with no intermediate objects. */
 final class AvroFiles {
@@ -37,6 +39,17 @@ final class AvroFiles {
             Map<String, String> metadata,
             List<T> values,
             RecordEncoder<T> encoder) {
+        return encodeFile(schema, codec, metadata, null, values, encoder);
+    }
+
+    /** Files with one {@code syncMarker} can share their blocks. Null selects a random one. */
+    static <T> byte[] encodeFile(
+            org.apache.avro.Schema schema,
+            CodecFactory codec,
+            Map<String, String> metadata,
+            byte @Nullable [] syncMarker,
+            List<T> values,
+            RecordEncoder<T> encoder) {
         ByteArrayOutputStream content = new ByteArrayOutputStream();
         ByteArrayOutputStream record = new ByteArrayOutputStream();
         // The file writer's own encoder is unbuffered, and takes a lock for each byte.
@@ -45,7 +58,7 @@ final class AvroFiles {
             metadata.forEach(writer::setMeta);
             writer.setMeta("format-version", Manifests.TABLE_FORMAT_VERSION)
                     .setCodec(codec)
-                    .create(schema, content);
+                    .create(schema, content, syncMarker);
             for (T value : values) {
                 record.reset();
                 encoder.encodeRecord(value, out);

@@ -6,16 +6,22 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.PartitionSummary;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.avro.file.CodecFactory;
+import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.io.Encoder;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.GenericManifestFile;
@@ -36,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ManifestLists {
     private static final int CACHE_SIZE = 16;
+    private static final int MEAN_CHUNK_SIZE = 251;
     private static final String PARENT_ID_KEY = "parent-snapshot-id";
     private static final org.apache.avro.Schema AVRO_SCHEMA = AvroSchemaUtil.convert(
             new Schema(
@@ -62,8 +69,14 @@ public final class ManifestLists {
             .maximumSize(CACHE_SIZE)
             .build();
 
+    private final byte[] syncMarker = new byte[DataFileConstants.SYNC_SIZE];
+
+    /** The compressed Avro blocks of the latest list, so that a commit does not encode a backlog of manifests again. */
+    private volatile Map<List<ManifestInfo>, byte[]> blocksByChunk = Map.of();
+
     public ManifestLists(ObjectStorage storage) {
         this.storage = storage;
+        ThreadLocalRandom.current().nextBytes(syncMarker);
     }
 
     /** Returns the manifests of {@code snapshot}, or none if it is null. */
@@ -125,10 +138,42 @@ public final class ManifestLists {
                 "sequence-number",
                 Long.toString(snapshot.sequenceNumber()));
         cache.put(snapshot.manifestListLocation(), manifests);
+        List<byte[]> parts = new ArrayList<>(List.of(encodeFile(metadata, List.of())));
+        Map<List<ManifestInfo>, byte[]> previous = blocksByChunk;
+        Map<List<ManifestInfo>, byte[]> current = new HashMap<>();
+        for (List<ManifestInfo> chunk : splitIntoChunks(manifests)) {
+            byte[] blocks = Objects.requireNonNullElseGet(previous.get(chunk), () -> encodeBlocks(chunk));
+            current.put(chunk, blocks);
+            parts.add(blocks);
+        }
+        blocksByChunk = current;
+        return Bytes.concat(parts.toArray(byte[][]::new));
+    }
+
+    /** Boundaries depend on content, so adding or removing a manifest changes only the chunks next to it. */
+    private static List<List<ManifestInfo>> splitIntoChunks(List<ManifestInfo> manifests) {
+        List<List<ManifestInfo>> chunks = new ArrayList<>();
+        int start = 0;
+        for (int end = 1; end <= manifests.size(); end++) {
+            if (end == manifests.size() || manifests.get(end - 1).getLocation().hashCode() % MEAN_CHUNK_SIZE == 0) {
+                chunks.add(manifests.subList(start, end));
+                start = end;
+            }
+        }
+        return chunks;
+    }
+
+    private byte[] encodeBlocks(List<ManifestInfo> chunk) {
+        byte[] file = encodeFile(Map.of(), chunk);
+        return Arrays.copyOfRange(file, Bytes.indexOf(file, syncMarker) + syncMarker.length, file.length);
+    }
+
+    private byte[] encodeFile(Map<String, String> metadata, List<ManifestInfo> manifests) {
         return AvroFiles.encodeFile(
                 AVRO_SCHEMA,
                 CodecFactory.deflateCodec(Manifests.COMPRESSION_LEVEL),
                 metadata,
+                syncMarker,
                 manifests,
                 ManifestLists::encodeEntry);
     }

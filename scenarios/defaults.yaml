@@ -9,6 +9,7 @@ cluster:
   launcher: ""
   coordinators: 3
   writer_processes: 8
+  compactors: 0
   placement: spread
   standby_writers: 0
   max_log_bytes: 67108864

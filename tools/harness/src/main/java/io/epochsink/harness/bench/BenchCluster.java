@@ -47,10 +47,12 @@ final class BenchCluster implements AutoCloseable {
         ports = new PortAllocator(directory);
         List<String> writerArguments = new ArrayList<>(scenario.getWriterArguments());
         List<String> coordinatorArguments = new ArrayList<>(scenario.cluster().coordinatorArguments());
+        List<String> compactorArguments = new ArrayList<>();
         if (scenario.cluster().security()) {
             Path credentials = createCredentials(directory.resolve("credentials"), scenario);
             writerArguments.add("--tls-directory=" + credentials.resolve("writer"));
             coordinatorArguments.add("--tls-directory=" + credentials.resolve("coordinator"));
+            compactorArguments.add("--tls-directory=" + credentials.resolve("compactor"));
             security = TransportSecurity.loadMutualTls(credentials.resolve("admin"));
         } else {
             security = TransportSecurity.LOOPBACK_PLAINTEXT;
@@ -64,19 +66,27 @@ final class BenchCluster implements AutoCloseable {
                 scenario.cluster().placement(),
                 usesMinio ? Minio.getStorageProperties(ports) : Map.of(),
                 Map.of(
-                        Role.TABLE_SIM, scenario.getSimulatorArguments(),
-                        Role.COORDINATOR, coordinatorArguments,
-                        Role.WRITER, writerArguments),
+                        Role.TABLE_SIM,
+                        scenario.getSimulatorArguments(),
+                        Role.COORDINATOR,
+                        coordinatorArguments,
+                        Role.COMPACTOR,
+                        compactorArguments,
+                        Role.WRITER,
+                        writerArguments),
                 /* recordsHistory= */ true,
                 FaultSchedule.expandFaults(scenario).stream()
                         .anyMatch(fault -> fault.type().getCategory() == FaultType.Category.NETWORK),
                 /* servesStatusPage= */ false);
         cluster = LocalCluster.createCluster(options, ports);
+        for (int index = 0; index < scenario.cluster().compactors(); index++) {
+            cluster.addProcess(getPlanner().planCompactor("compactor" + index));
+        }
         cluster.getProcesses(Role.COORDINATOR).forEach(ClusterProcess::enableGcLog);
         if (!scenario.cluster().launcher().isEmpty()) {
             String launcher =
                     Path.of(scenario.cluster().launcher()).toAbsolutePath().toString();
-            for (Role role : List.of(Role.WRITER, Role.COORDINATOR)) {
+            for (Role role : List.of(Role.WRITER, Role.COMPACTOR, Role.COORDINATOR)) {
                 cluster.getProcesses(role).forEach(process -> process.setLauncher(launcher));
             }
         }
@@ -161,6 +171,14 @@ final class BenchCluster implements AutoCloseable {
                 "--ca=" + directory.resolve("ca"),
                 "--role=writer",
                 "--job=" + String.join(",", RunPlan.getHostedWriters(scenario).keySet()));
+        if (scenario.cluster().compactors() > 0) {
+            Processes.runLauncher(
+                    "credentials",
+                    "issue",
+                    directory.resolve("compactor").toString(),
+                    "--ca=" + directory.resolve("ca"),
+                    "--role=compactor");
+        }
         return directory;
     }
 }

@@ -136,6 +136,7 @@ public final class BenchRun {
             plan.getTables().forEach(table -> auditTable(table).ifPresent(violations::add));
         }
         cluster.killProcesses(Role.WRITER);
+        cluster.killProcesses(Role.COMPACTOR);
         cluster.killProcesses(Role.COORDINATOR);
         readTables(watchers);
         return createRecording(

@@ -74,13 +74,11 @@ public final class ClusterPlanner {
 
     /** Plans a process of the writer command. {@code jobArguments} are its "--job NAME=COUNT" pairs. */
     public ProcessEntry planWriter(String id, List<String> jobArguments) {
-        String coordinators =
-                getCoordinatorIds().stream().map(this::getAdvertisedAddress).collect(Collectors.joining(","));
         List<String> arguments = new ArrayList<>(List.of(
                 "--id",
                 id,
                 "--coordinators",
-                coordinators,
+                formatCoordinatorAddresses(),
                 "--catalog-properties",
                 getCatalogFile().toString()));
         arguments.addAll(jobArguments);
@@ -89,6 +87,21 @@ public final class ClusterPlanner {
             arguments.add(getHistoryFile(options.directory(), id).toString());
         }
         return planProcess(Role.WRITER, id, arguments);
+    }
+
+    public ProcessEntry planCompactor(String id) {
+        return planProcess(
+                Role.COMPACTOR,
+                id,
+                List.of(
+                        "--coordinators",
+                        formatCoordinatorAddresses(),
+                        "--catalog-properties",
+                        getCatalogFile().toString()));
+    }
+
+    private String formatCoordinatorAddresses() {
+        return getCoordinatorIds().stream().map(this::getAdvertisedAddress).collect(Collectors.joining(","));
     }
 
     private ProcessEntry planSimulator() {
@@ -114,7 +127,10 @@ public final class ClusterPlanner {
 
     private ProcessEntry planProcess(Role role, String id, List<String> arguments) {
         String dataDirectory = options.directory().resolve("data").resolve(id).toString();
-        List<String> command = Processes.createLauncherCommand(role.getLabel(), "--data-directory", dataDirectory);
+        List<String> command = Processes.createLauncherCommand(role.getLabel());
+        if (role != Role.COMPACTOR) {
+            command.addAll(List.of("--data-directory", dataDirectory));
+        }
         command.addAll(arguments);
         command.addAll(options.extraArguments().getOrDefault(role, List.of()));
         String logFile =

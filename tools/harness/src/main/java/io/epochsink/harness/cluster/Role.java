@@ -6,6 +6,7 @@ import java.util.Locale;
 /** What a process of a cluster does, in the order of stopping. */
 public enum Role {
     WRITER,
+    COMPACTOR,
     COORDINATOR,
     TABLE_SIM,
     MINIO;

@@ -40,6 +40,7 @@ public record Scenario(
             String launcher,
             int coordinators,
             int writerProcesses,
+            int compactors,
             Placement placement,
             int standbyWriters,
             long maxLogBytes,

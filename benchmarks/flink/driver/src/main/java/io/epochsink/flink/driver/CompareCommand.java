@@ -76,6 +76,11 @@ public final class CompareCommand implements Callable<Integer> {
     private String variant = "";
 
     @Option(
+            names = "--keep-store",
+            description = "Keeps the simulator's data of each Flink run, for the query benchmark.")
+    private boolean keepsStore;
+
+    @Option(
             names = "--output-directory",
             paramLabel = "DIRECTORY",
             description = "Receives the JSON reports, Flink's logs and a row of results.csv for each run."
@@ -150,7 +155,8 @@ public final class CompareCommand implements Callable<Integer> {
             FlinkReport report = new FlinkRun(run.scenario(), flinkOptions, directory).runScenario();
             Json.writeFile(reportFile, report);
             report.violations().forEach(violation -> System.out.println("VIOLATION " + violation));
-            for (String data : report.violations().isEmpty() ? List.of("store", "tmp") : List.of("tmp")) {
+            for (String data :
+                    report.violations().isEmpty() && !keepsStore ? List.of("store", "tmp") : List.of("tmp")) {
                 MoreFiles.deleteRecursively(directory.resolve(data), RecursiveDeleteOption.ALLOW_INSECURE);
             }
         } else {

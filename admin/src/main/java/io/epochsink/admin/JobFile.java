@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Reads a job file, as docs/configuration.md describes it, into a {@link JobSpec} with every default resolved. */
 public final class JobFile {
@@ -36,6 +37,7 @@ public final class JobFile {
             "table",
             "columns",
             "partition_by",
+            "sort_by",
             "table_properties",
             "pool",
             "writers",
@@ -150,7 +152,8 @@ public final class JobFile {
         if (spec.getColumnsCount() == 0 && SourceSpecs.parseOptions(spec.getSource()) instanceof GeneratorOptions) {
             spec.addAllColumns(EventModel.COLUMNS);
         }
-        find("partition_by").ifPresent(fields -> readPartitionFields(fields, spec));
+        find("partition_by").ifPresent(fields -> readTransforms(fields, spec::addPartitionBy));
+        find("sort_by").ifPresent(fields -> readTransforms(fields, spec::addSortBy));
         find("event_time_column").ifPresent(column -> checkTable(column, spec.setEventTimeColumn(column.asText())));
         find("table_properties")
                 .map(YamlValue::asMapping)
@@ -166,7 +169,7 @@ public final class JobFile {
     }
 
     /** YAML splits {@code [bucket(16, id)]} at its comma, so an element with an open parenthesis continues in the next. */
-    private static void readPartitionFields(YamlValue fields, JobSpec.Builder spec) {
+    private static void readTransforms(YamlValue fields, Function<String, JobSpec.Builder> addTransform) {
         Iterator<YamlValue> elements = fields.asList().iterator();
         while (elements.hasNext()) {
             YamlValue field = elements.next();
@@ -174,7 +177,7 @@ public final class JobFile {
             if (transform.contains("(") && !transform.contains(")") && elements.hasNext()) {
                 transform += ", " + elements.next().asText();
             }
-            checkTable(field, spec.addPartitionBy(transform));
+            checkTable(field, addTransform.apply(transform));
         }
     }
 

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A coordinator node's side of compaction: the executor for its table committers, and the service for workers. */
 public final class CompactionService implements AutoCloseable {
-    static final int PROTOCOL_VERSION = 1;
+    static final int PROTOCOL_VERSION = 2;
 
     private final ScheduledExecutorService timer =
             Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("compaction-expiry"));

@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
                 "Compact small files on behalf of the coordinators. It has no state, and can be killed at any time.")
 public final class CompactorCommand implements Callable<Integer> {
     private static final int MAX_THREADS = 128;
-    /** One merge of small files and half a merge of large ones. */
+    /** One merge of small files and one rewrite into a final file. */
     private static final long HEAP_BYTES_PER_THREAD = 320 << 20;
 
     @Option(
@@ -34,7 +34,7 @@ public final class CompactorCommand implements Callable<Integer> {
     @Option(
             names = "--threads",
             paramLabel = "COUNT",
-            description = "Concurrent merges of new small files; half as many merges of larger files run beside them"
+            description = "Concurrent merges of new small files; as many rewrites into final files run beside them"
                     + " (default: the number of cores, at most 8, and at most one per 320 MiB of heap).")
     private int threadCount = computeDefaultThreadCount();
 

@@ -4,6 +4,7 @@ import io.epochsink.compaction.v1.PollRequest;
 import io.epochsink.compaction.v1.PollResponse;
 import io.epochsink.compaction.v1.TaskOutcome;
 import io.epochsink.protocol.Limits;
+import io.epochsink.table.api.ManifestLevels;
 import io.epochsink.table.rewrite.RewriteExecutor;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
@@ -58,8 +59,13 @@ final class TaskDispatcher implements RewriteExecutor {
             usableFromNanos = nowNanos;
         }
 
-        double getLoad() {
-            return (assignments.size() + otherNodesTaskCount + 1.0) / capacity;
+        /** Half of the threads are for each kind of task. The kinds of other nodes' tasks are unknown. */
+        double getLoad(RewriteTask task) {
+            boolean isFirstLevel = task.getLevel() == ManifestLevels.MERGED;
+            long competingCount = assignments.values().stream()
+                    .filter(other -> (other.task().getLevel() == ManifestLevels.MERGED) == isFirstLevel)
+                    .count();
+            return (competingCount + otherNodesTaskCount / 2.0 + 1) / capacity;
         }
     }
 
@@ -103,7 +109,7 @@ final class TaskDispatcher implements RewriteExecutor {
         }
         return findUsableWorkers()
                 .filter(worker -> worker.assignments.size() < MAX_TASKS_PER_WORKER)
-                .min(Comparator.comparingDouble(Worker::getLoad))
+                .min(Comparator.comparingDouble(worker -> worker.getLoad(task)))
                 .map(worker -> {
                     Assignment assignment = new Assignment(task, nanoClock.getAsLong(), new CompletableFuture<>());
                     worker.assignments.put(UUID.randomUUID().toString(), assignment);

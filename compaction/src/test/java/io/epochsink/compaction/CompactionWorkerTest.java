@@ -78,7 +78,8 @@ class CompactionWorkerTest {
             PollRequest.Builder request = PollRequest.newBuilder().setWorkerId("worker");
             assertThatThrownBy(() -> stub.poll(request.setProtocolVersion(99).build()))
                     .hasMessageContaining("protocol_version is 99");
-            assertThatThrownBy(() -> stub.poll(request.setProtocolVersion(1).build()))
+            assertThatThrownBy(() -> stub.poll(request.setProtocolVersion(CompactionService.PROTOCOL_VERSION)
+                            .build()))
                     .hasMessageContaining("capacity must be positive");
             assertThat(node.executor.getCapacity()).isEqualTo(1);
             channel.shutdownNow();

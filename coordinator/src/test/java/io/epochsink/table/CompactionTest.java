@@ -3,7 +3,9 @@ package io.epochsink.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import io.epochsink.coordinator.table.PlannedStore;
+import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitRequest;
@@ -15,10 +17,13 @@ import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.Target;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.DeleteFile;
@@ -194,9 +199,8 @@ class CompactionTest extends MaintainedTableTest {
 
         deleteFromLastEpoch(job, kind);
         resultGate.complete(null);
-        commitOneRewrite();
+        commitRewritesUntil(job, () -> fixture.listLiveFiles().size() == 2 && countDeleteFiles() == 0);
 
-        assertThat(fixture.listLiveFiles().size()).isLessThanOrEqualTo(3);
         assertTableHolds(job);
     }
 
@@ -210,15 +214,14 @@ class CompactionTest extends MaintainedTableTest {
         List<Long> expected = fixture.readIds();
         enableMaintenance();
 
-        commitOneRewrite();
+        commitRewritesUntil(job, () -> fixture.listLiveFiles().size() == 2 && countDeleteFiles() == 0);
 
-        assertThat(fixture.listLiveFiles().size()).isLessThanOrEqualTo(4);
         assertThat(expected).containsExactlyInAnyOrderElementsOf(job.ids);
         assertTableHolds(job);
     }
 
     @Test
-    void positionDeleteWithTruncatedBoundsKeepsOlderFilesOfItsPartitionUncompacted() throws IOException {
+    void positionDeleteWithTruncatedBoundsIsApplied() throws IOException {
         TestJob job = startJob();
         committer.commitEpochs(job, 3);
         Table table = fixture.loadTable();
@@ -230,9 +233,8 @@ class CompactionTest extends MaintainedTableTest {
         committer.commitEpochs(job, 2);
         enableMaintenance();
 
-        commitOneRewrite();
+        commitRewritesUntil(job, () -> fixture.listLiveFiles().size() == 2 && countDeleteFiles() == 0);
 
-        assertThat(fixture.listLiveFiles()).hasSize(3 + 2);
         assertTableHolds(job);
     }
 
@@ -286,6 +288,126 @@ class CompactionTest extends MaintainedTableTest {
                 "a rewrite is committed", () -> committer.commitEpoch(job), () -> hasManifestOfLevel(1));
 
         assertThat(fixture.listLiveFiles()).extracting(DataFile::location).contains(corrupt);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"POSITION", "EQUALITY"})
+    void deletedRowIsPurgedFromAFinalFile(ExternalDelete kind) throws IOException {
+        TestJob job = startJob("write.target-file-size-bytes", "100");
+        committer.commitEpochs(job, 2);
+        enableMaintenance();
+        commitRewritesUntil(job, this::hasOnlyFinalFiles);
+        List<DataFile> files = fixture.listLiveFiles();
+        DataFile file = files.get(0);
+        Long id = Conversions.fromByteBuffer(
+                Types.LongType.get(), file.lowerBounds().get(1));
+        Table table = fixture.loadTable();
+        table.newRowDelta()
+                .addDeletes(
+                        kind == ExternalDelete.POSITION
+                                ? writePositionDelete(table, file)
+                                : writeEqualityDelete(table, file, id))
+                .commit();
+        job.ids.remove(id);
+
+        commitRewritesUntil(job, () -> countDeleteFiles() == 0);
+
+        assertThat(fixture.listLiveFiles())
+                .map(DataFile::location)
+                .doesNotContain(file.location())
+                .containsAll(Lists.transform(files.subList(1, files.size()), DataFile::location));
+        assertThat(fixture.loadTable().currentSnapshot().summary())
+                .containsAllEntriesOf(
+                        Map.of("total-records", "11", "total-position-deletes", "0", "total-equality-deletes", "0"));
+        assertTableHolds(job);
+    }
+
+    @Test
+    void rowReturnsIfItsDeleteIsRolledBackWhileCompactionRuns() throws IOException {
+        TestJob job = startJob();
+        committer.commitEpochs(job, 2);
+        List<Long> expected = List.copyOf(job.ids);
+        long snapshotId = fixture.loadTable().currentSnapshot().snapshotId();
+        deleteFromLastEpoch(job, ExternalDelete.POSITION);
+        resultGate = new CompletableFuture<>();
+        enableMaintenance();
+        TableFixture.repeatUntil(
+                "a rewrite has read the files", committer::loadTable, () -> finishedTaskCount.get() > 0);
+
+        fixture.loadTable().manageSnapshots().rollbackTo(snapshotId).commit();
+        resultGate.complete(null);
+        commitOneRewrite();
+
+        assertThat(fixture.readIds()).containsExactlyInAnyOrderElementsOf(expected);
+    }
+
+    @Test
+    void equalityDeleteSparesALaterRowWithItsKey() throws IOException {
+        TestJob job = startJob();
+        committer.commitEpoch(job);
+        Table table = fixture.loadTable();
+        DataFile file = findFile(job.getLastStagedLocations().get(0));
+        PreparedEpoch later = job.prepareEpoch();
+        table.newRowDelta()
+                .addDeletes(writeEqualityDelete(table, file, job.ids.get(job.ids.size() - 6)))
+                .commit();
+        committer.settleEpoch(job, later);
+        enableMaintenance();
+
+        commitRewritesUntil(job, () -> fixture.listLiveFiles().size() == 2 && countDeleteFiles() == 0);
+
+        assertTableHolds(job);
+    }
+
+    @Test
+    void deleteFileOfAnotherClientsDataFileIsKept() throws IOException {
+        TestJob job = startJob();
+        committer.commitEpochs(job, 2);
+        DataFile external = fixture.appendExternalRow(2);
+        Table table = fixture.loadTable();
+        table.newRowDelta().addDeletes(writePositionDelete(table, external)).commit();
+        deleteFromLastEpoch(job, ExternalDelete.POSITION);
+        enableMaintenance();
+
+        commitRewritesUntil(job, () -> countDeleteFiles() < 2);
+
+        assertThat(countDeleteFiles()).isEqualTo(1);
+        assertTableHolds(job);
+    }
+
+    @Test
+    void lateRowsEndInOneSortedFileWithTheirPartition() {
+        TestJob job = fixture.startJob(
+                committer,
+                TestJob.createSpec("parcels").toBuilder().addSortBy("id desc").build());
+        enableMaintenance();
+        for (int index = 0; index < 2; index++) {
+            committer.commitEpoch(job);
+            commitRewritesUntil(job, () -> fixture.listLiveFiles().size() == 2 && hasOnlyFinalFiles());
+        }
+
+        assertThat(fixture.readIds())
+                .filteredOn(id -> id % 2 == 0)
+                .hasSize(6)
+                .isSortedAccordingTo(Comparator.reverseOrder());
+        assertTableHolds(job);
+    }
+
+    /** Checks the table's rows after each commit. */
+    private void commitRewritesUntil(TestJob job, BooleanSupplier condition) {
+        for (int commitCount = 0; !condition.getAsBoolean(); commitCount++) {
+            assertThat(commitCount).as("rewrite commits").isLessThan(30);
+            commitOneRewrite();
+            assertThat(fixture.readIds()).containsExactlyInAnyOrderElementsOf(job.ids);
+        }
+    }
+
+    private boolean hasOnlyFinalFiles() {
+        return fixture.listLiveFiles().stream().map(DataFile::location).allMatch(TableLocations::isFinalFileLocation);
+    }
+
+    private int countDeleteFiles() {
+        return Integer.parseInt(fixture.loadTable().currentSnapshot().summary().get("total-delete-files"));
     }
 
     private void enableMaintenance() {

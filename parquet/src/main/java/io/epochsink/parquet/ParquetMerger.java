@@ -2,18 +2,15 @@ package io.epochsink.parquet;
 
 import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.storage.ObjectStorage;
+import io.epochsink.storage.Prefetcher;
 import io.epochsink.storage.ThreadPools;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
 import org.apache.iceberg.Schema;
@@ -24,11 +21,10 @@ import org.apache.iceberg.SchemaParser;
  * pages, concatenates their values, and computes the statistics again. It is thread-safe.
  */
 public final class ParquetMerger implements AutoCloseable {
-    private static final int MAX_CONCURRENT_READS = 64;
-    /** Covers a GET latency of 30 ms at 1,000 files a second. */
-    private static final int MAX_PREFETCHED_FILES = 32;
+    private static final int MAX_CONCURRENT_READS = 512;
 
-    private static final long MAX_PREFETCHED_BYTES = 16 << 20;
+    /** Files are merged in order, so the window must cover the slowest GET in it; see journal/compaction-data-plane.md. */
+    private static final Prefetcher.Window READ_WINDOW = new Prefetcher.Window(384, 16 << 20);
 
     private final ExecutorService readThreads = ThreadPools.createElasticPool("merge-read", MAX_CONCURRENT_READS);
 
@@ -55,10 +51,11 @@ public final class ParquetMerger implements AutoCloseable {
             Map<String, String> tableProperties,
             Supplier<String> outputLocations) {
         Map<String, MergeOutput> outputsBySchema = new LinkedHashMap<>();
-        Prefetcher prefetcher = new Prefetcher(storage, inputs);
+        Prefetcher<Input, ParquetInput> prefetcher =
+                new Prefetcher<>(inputs, Input::sizeBytes, input -> openFile(storage, input), READ_WINDOW, readThreads);
         try {
             for (Input input : inputs) {
-                ParquetInput file = prefetcher.takeNextFile(input);
+                ParquetInput file = prefetcher.takeNext();
                 try {
                     outputsBySchema
                             .computeIfAbsent(
@@ -77,7 +74,7 @@ public final class ParquetMerger implements AutoCloseable {
             outputsBySchema.values().forEach(output -> merged.add(output.finishFile()));
             return merged;
         } finally {
-            prefetcher.cancelReads();
+            prefetcher.close();
             outputsBySchema.values().forEach(MergeOutput::close);
         }
     }
@@ -91,51 +88,11 @@ public final class ParquetMerger implements AutoCloseable {
         return new UncheckedIOException("Cannot merge " + input.location() + ": " + failure.getMessage(), failure);
     }
 
-    /** Opens files ahead of the merge, within limits on their count and size. */
-    private final class Prefetcher {
-        private final ObjectStorage storage;
-        private final List<Input> inputs;
-        private final Deque<CompletableFuture<ParquetInput>> reads = new ArrayDeque<>();
-        private int nextIndex;
-        private long prefetchedBytes;
-
-        Prefetcher(ObjectStorage storage, List<Input> inputs) {
-            this.storage = storage;
-            this.inputs = inputs;
-        }
-
-        ParquetInput takeNextFile(Input input) {
-            while (nextIndex < inputs.size()
-                    && reads.size() < MAX_PREFETCHED_FILES
-                    && prefetchedBytes < MAX_PREFETCHED_BYTES) {
-                Input next = inputs.get(nextIndex++);
-                prefetchedBytes += next.sizeBytes();
-                reads.add(CompletableFuture.supplyAsync(() -> openFile(next), readThreads));
-            }
-            prefetchedBytes -= input.sizeBytes();
-            try {
-                if (Thread.interrupted()) {
-                    throw new InterruptedException();
-                }
-                return reads.remove().get();
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw new CancellationException("Interrupted while merging " + input.location());
-            } catch (ExecutionException e) {
-                throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
-            }
-        }
-
-        void cancelReads() {
-            reads.forEach(read -> read.cancel(false));
-        }
-
-        private ParquetInput openFile(Input input) {
-            try {
-                return new ParquetInput(storage, input);
-            } catch (IOException e) {
-                throw convertFailure(input, e);
-            }
+    private static ParquetInput openFile(ObjectStorage storage, Input input) {
+        try {
+            return new ParquetInput(storage, input);
+        } catch (IOException e) {
+            throw convertFailure(input, e);
         }
     }
 }

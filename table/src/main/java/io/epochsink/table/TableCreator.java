@@ -11,6 +11,7 @@ import io.epochsink.table.api.MaintenanceSettings;
 import io.epochsink.table.catalog.CatalogClient;
 import io.epochsink.table.catalog.CatalogException;
 import io.epochsink.table.catalog.CatalogTable;
+import io.epochsink.table.definition.SortByParser;
 import io.epochsink.table.definition.TableChecks;
 import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.metadata.TableLocations;
@@ -19,8 +20,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.UpdateRequirement;
+import org.apache.iceberg.UpdateRequirements;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 
@@ -48,6 +51,7 @@ final class TableCreator {
         } catch (IllegalArgumentException e) {
             throw new InvalidJobException(String.valueOf(e.getMessage()));
         }
+        applySortOrder(definition.identifier(), table, SortByParser.parseOrder(table.schema(), job.getSortByList()));
         // Otherwise the default retention would delete what the job asks to keep. The table's own values win.
         setProperties(
                 definition.identifier(),
@@ -80,6 +84,20 @@ final class TableCreator {
                 Map.of(
                         TableLocations.DEAD_LETTER_PROPERTY,
                         TableLocations.readFrom(deadLetters).toJson()));
+    }
+
+    /** An order that the table once had is accepted, so that a job file stays valid after another client changes it. */
+    private void applySortOrder(TableIdentifier identifier, TableMetadata table, SortOrder order) {
+        if (order.isUnsorted() || table.sortOrders().stream().anyMatch(order::sameOrder)) {
+            return;
+        }
+        if (table.sortOrder().isSorted()) {
+            throw new InvalidJobException("The sort order of table " + identifier
+                    + " differs from sort_by; remove sort_by, or change the table's order");
+        }
+        List<MetadataUpdate> changes = table.replaceSortOrder(order).changes();
+        catalog.updateTable(
+                identifier, new UpdateTableRequest(UpdateRequirements.forUpdateTable(table, changes), changes));
     }
 
     private void setProperties(TableIdentifier identifier, TableMetadata table, Map<String, String> properties) {

@@ -30,8 +30,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -167,5 +170,32 @@ class WarehouseTest extends SimulatedTableTest {
 
         assertThatThrownBy(() -> fixture.warehouse.createOrValidateTable(spec).join())
                 .hasMessageContaining("format-version is 1");
+    }
+
+    @Test
+    void sortByAppliesToAnUnsortedTableAndMustNotContradictASortedOne() {
+        JobSpec spec = startJob().getState().getSpec();
+        fixture.warehouse
+                .createOrValidateTable(spec.toBuilder()
+                        .addSortBy("bucket(4, id)")
+                        .addSortBy("id DESC")
+                        .build())
+                .join();
+
+        Table table = fixture.loadTable();
+        assertThat(table.sortOrder().fields())
+                .isEqualTo(SortOrder.builderFor(table.schema())
+                        .asc(Expressions.bucket("id", 4))
+                        .desc("id")
+                        .build()
+                        .fields());
+        assertThatThrownBy(() -> fixture.warehouse
+                        .createOrValidateTable(
+                                spec.toBuilder().addSortBy("parity").build())
+                        .join())
+                .hasMessageContaining("differs from sort_by");
+        assertThatThrownBy(() -> TableDefinition.parse(
+                        spec.toBuilder().addSortBy("missing").build()))
+                .hasMessageContaining("Invalid sort_by [missing]");
     }
 }

@@ -5,6 +5,7 @@ import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -30,14 +31,60 @@ public record Rewrite(String tableUuid, RewriteTask task, RewriteResult result, 
     public boolean isApplicable(TableVersion base, ManifestIndex manifests) {
         return base.uuid().equals(tableUuid)
                 && base.lastSequenceNumber() <= task.getMaxBaseSequenceNumber()
-                && manifests.locations().containsAll(getLocations(task.getInputsList()));
+                && manifests.locations().containsAll(getLocations(task.getInputsList()))
+                && (!dropsDeleteFiles(task) || areDeletesUnused(manifests))
+                && (result.getPurgedRowCount() == 0 || areDeletesInForce(manifests));
+    }
+
+    /** Returns whether the inputs of {@code task} are delete manifests, which it drops. */
+    public static boolean dropsDeleteFiles(RewriteTask task) {
+        return task.getInputs(0).getHoldsDeleteFiles();
+    }
+
+    /** Returns false if sequence numbers show that no file of {@code deletes} applies to a file of {@code data}. */
+    public static boolean mayDeleteFrom(ManifestInfo deletes, ManifestInfo data) {
+        return data.getMinSequenceNumber() <= deletes.getSequenceNumber();
+    }
+
+    public boolean hasChanges() {
+        return result.getLiveFilesCount() > 0 || result.hasRemovedFiles();
+    }
+
+    /** Returns why the result cannot be right, if it does not account for every row of the inputs. */
+    public Optional<String> findValidationError() {
+        long inputRowCount = dropsDeleteFiles(task) ? 0 : countRows(task.getInputsList());
+        long outputRowCount = countRows(result.getLiveFilesList());
+        return !hasChanges() || inputRowCount == outputRowCount + result.getPurgedRowCount()
+                ? Optional.empty()
+                : Optional.of("its inputs have %d rows, of which %d are deleted, and its outputs %d"
+                        .formatted(inputRowCount, result.getPurgedRowCount(), outputRowCount));
+    }
+
+    /** A rollback can undo a delete whose rows the outputs lack. */
+    private boolean areDeletesInForce(ManifestIndex manifests) {
+        return task.getDeleteManifestsList().stream()
+                .filter(deletes -> !manifests.locations().contains(deletes.getLocation()))
+                .noneMatch(deletes -> task.getInputsList().stream().anyMatch(data -> mayDeleteFrom(deletes, data)));
+    }
+
+    /** A rollback can bring back a data manifest that still needs the deletes. */
+    private boolean areDeletesUnused(ManifestIndex manifests) {
+        Set<String> unaffected = Set.copyOf(task.getUnaffectedManifestLocationsList());
+        return manifests.dataManifests().stream()
+                .filter(data -> !unaffected.contains(data.getLocation()))
+                .noneMatch(data -> task.getInputsList().stream().anyMatch(deletes -> mayDeleteFrom(deletes, data)));
+    }
+
+    private static long countRows(List<ManifestInfo> manifests) {
+        return manifests.stream().mapToLong(ManifestCounts::countLiveRows).sum();
     }
 
     /** A merge of manifests keeps every file and sequence number, so no delete conflicts with it. */
     public List<ManifestInfo> findUncheckedDeletes(ManifestIndex manifests) {
         return manifests.deleteManifests().stream()
-                .filter(manifest ->
-                        result.hasRemovedFiles() && !checkedDeleteManifests.contains(manifest.getLocation()))
+                .filter(manifest -> result.hasRemovedFiles()
+                        && !dropsDeleteFiles(task)
+                        && !checkedDeleteManifests.contains(manifest.getLocation()))
                 .toList();
     }
 
@@ -51,11 +98,18 @@ public record Rewrite(String tableUuid, RewriteTask task, RewriteResult result, 
     }
 
     /** The manifests of one snapshot, indexed once for all rewrites. */
-    public record ManifestIndex(Set<String> locations, List<ManifestInfo> deleteManifests) {
+    public record ManifestIndex(
+            Set<String> locations, List<ManifestInfo> dataManifests, List<ManifestInfo> deleteManifests) {
         public static ManifestIndex create(List<ManifestInfo> manifests) {
+            List<ManifestInfo> live = manifests.stream()
+                    .filter(manifest -> ManifestCounts.countLiveFiles(manifest) > 0)
+                    .toList();
             return new ManifestIndex(
                     getLocations(manifests),
-                    manifests.stream().filter(ManifestInfo::getHoldsDeleteFiles).toList());
+                    live.stream()
+                            .filter(manifest -> !manifest.getHoldsDeleteFiles())
+                            .toList(),
+                    live.stream().filter(ManifestInfo::getHoldsDeleteFiles).toList());
         }
     }
 }

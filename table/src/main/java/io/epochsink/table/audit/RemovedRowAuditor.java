@@ -2,6 +2,7 @@ package io.epochsink.table.audit;
 
 import io.epochsink.table.api.MaintenanceSettings;
 import io.epochsink.table.commit.LoadedTable;
+import io.epochsink.table.metadata.Lineage;
 import io.epochsink.table.metadata.Summaries;
 import java.util.LongSummaryStatistics;
 import java.util.OptionalLong;
@@ -28,7 +29,9 @@ final class RemovedRowAuditor {
      */
     static long auditRemovedRows(LoadedTable table, long missingRowCount, OptionalLong maxCount) {
         long unexplainedCount = missingRowCount
+                - Lineage.readPurgedRowCount(table.getMetadata())
                 - table.getMetadata().snapshots().stream()
+                        .filter(snapshot -> !Summaries.isOwnSnapshot(snapshot))
                         .mapToLong(snapshot -> Math.max(
                                 0,
                                 getCount(snapshot, SnapshotSummary.DELETED_RECORDS_PROP)

@@ -59,6 +59,7 @@ public final class RequestBuilder {
     private List<ManifestInfo> headManifests;
     private long dataSequenceNumber;
     private boolean requiresBaseSchema;
+    private long purgedRowCount;
 
     RequestBuilder(LoadedTable base, ManifestLists manifestLists, long nowMillis) {
         this.base = base;
@@ -122,6 +123,11 @@ public final class RequestBuilder {
     /** Changes to the result apply to the snapshots that are added afterwards. */
     TableSourceTime getSourceTime() {
         return sourceTime;
+    }
+
+    /** Attributes to other clients the rows that the request removes from data files because those clients deleted them. */
+    public void addPurgedRows(long rowCount) {
+        purgedRowCount += rowCount;
     }
 
     public void setWatermark(String job, JobWatermark watermark) {
@@ -261,6 +267,11 @@ public final class RequestBuilder {
         properties.keySet().removeAll(base.getMetadata().properties().keySet());
         watermarks.forEach((job, watermark) -> properties.put(JobWatermark.PROPERTY_PREFIX + job, watermark.toJson()));
         sourceTime.addToProperties(properties);
+        if (purgedRowCount > 0) {
+            properties.put(
+                    Lineage.PURGED_ROW_COUNT_PROPERTY,
+                    Long.toString(Lineage.readPurgedRowCount(base.getMetadata()) + purgedRowCount));
+        }
         properties.put(Lineage.PROPERTY, createLineage(last).toJson());
         return properties;
     }
@@ -280,8 +291,9 @@ public final class RequestBuilder {
                 Manifests.sumDataManifests(headManifests, ManifestCounts::countLiveRows),
                 sumRowCounts(allWatermarks),
                 previous.computeExternalRowCount(
-                        Manifests.sumDataManifests(baseManifests, ManifestCounts::countLiveRows),
-                        sumRowCounts(base.getWatermarks())),
+                                Manifests.sumDataManifests(baseManifests, ManifestCounts::countLiveRows),
+                                sumRowCounts(base.getWatermarks()))
+                        - purgedRowCount,
                 previous.equals(Lineage.EMPTY) ? timestampMillis : previous.firstCommitUnixMs(),
                 forks);
     }

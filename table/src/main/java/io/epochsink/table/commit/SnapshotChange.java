@@ -13,6 +13,7 @@ import java.util.Set;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.util.PropertyUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,9 +72,22 @@ public record SnapshotChange(
                 SnapshotSummary.TOTAL_DATA_FILES_PROP,
                 Long.toString(Manifests.sumDataManifests(manifests, ManifestCounts::countLiveFiles)));
         putTotal(result, parent, SnapshotSummary.TOTAL_FILE_SIZE_PROP, addedBytes - removedBytes);
-        putTotal(result, parent, SnapshotSummary.TOTAL_DELETE_FILES_PROP, 0);
-        putTotal(result, parent, SnapshotSummary.TOTAL_POS_DELETES_PROP, 0);
-        putTotal(result, parent, SnapshotSummary.TOTAL_EQ_DELETES_PROP, 0);
+        long removedDeleteFileCount = added.stream()
+                .filter(ManifestInfo::getHoldsDeleteFiles)
+                .mapToLong(ManifestInfo::getDeletedFileCount)
+                .sum();
+        putIfPositive(result, SnapshotSummary.REMOVED_DELETE_FILES_PROP, removedDeleteFileCount);
+        putTotal(result, parent, SnapshotSummary.TOTAL_DELETE_FILES_PROP, -removedDeleteFileCount);
+        putTotal(
+                result,
+                parent,
+                SnapshotSummary.TOTAL_POS_DELETES_PROP,
+                -PropertyUtil.propertyAsLong(summary, SnapshotSummary.REMOVED_POS_DELETES_PROP, 0));
+        putTotal(
+                result,
+                parent,
+                SnapshotSummary.TOTAL_EQ_DELETES_PROP,
+                -PropertyUtil.propertyAsLong(summary, SnapshotSummary.REMOVED_EQ_DELETES_PROP, 0));
         result.putAll(summary);
         return result;
     }

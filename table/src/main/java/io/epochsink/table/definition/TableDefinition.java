@@ -69,6 +69,7 @@ public record TableDefinition(
         }
         TableChecks.checkColumnTypes(job.getTable(), schema);
         TableChecks.checkEventTimeColumn(job, schema);
+        SortByParser.parseOrder(schema, job.getSortByList());
         return new TableDefinition(identifier, schema, parseSpec(schema, job.getPartitionByList()), properties);
     }
 

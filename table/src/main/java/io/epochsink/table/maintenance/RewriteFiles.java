@@ -13,10 +13,11 @@ import io.epochsink.table.commit.RequestBuilder;
 import io.epochsink.table.commit.SnapshotChange;
 import io.epochsink.table.metadata.DamagedFileException;
 import io.epochsink.table.metadata.Manifests;
-import io.epochsink.table.metadata.StoredMessages;
 import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.rewrite.DeleteFiles;
+import io.epochsink.table.rewrite.ManifestRewriter;
 import io.epochsink.table.v1.ManifestInfo;
+import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,9 +27,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.SortOrderParser;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.FileIO;
@@ -51,10 +56,11 @@ public final class RewriteFiles {
     public static RewriteTask completeTask(LoadedTable table, RewriteTask task) {
         TableLayout layout = table.getDataLayout();
         return task.toBuilder()
-                .setFormatVersion(StoredMessages.FORMAT_VERSION)
+                .setFormatVersion(ManifestRewriter.TASK_FORMAT_VERSION)
                 .setTable(table.getName())
                 .setLocationsJson(table.getLocations().toJson())
                 .setSchemaJson(layout.getSchemaJson())
+                .setSortOrderJson(SortOrderParser.toJson(table.getMetadata().sortOrder()))
                 .addAllPartitionSpecsJson(table.getMetadata().specs().stream()
                         .map(PartitionSpecParser::toJson)
                         .toList())
@@ -75,7 +81,7 @@ public final class RewriteFiles {
         List<ManifestInfo> added = new ArrayList<>();
         Set<String> removed = new HashSet<>();
         for (Rewrite rewrite : valid) {
-            added.add(rewrite.result().getLiveFiles());
+            added.addAll(rewrite.result().getLiveFilesList());
             if (rewrite.result().hasRemovedFiles()) {
                 added.add(rewrite.result().getRemovedFiles());
             }
@@ -83,17 +89,27 @@ public final class RewriteFiles {
                 checkState(removed.add(input.getLocation()), "Two rewrites have the input %s", input.getLocation());
             }
         }
+        request.addPurgedRows(sumResults(valid, RewriteResult::getPurgedRowCount));
         request.addSnapshot(new SnapshotChange(
                 DataOperations.REPLACE,
                 added,
                 removed,
-                valid.stream()
-                        .mapToLong(rewrite -> rewrite.result().getAddedBytes())
-                        .sum(),
-                valid.stream()
-                        .mapToLong(rewrite -> rewrite.result().getRemovedBytes())
-                        .sum(),
-                Map.of()));
+                sumResults(valid, RewriteResult::getAddedBytes),
+                sumResults(valid, RewriteResult::getRemovedBytes),
+                Map.of(
+                                SnapshotSummary.REMOVED_POS_DELETES_PROP,
+                                sumResults(valid, RewriteResult::getRemovedPositionDeleteCount),
+                                SnapshotSummary.REMOVED_EQ_DELETES_PROP,
+                                sumResults(valid, RewriteResult::getRemovedEqualityDeleteCount))
+                        .entrySet()
+                        .stream()
+                        .filter(count -> count.getValue() > 0)
+                        .collect(Collectors.toMap(
+                                Map.Entry::getKey, count -> count.getValue().toString()))));
+    }
+
+    private static long sumResults(List<Rewrite> rewrites, ToLongFunction<RewriteResult> counter) {
+        return rewrites.stream().map(Rewrite::result).mapToLong(counter).sum();
     }
 
     /** Returns whether every output is intact, and none of {@code deleteManifests} conflicts with the rewrite. It blocks. */
@@ -137,12 +153,13 @@ public final class RewriteFiles {
         }
         var outputName = Optional.of(new TableLocations.FileName(
                 rewrite.tableUuid(), new StoredFile.RequestFile(rewrite.task().getMaxBaseSequenceNumber())));
-        Manifests.forEachDataFile(
-                rewrite.result().getLiveFiles(), io, table.getMetadata().specsById(), file -> {
-                    if (table.getLocations().parseFileName(file.location()).equals(outputName)) {
-                        outputs.put(file.location(), file.fileSizeInBytes());
-                    }
-                });
+        for (ManifestInfo manifest : rewrite.result().getLiveFilesList()) {
+            Manifests.forEachDataFile(manifest, io, table.getMetadata().specsById(), file -> {
+                if (table.getLocations().parseFileName(file.location()).equals(outputName)) {
+                    outputs.put(file.location(), file.fileSizeInBytes());
+                }
+            });
+        }
         return outputs;
     }
 }

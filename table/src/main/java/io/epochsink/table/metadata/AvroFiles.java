@@ -1,6 +1,5 @@
 package io.epochsink.table.metadata;
 
-
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;

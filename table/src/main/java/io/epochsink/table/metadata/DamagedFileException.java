@@ -4,11 +4,11 @@ package io.epochsink.table.metadata;
 public final class DamagedFileException extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
-    DamagedFileException(String location, String reason) {
+    public DamagedFileException(String location, String reason) {
         super("File " + location + " is damaged: " + reason);
     }
 
-    DamagedFileException(String location, Exception cause) {
+    public DamagedFileException(String location, Exception cause) {
         this(location, cause.toString());
         initCause(cause);
     }

@@ -1,7 +1,9 @@
 package io.epochsink.table.metadata;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import java.util.List;
+import java.util.Objects;
 import org.apache.iceberg.TableMetadata;
 
 /**
@@ -28,6 +30,9 @@ public record Lineage(
         long firstCommitUnixMs,
         List<Fork> forks) {
     public static final String PROPERTY = "epochsink.lineage";
+    /** The total of the rows that delete files named and that compaction removed. It outlives the snapshots that did so. */
+    public static final String PURGED_ROW_COUNT_PROPERTY = "epochsink.purged-row-count";
+
     /** The lineage of a table to which epochsink has not committed. */
     public static final Lineage EMPTY = new Lineage(-1, 0, 0, 0, 0, 0, 0, List.of());
 
@@ -41,6 +46,11 @@ public record Lineage(
     public static Lineage readFrom(TableMetadata metadata) {
         String json = metadata.properties().get(PROPERTY);
         return json == null ? EMPTY : JsonProperties.parseValue(PROPERTY, json, Lineage.class);
+    }
+
+    /** Returns the value of {@link #PURGED_ROW_COUNT_PROPERTY}, or 0 if the table has no valid one. */
+    public static long readPurgedRowCount(TableMetadata metadata) {
+        return Objects.requireNonNullElse(Longs.tryParse(metadata.property(PURGED_ROW_COUNT_PROPERTY, "")), 0L);
     }
 
     public String toJson() {

@@ -35,6 +35,7 @@ public record TableLocations(String tableUuid, String data, String metadata, Str
     public static final String DEAD_LETTER_PROPERTY = TableVersion.DEAD_LETTER_PROPERTY;
 
     private static final String OWN_DIRECTORY = "/epochsink/";
+    private static final String FINAL_FILE_SUFFIX = "-f.parquet";
     private static final String LIST_DIRECTORY = "lists-";
     private static final String REWRITE_DIRECTORY = "rewrites-";
     private static final Pattern OWN_NAME =
@@ -152,6 +153,19 @@ public record TableLocations(String tableUuid, String data, String metadata, Str
                 property,
                 value);
         return LocationUtil.stripTrailingSlash(value);
+    }
+
+    public String createFinalFileLocation(long maxBaseSequenceNumber) {
+        return getOwnDataDirectory()
+                + REWRITE_DIRECTORY
+                + tableUuid
+                + createName(maxBaseSequenceNumber + "-")
+                + FINAL_FILE_SUFFIX;
+    }
+
+    /** Returns whether one of epochsink's data files was named by {@link #createFinalFileLocation}. */
+    public static boolean isFinalFileLocation(String location) {
+        return location.endsWith(FINAL_FILE_SUFFIX);
     }
 
     /** The two-digit directory spreads load over S3 partitions. */

@@ -2,17 +2,17 @@ package io.epochsink.table.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.epochsink.table.metadata.VerifiedManifest;
 import io.epochsink.table.v1.ManifestInfo;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileContent;
@@ -21,22 +21,20 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.types.Comparators;
 import org.apache.iceberg.util.ContentFileUtil;
+import org.apache.iceberg.util.PartitionMap;
 
-/**
- * Other clients' delete files, as far as they restrict compaction. Compaction never applies a delete file, so no
- * deleted row can come back: it skips the files that a position delete may name, and gives its output a sequence number
- * to which the same equality deletes apply as to its inputs.
- */
+/** Other clients' delete files, indexed by the data files to which the Iceberg specification applies them. */
 public final class DeleteFiles {
     private static final int PATH_FIELD_ID = MetadataColumns.DELETE_FILE_PATH.fieldId();
 
+    private final ListMultimap<String, DeleteFile> filesByDataLocation = ArrayListMultimap.create();
+    private final PartitionMap<List<DeleteFile>> filesByPartition;
+    private final List<DeleteFile> globalFiles = new ArrayList<>();
     private final Map<Integer, PartitionSpec> specs;
-    private final Set<String> referencedLocations = new HashSet<>();
-    private final List<DeleteFile> multiFileDeletes = new ArrayList<>();
-    private final TreeSet<Long> equalitySequenceNumbers = new TreeSet<>();
 
     private DeleteFiles(Map<Integer, PartitionSpec> specs) {
         this.specs = specs;
+        filesByPartition = PartitionMap.create(specs);
     }
 
     public static DeleteFiles readManifests(
@@ -50,39 +48,40 @@ public final class DeleteFiles {
 
     /** Returns whether a position delete may name a row of {@code file}. */
     public boolean mayHavePositionDeletes(DataFile file) {
-        if (referencedLocations.contains(file.location())) {
-            return true;
-        }
-        ByteBuffer path = StandardCharsets.UTF_8.encode(file.location());
-        return multiFileDeletes.stream()
-                .anyMatch(delete -> delete.dataSequenceNumber() >= file.dataSequenceNumber()
-                        && isSamePartition(delete, file)
-                        && isWithinBounds(delete, path));
+        return findDeletes(file).stream().anyMatch(delete -> !isEqualityDelete(delete));
     }
 
-    /** Returns a number that is equal for two data sequence numbers only if the same equality deletes apply to both. */
-    public long getEqualityDeleteGeneration(long dataSequenceNumber) {
-        return Objects.requireNonNullElse(equalitySequenceNumbers.higher(dataSequenceNumber), Long.MAX_VALUE);
+    /** Returns the delete files that may name a row of {@code file}. It performs no I/O. */
+    List<DeleteFile> findDeletes(DataFile file) {
+        ByteBuffer path = StandardCharsets.UTF_8.encode(file.location());
+        return Stream.of(
+                        filesByDataLocation.get(file.location()),
+                        Objects.requireNonNullElse(
+                                filesByPartition.get(file.specId(), file.partition()), List.<DeleteFile>of()),
+                        globalFiles)
+                .flatMap(List::stream)
+                .filter(delete -> isEqualityDelete(delete)
+                        ? delete.dataSequenceNumber() > file.dataSequenceNumber()
+                        : delete.dataSequenceNumber() >= file.dataSequenceNumber() && isWithinBounds(delete, path))
+                .toList();
+    }
+
+    static boolean isEqualityDelete(DeleteFile file) {
+        return file.content() == FileContent.EQUALITY_DELETES;
     }
 
     private void addFile(DeleteFile file) {
-        if (file.content() == FileContent.EQUALITY_DELETES) {
-            equalitySequenceNumbers.add(file.dataSequenceNumber());
-            return;
-        }
         String referenced = ContentFileUtil.referencedDataFileLocation(file);
-        if (referenced == null) {
-            multiFileDeletes.add(file);
+        if (referenced != null) {
+            filesByDataLocation.put(referenced, file);
+        } else if (isEqualityDelete(file)
+                && requireNonNull(specs.get(file.specId())).isUnpartitioned()) {
+            globalFiles.add(file);
         } else {
-            referencedLocations.add(referenced);
+            filesByPartition
+                    .computeIfAbsent(file.specId(), file.partition(), ArrayList::new)
+                    .add(file);
         }
-    }
-
-    private boolean isSamePartition(DeleteFile delete, DataFile file) {
-        return delete.specId() == file.specId()
-                && Comparators.forType(requireNonNull(specs.get(file.specId())).partitionType())
-                                .compare(delete.partition(), file.partition())
-                        == 0;
     }
 
     private static boolean isWithinBounds(DeleteFile delete, ByteBuffer path) {

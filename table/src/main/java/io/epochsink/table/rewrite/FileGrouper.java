@@ -1,12 +1,12 @@
 package io.epochsink.table.rewrite;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
+import io.epochsink.table.api.ManifestLevels;
+import io.epochsink.table.v1.RewriteTask;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import org.apache.iceberg.DataFile;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.util.BinPacking;
 import org.apache.iceberg.util.StructLikeWrapper;
@@ -15,52 +15,100 @@ import org.apache.iceberg.util.StructLikeWrapper;
 final class FileGrouper {
     /** A file of at least this share of the target size is final. */
     private static final double FINAL_SIZE_RATIO = 0.75;
-    /** A file is rewritten only if that grows it by this factor, which bounds how often a row is rewritten. */
-    private static final double MIN_GROWTH = 1.25;
     /** Below this share of the target size, to rewrite a file costs less than to keep one more. */
     private static final double NEGLIGIBLE_SIZE_RATIO = 1.0 / 512;
 
-    private FileGrouper() {}
+    /** A file is rewritten only if that grows it by this factor, which bounds how often a row is rewritten. */
+    private static final double MIN_GROWTH = 1.25;
 
-    /** Every group has at least two files, of one partition, in the order of {@code files}. */
-    static List<List<DataFile>> groupFiles(
-            List<DataFile> files, PartitionSpec spec, DeleteFiles deletes, long targetBytes) {
-        StructLikeWrapper partitions = StructLikeWrapper.forType(spec.partitionType());
-        Map<GroupKey, List<DataFile>> candidates = new LinkedHashMap<>();
-        for (DataFile file : files) {
-            if (file.fileSizeInBytes() < targetBytes * FINAL_SIZE_RATIO && !deletes.mayHavePositionDeletes(file)) {
-                GroupKey key = new GroupKey(
-                        partitions.copyFor(file.partition()),
-                        deletes.getEqualityDeleteGeneration(file.dataSequenceNumber()));
-                candidates.computeIfAbsent(key, unused -> new ArrayList<>()).add(file);
-            }
-        }
-        return candidates.values().stream()
-                .flatMap(compatible -> packFiles(compatible, targetBytes).stream())
-                .map(group -> dropDominantFiles(group, targetBytes))
-                .filter(group -> group.size() > 1)
+    /** In a partition that still gets data, files wait for a group of the final size, or of this count and growth. */
+    private static final int MIN_INTERMEDIATE_FILE_COUNT = 16;
+
+    private static final double MIN_INTERMEDIATE_GROWTH = 4;
+
+    private final RewriteTask task;
+
+    FileGrouper(RewriteTask task) {
+        this.task = task;
+    }
+
+    static boolean isFinalSize(long sizeBytes, RewriteTask task) {
+        return sizeBytes >= task.getTargetFileBytes() * FINAL_SIZE_RATIO;
+    }
+
+    /** Every group has files of one partition, in the order of {@code files}. */
+    List<List<LiveFile>> groupFiles(List<LiveFile> files, PartitionSpec spec) {
+        StructLikeWrapper keys = StructLikeWrapper.forType(spec.partitionType());
+        return files.stream()
+                .collect(Collectors.groupingBy(
+                        live -> keys.copyFor(live.file().partition()), LinkedHashMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .flatMap(this::groupPartition)
                 .toList();
     }
 
-    private record GroupKey(StructLikeWrapper partition, long equalityDeleteGeneration) {}
-
-    /** Keeps neighbours in time together, so that the bounds of an output stay narrow. */
-    private static List<List<DataFile>> packFiles(List<DataFile> files, long targetBytes) {
-        return new BinPacking.ListPacker<DataFile>(targetBytes, 2, false).pack(files, DataFile::fileSizeInBytes);
+    /** Returns the size that the file's rows are expected to have in a final file. */
+    long estimateFinalBytes(LiveFile live) {
+        return live.isPlain() && task.getFinalBytesPerRow() > 0
+                ? Math.min(live.getSizeBytes(), (long) (live.file().recordCount() * task.getFinalBytesPerRow()))
+                : live.getSizeBytes();
     }
 
-    private static List<DataFile> dropDominantFiles(List<DataFile> group, long targetBytes) {
-        List<DataFile> remaining = new ArrayList<>(group);
-        while (remaining.size() > 1) {
-            DataFile largest = Collections.max(remaining, Comparator.comparingLong(DataFile::fileSizeInBytes));
-            long totalBytes =
-                    remaining.stream().mapToLong(DataFile::fileSizeInBytes).sum();
-            if (largest.fileSizeInBytes() <= targetBytes * NEGLIGIBLE_SIZE_RATIO
-                    || totalBytes >= largest.fileSizeInBytes() * MIN_GROWTH) {
-                break;
-            }
-            remaining.remove(largest);
+    private Stream<List<LiveFile>> groupPartition(List<LiveFile> files) {
+        List<LiveFile> plain = files.stream().filter(LiveFile::isPlain).toList();
+        if (task.getLevel() == ManifestLevels.MERGED) {
+            return groupSmallFiles(plain).filter(group -> group.size() > 1);
         }
-        return remaining;
+        boolean isActive =
+                files.stream().anyMatch(file -> file.getDataSequenceNumber() > task.getInactiveSequenceNumber());
+        return Stream.concat(
+                packFiles(plain, this::estimateFinalBytes),
+                groupSmallFiles(files.stream().filter(file -> !file.isPlain()).toList())
+                        .map(group -> isActive ? restrictActiveGroup(group) : group)
+                        .filter(group -> group.size() > 1));
+    }
+
+    private Stream<List<LiveFile>> groupSmallFiles(List<LiveFile> files) {
+        return packFiles(
+                        files.stream()
+                                .filter(file -> !isFinalSize(file.getSizeBytes(), task))
+                                .toList(),
+                        LiveFile::getSizeBytes)
+                .map(group -> dropDominantFiles(group, MIN_GROWTH));
+    }
+
+    private List<LiveFile> restrictActiveGroup(List<LiveFile> group) {
+        long totalBytes = LiveFile.sumBytes(group);
+        if (isFinalSize(totalBytes, task) || isNegligible(totalBytes)) {
+            return group;
+        }
+        List<LiveFile> similar = dropDominantFiles(group, MIN_INTERMEDIATE_GROWTH);
+        return similar.size() >= MIN_INTERMEDIATE_FILE_COUNT ? similar : List.of();
+    }
+
+    /** Keeps neighbours in time together, so that the bounds of an output stay narrow. */
+    private Stream<List<LiveFile>> packFiles(List<LiveFile> files, Function<LiveFile, Long> sizeFunction) {
+        return new BinPacking.ListPacker<LiveFile>(task.getTargetFileBytes(), 2, false)
+                .pack(files, sizeFunction).stream();
+    }
+
+    private List<LiveFile> dropDominantFiles(List<LiveFile> group, double minGrowth) {
+        long[] sizes = group.stream().mapToLong(LiveFile::getSizeBytes).sorted().toArray();
+        long totalBytes = LiveFile.sumBytes(group);
+        for (int index = sizes.length - 1; index > 0; index--) {
+            long maxBytes = sizes[index];
+            if (isNegligible(maxBytes) || totalBytes >= maxBytes * minGrowth) {
+                return group.stream()
+                        .filter(file -> file.getSizeBytes() <= maxBytes)
+                        .toList();
+            }
+            totalBytes -= maxBytes;
+        }
+        return List.of();
+    }
+
+    private boolean isNegligible(long sizeBytes) {
+        return sizeBytes <= task.getTargetFileBytes() * NEGLIGIBLE_SIZE_RATIO;
     }
 }

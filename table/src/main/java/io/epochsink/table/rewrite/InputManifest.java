@@ -1,55 +1,55 @@
 package io.epochsink.table.rewrite;
 
+import io.epochsink.table.api.ManifestLevels;
+import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.metadata.VerifiedManifest;
 import io.epochsink.table.v1.ManifestInfo;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.apache.avro.SchemaBuilder;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.io.FileIO;
-import org.jspecify.annotations.Nullable;
 
-/** The live entries of a manifest that is being rewritten. */
+/** Reads the live entries of a manifest that is being rewritten. */
 final class InputManifest {
     private static final org.apache.avro.Schema SNAPSHOT_ID_PROJECTION = SchemaBuilder.record("manifest_entry")
             .fields()
             .optionalLong("snapshot_id")
             .endRecord();
 
-    private final ManifestInfo info;
-    private final VerifiedManifest content;
-    private final List<DataFile> files;
-    private @Nullable List<Long> snapshotIds;
+    private InputManifest() {}
 
-    InputManifest(ManifestInfo info, FileIO io, Map<Integer, PartitionSpec> specs) {
-        this.info = info;
-        content = VerifiedManifest.download(info, io);
-        files = content.readDataFiles(specs, List.of("*"));
+    static List<LiveFile> readFiles(TaskContext context, ManifestInfo info) {
+        VerifiedManifest content = VerifiedManifest.download(info, context.io());
+        int level = context.locations().getManifestLevel(info.getLocation());
+        List<Long> snapshotIds = info.getExistingFileCount() == 0 ? List.of() : readSnapshotIds(content, info);
+        return content.readDataFiles(context.specs(), List.of("*")).stream()
+                .map(file -> new LiveFile(
+                        file,
+                        detectEncoding(context, file, level),
+                        snapshotIds.isEmpty() ? info.getSnapshotId() : snapshotIds.get(Math.toIntExact(file.pos()))))
+                .toList();
     }
 
-    List<DataFile> getFiles() {
-        return files;
-    }
-
-    /** Returns the id of the snapshot that added one of {@link #getFiles}. Iceberg's public reader does not give it. */
-    long getAddingSnapshotId(DataFile file) {
-        if (info.getExistingFileCount() == 0) {
-            return info.getSnapshotId();
+    private static LiveFile.Encoding detectEncoding(TaskContext context, DataFile file, int manifestLevel) {
+        if (context.locations().parseFileName(file.location()).isEmpty()) {
+            return LiveFile.Encoding.FOREIGN;
         }
-        if (snapshotIds == null) {
-            snapshotIds = readSnapshotIds();
-        }
-        return snapshotIds.get(Math.toIntExact(file.pos()));
+        // The final files of version 0.1 are plain. An upgrade must not rewrite the whole table.
+        boolean isFormerFinalFile = manifestLevel >= ManifestLevels.OPEN
+                && manifestLevel != ManifestLevels.PENDING
+                && FileGrouper.isFinalSize(file.fileSizeInBytes(), context.task());
+        return isFormerFinalFile || TableLocations.isFinalFileLocation(file.location())
+                ? LiveFile.Encoding.FINAL
+                : LiveFile.Encoding.PLAIN;
     }
 
-    private List<Long> readSnapshotIds() {
+    /** Returns the id of the snapshot that added each entry. Iceberg's public reader does not give it. */
+    private static List<Long> readSnapshotIds(VerifiedManifest content, ManifestInfo info) {
         List<Long> ids = new ArrayList<>();
         try (DataFileStream<GenericRecord> entries = new DataFileStream<>(
                 content.openStream(), new GenericDatumReader<GenericRecord>(null, SNAPSHOT_ID_PROJECTION))) {

@@ -2,10 +2,12 @@ package io.epochsink.table.rewrite;
 
 import io.epochsink.runtime.DaemonThreads;
 import io.epochsink.storage.ObjectStorage;
+import io.epochsink.table.api.ManifestLevels;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -15,8 +17,8 @@ import java.util.concurrent.TimeUnit;
 public final class LocalRewriteExecutor implements RewriteExecutor, AutoCloseable {
     private static final int MAX_QUEUED_TASKS = 4_096;
     private static final int MAX_DEFAULT_THREAD_COUNT = 8;
-    /** Twice what the merge of a file of 512 MB needs. */
-    private static final long HEAP_BYTES_PER_THREAD = 384 << 20;
+    /** For one task of each kind, with a margin. */
+    private static final long HEAP_BYTES_PER_THREAD = 320 << 20;
 
     private final ManifestRewriter rewriter;
     private final int threadCount;
@@ -25,24 +27,29 @@ public final class LocalRewriteExecutor implements RewriteExecutor, AutoCloseabl
 
     private final ExecutorService higherLevelThreads;
 
-    /** Uses at most about half of the cores and three quarters of the heap, so that commits keep the rest. */
+    /** Uses at most about two thirds of the cores and of the heap, so that commits keep the rest. */
     public LocalRewriteExecutor(ObjectStorage storage) {
         this(storage, computeDefaultThreadCount());
     }
 
-    /** {@code threadCount} is for the first level. Higher levels get half as many threads in addition. */
+    /** {@code threadCount} is for the first level. Higher levels get as many threads in addition. */
     public LocalRewriteExecutor(ObjectStorage storage, int threadCount) {
         this.threadCount = threadCount;
         rewriter = new ManifestRewriter(storage);
         firstLevelThreads = createPool("rewrite-small", threadCount);
-        higherLevelThreads = createPool("rewrite-large", Math.max(1, threadCount / 2));
+        higherLevelThreads = createPool("rewrite-large", threadCount);
     }
 
     @Override
     public CompletableFuture<RewriteResult> execute(RewriteTask task) {
         try {
-            return CompletableFuture.supplyAsync(
-                    () -> rewriter.rewrite(task), task.getLevel() <= 1 ? firstLevelThreads : higherLevelThreads);
+            CompletableFuture<RewriteResult> result = new CompletableFuture<>();
+            Future<?> execution = (task.getLevel() == ManifestLevels.MERGED ? firstLevelThreads : higherLevelThreads)
+                    .submit(() -> {
+                        var unused = result.completeAsync(() -> rewriter.rewrite(task), Runnable::run);
+                    });
+            var unused = result.whenComplete((value, failure) -> execution.cancel(result.isCancelled()));
+            return result;
         } catch (RejectedExecutionException e) {
             return CompletableFuture.failedFuture(e);
         }
@@ -50,7 +57,7 @@ public final class LocalRewriteExecutor implements RewriteExecutor, AutoCloseabl
 
     @Override
     public int getCapacity() {
-        return threadCount + Math.max(1, threadCount / 2);
+        return 2 * threadCount;
     }
 
     @Override
@@ -62,7 +69,7 @@ public final class LocalRewriteExecutor implements RewriteExecutor, AutoCloseabl
 
     private static int computeDefaultThreadCount() {
         Runtime runtime = Runtime.getRuntime();
-        long limit = Math.min(runtime.availableProcessors() / 2, runtime.maxMemory() / HEAP_BYTES_PER_THREAD);
+        long limit = Math.min(runtime.availableProcessors() / 3, runtime.maxMemory() / HEAP_BYTES_PER_THREAD);
         return (int) Math.max(1, Math.min(MAX_DEFAULT_THREAD_COUNT, limit));
     }
 

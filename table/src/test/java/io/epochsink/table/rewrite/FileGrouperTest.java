@@ -2,7 +2,10 @@ package io.epochsink.table.rewrite;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsink.table.api.ManifestLevels;
 import io.epochsink.table.metadata.Manifests;
+import io.epochsink.table.metadata.VerifiedManifest;
+import io.epochsink.table.v1.RewriteTask;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -17,7 +20,11 @@ import org.apache.iceberg.io.FileIO;
 import org.junit.jupiter.api.Test;
 
 class FileGrouperTest {
-    private static final long TARGET_BYTES = 512_000;
+    private static final RewriteTask TASK = RewriteTask.newBuilder()
+            .setLevel(ManifestLevels.FINAL)
+            .setTargetFileBytes(512_000)
+            .setInactiveSequenceNumber(1)
+            .build();
     private static final PartitionSpec SPEC = PartitionSpec.unpartitioned();
 
     @Test
@@ -41,33 +48,59 @@ class FileGrouperTest {
         assertThat(groupSizes(900, 10)).containsExactly(List.of(900L, 10L));
     }
 
+    @Test
+    void activePartitionWaitsForAFinalFileOrForManySmallOnes() {
+        RewriteTask active = TASK.toBuilder().setInactiveSequenceNumber(0).build();
+        assertThat(groupSizes(active, LiveFile.Encoding.FINAL, 100_000, 100_000, 100_000))
+                .isEmpty();
+        assertThat(groupSizes(active, LiveFile.Encoding.FINAL, 100_000, 100_000, 100_000, 100_000))
+                .hasSize(1);
+        assertThat(groupSizes(
+                        active,
+                        LiveFile.Encoding.FINAL,
+                        LongStream.range(2_000, 2_016).toArray()))
+                .hasSize(1);
+    }
+
+    @Test
+    void everyPlainFileIsEncodedInGroupsOfTheExpectedFinalSize() {
+        RewriteTask task = TASK.toBuilder().setFinalBytesPerRow(250_000).build();
+        assertThat(groupSizes(task, LiveFile.Encoding.PLAIN, 500_000, 500_001, 500_002))
+                .containsExactly(List.of(500_000L, 500_001L), List.of(500_002L));
+    }
+
     private static List<List<Long>> groupSizes(long... sizes) {
-        List<DataFile> files = LongStream.of(sizes)
-                .mapToObj(size -> DataFiles.builder(SPEC)
-                        .withPath(size + ".parquet")
-                        .withFileSizeInBytes(size)
-                        .withRecordCount(1)
-                        .build())
+        return groupSizes(TASK, LiveFile.Encoding.FINAL, sizes);
+    }
+
+    private static List<List<Long>> groupSizes(RewriteTask task, LiveFile.Encoding encoding, long... sizes) {
+        List<LiveFile> files = storeFiles(sizes).stream()
+                .map(file -> new LiveFile(file, encoding, 1))
                 .toList();
-        return FileGrouper.groupFiles(
-                        storeFiles(files),
-                        SPEC,
-                        DeleteFiles.readManifests(List.of(), new InMemoryFileIO(), Map.of()),
-                        TARGET_BYTES)
-                .stream()
-                .map(group -> group.stream().map(DataFile::fileSizeInBytes).toList())
-                .toList();
+        return new FileGrouper(task)
+                .groupFiles(files, SPEC).stream()
+                        .map(group -> group.stream().map(LiveFile::getSizeBytes).toList())
+                        .toList();
     }
 
     /** A file has a sequence number only after it is read from a manifest. */
-    private static List<DataFile> storeFiles(List<DataFile> files) {
+    private static List<DataFile> storeFiles(long... sizes) {
         FileIO io = new InMemoryFileIO();
         ManifestWriter<DataFile> writer = Manifests.createWriter(SPEC, io.newOutputFile("manifest.avro"));
         try (writer) {
-            files.forEach(writer::add);
+            for (long size : sizes) {
+                writer.add(
+                        DataFiles.builder(SPEC)
+                                .withPath(size + ".parquet")
+                                .withFileSizeInBytes(size)
+                                .withRecordCount(1)
+                                .build(),
+                        1);
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return new InputManifest(Manifests.toInfo(writer.toManifestFile()), io, Map.of(0, SPEC)).getFiles();
+        return VerifiedManifest.download(Manifests.toInfo(writer.toManifestFile()), io)
+                .readDataFiles(Map.of(0, SPEC), List.of("*"));
     }
 }

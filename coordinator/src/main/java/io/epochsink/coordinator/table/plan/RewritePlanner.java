@@ -1,214 +1,285 @@
 package io.epochsink.coordinator.table.plan;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
+import io.epochsink.coordinator.table.plan.CompactionPolicy.Batch;
+import io.epochsink.coordinator.table.plan.TrackedManifest.Findings;
 import io.epochsink.protocol.v1.TableStatus;
-import io.epochsink.runtime.ExponentialBackoff;
 import io.epochsink.table.api.MaintenanceSettings.Rewrites;
-import io.epochsink.table.api.MaintenanceStore;
-import io.epochsink.table.api.ManifestCounts;
+import io.epochsink.table.api.MaintenanceStore.LiveManifest;
+import io.epochsink.table.api.ManifestLevels;
 import io.epochsink.table.api.Rewrite;
 import io.epochsink.table.api.SnapshotInfo;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.v1.ManifestInfo;
+import io.epochsink.table.v1.RewriteTask;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
- * Chooses which manifests to rewrite together, from the manifest list alone. The committer thus never reads an entry,
- * and its work does not grow with the file rate.
- *
- * <p>Level 0 holds the manifests of epochs and of other clients. They are rewritten in batches of a few thousand files.
- * Ten manifests of a higher level become one of the next, until a manifest is large enough to be final.
+ * Plans rewrites from the manifest list and the results of earlier rewrites. The committer thus never reads a manifest
+ * entry, and its work does not grow with the file rate.
  */
 final class RewritePlanner {
-    private static final int FAN_IN = 10;
-    private static final long BATCH_FILE_COUNT = 4_000;
-    private static final int BATCH_MANIFEST_COUNT = 200;
-    private static final long FINAL_MANIFEST_BYTES = 2 << 20;
-    /** After this many failures a manifest is tried alone, so that one bad file does not block its neighbours. */
-    private static final int MAX_SHARED_FAILURES = 3;
+    /** A partition counts as inactive after one to two such periods without data, in multiples of the interval. */
+    private static final int ACTIVITY_PERIOD_INTERVALS = 120;
 
-    private static final ExponentialBackoff BACKOFF =
-            new ExponentialBackoff(Duration.ofSeconds(1), Duration.ofSeconds(512));
+    /** Smaller outputs are mostly footers and dictionaries, and say little about the size of a row. */
+    private static final long MIN_SAMPLE_ROWS_PER_FILE = 10_000;
 
-    private final Map<String, ManifestState> states = new HashMap<>();
+    /** The manifests of the head by location, oldest first. */
+    private Map<String, TrackedManifest> manifests = Map.of();
 
-    /** The rewritable manifests of the head, oldest first. */
-    private List<MaintenanceStore.LiveManifest> manifests = List.of();
+    /** For the outputs of rewrites that are not yet in the head. */
+    private final Map<String, Findings> outputFindings = new HashMap<>();
 
-    private long liveFileCount;
+    private Set<Integer> writableSpecIds = Set.of();
+    private Duration maxMergedAge = Duration.ZERO;
+    private double finalBytesPerRow;
+    private long lastDataNanos;
+    private long lastDataSequenceNumber;
+    private long periodStartNanos;
+    private long periodStartSequenceNumber;
+    private long inactiveSequenceNumber;
 
-    /** {@code level} is that of the output. */
-    record Batch(int level, List<ManifestInfo> inputs) {}
-
-    private record Tier(int level, int specId) {}
-
-    private static final class ManifestState {
-        final long firstSeenNanos;
-        long retryNanos;
-        int failureCount;
-
-        /** A rewrite of this manifest alone changes nothing. */
-        boolean examined;
-
-        ManifestState(long nowNanos) {
-            firstSeenNanos = nowNanos;
-            retryNanos = nowNanos;
-        }
+    private record Tier(int level, int specId) {
+        /** Levels whose tasks are short come first, then new data, and then the work that was split off. */
+        static final Comparator<Tier> PRIORITY = Comparator.comparing(
+                        (Tier tier) -> tier.level == ManifestLevels.PENDING)
+                .thenComparingInt(tier -> -tier.level)
+                .thenComparingInt(Tier::specId);
     }
 
     /** Takes the manifests of the head of {@code main}, newest first. */
-    void setManifests(List<MaintenanceStore.LiveManifest> head, long nowNanos) {
-        liveFileCount = head.stream()
-                .mapToLong(manifest -> ManifestCounts.countLiveFiles(manifest.info()))
-                .sum();
-        manifests = Lists.reverse(head).stream()
-                .filter(RewritePlanner::isRewritable)
-                .toList();
-        Set<String> locations = Rewrite.getLocations(Lists.transform(manifests, MaintenanceStore.LiveManifest::info));
-        states.keySet().retainAll(locations);
-        locations.forEach(location -> states.computeIfAbsent(location, unused -> new ManifestState(nowNanos)));
-    }
-
-    /** Returns the batches that are due, lowest level first. They hold no manifest whose location is in {@code claimed}. */
-    List<Batch> planBatches(TableVersion table, Set<String> claimed, Rewrites settings, long nowNanos) {
-        Map<Tier, List<ManifestInfo>> tiers =
-                new TreeMap<>(Comparator.comparingInt(Tier::level).thenComparingInt(Tier::specId));
-        List<Batch> singles = new ArrayList<>();
-        for (MaintenanceStore.LiveManifest live : manifests) {
-            ManifestInfo manifest = live.info();
-            ManifestState state = getState(manifest);
-            if (claimed.contains(manifest.getLocation()) || nowNanos - state.retryNanos < 0) {
-                continue;
-            }
-            int level = live.level();
-            boolean isLarge = manifest.getSizeBytes() >= FINAL_MANIFEST_BYTES;
-            if (!isLarge && state.failureCount < MAX_SHARED_FAILURES) {
-                tiers.computeIfAbsent(new Tier(level, manifest.getSpecId()), unused -> new ArrayList<>())
-                        .add(manifest);
-            } else if (!state.examined && (level == 0 || !isLarge)) {
-                // Another client's manifest merge may have put new small files into a large manifest.
-                singles.add(new Batch(level + 1, List.of(manifest)));
+    void setManifests(List<LiveManifest> head, long nowNanos) {
+        boolean isFirstHead = manifests.isEmpty();
+        Map<String, TrackedManifest> updated = new LinkedHashMap<>();
+        for (LiveManifest live : Lists.reverse(head)) {
+            String location = live.info().getLocation();
+            TrackedManifest manifest = manifests.get(location);
+            updated.put(
+                    location,
+                    manifest != null
+                            ? manifest
+                            : new TrackedManifest(
+                                    live.info(),
+                                    live.level(),
+                                    outputFindings.getOrDefault(location, Findings.NONE),
+                                    nowNanos));
+            if (manifest == null
+                    && (isFirstHead
+                            || (live.level() <= ManifestLevels.MERGED
+                                    && !live.info().getHoldsDeleteFiles()))) {
+                lastDataNanos = nowNanos;
+                lastDataSequenceNumber =
+                        Math.max(lastDataSequenceNumber, live.info().getSequenceNumber());
             }
         }
-        List<Batch> batches = new ArrayList<>();
-        tiers.forEach((tier, members) -> {
-            if (tier.level() == 0) {
-                planFirstLevel(members, computeBatchRowCount(table, settings), settings.interval(), nowNanos, batches);
-            } else {
-                Lists.partition(members, FAN_IN).stream()
-                        .filter(inputs -> inputs.size() == FAN_IN)
-                        .forEach(inputs -> batches.add(new Batch(tier.level() + 1, inputs)));
-            }
-        });
-        batches.addAll(singles);
-        return batches;
+        manifests = updated;
+        writableSpecIds = head.stream()
+                .filter(LiveManifest::hasWritableSpec)
+                .map(live -> live.info().getSpecId())
+                .collect(Collectors.toSet());
+        if (isFirstHead) {
+            startActivityPeriod(nowNanos);
+        }
     }
 
-    /** The backlog is level 0, unless a rewrite of it would change nothing. */
-    void populateStatus(TableStatus.Builder status, long nowNanos) {
-        status.setLiveFileCount(liveFileCount);
-        List<ManifestInfo> backlog = manifests.stream()
-                .filter(manifest -> manifest.level() == 0)
-                .map(MaintenanceStore.LiveManifest::info)
-                .filter(manifest -> !getState(manifest).examined)
-                .toList();
-        if (!backlog.isEmpty() && canChange(backlog)) {
-            status.setBacklogFileCount(backlog.stream()
-                            .mapToLong(ManifestCounts::countLiveFiles)
-                            .sum())
-                    .setBacklogAgeMs(TimeUnit.NANOSECONDS.toMillis(nowNanos - getState(backlog.get(0)).firstSeenNanos));
+    /** Returns the tasks that are due, by priority. Their inputs are disjoint, and have no location in {@code claimed}. */
+    List<RewriteTask.Builder> planTasks(TableVersion table, Set<String> claimed, Rewrites settings, long nowNanos) {
+        Predicate<TrackedManifest> isAvailable = manifest -> !claimed.contains(manifest.info.getLocation())
+                && !manifest.isBackingOff(nowNanos)
+                && writableSpecIds.contains(manifest.info.getSpecId());
+        DeletePolicy deletes = new DeletePolicy(listManifests(false), listManifests(true));
+        boolean isPurgeDue = settings.compactsFiles() && deletes.isPurgeDue(settings.interval(), nowNanos);
+        Predicate<TrackedManifest> needsPurge = manifest -> manifest.level == ManifestLevels.PENDING
+                || (isPurgeDue && !manifest.isTransient() && deletes.hasUnexaminedDeletes(manifest));
+        CompactionPolicy policy = advancePolicy(table, settings, nowNanos);
+
+        List<RewriteTask.Builder> tasks =
+                new ArrayList<>(settings.compactsFiles() ? deletes.planDrops(isAvailable) : List.of());
+        for (Batch batch :
+                planBatches(deletes.data().stream().filter(isAvailable).toList(), policy, needsPurge)) {
+            tasks.add(RewriteTask.newBuilder()
+                    .addAllInputs(Lists.transform(batch.inputs(), input -> input.info))
+                    .setLevel(batch.level())
+                    .setKeepsFiles(!settings.compactsFiles())
+                    .setPurgesDeletedRows(
+                            settings.compactsFiles() && batch.inputs().stream().anyMatch(needsPurge))
+                    .setTargetFileBytes(settings.targetFileBytes())
+                    .setInactiveSequenceNumber(policy.inactiveSequenceNumber())
+                    .setFinalBytesPerRow(finalBytesPerRow));
         }
+        return tasks;
+    }
+
+    void recordResult(Rewrite rewrite) {
+        List<TrackedManifest> inputs = findInputs(rewrite.task());
+        if (inputs.size() < rewrite.task().getInputsCount()) {
+            return;
+        }
+        Findings findings = deriveFindings(rewrite, inputs);
+        inputs.forEach(TrackedManifest::recordSuccess);
+        if (!rewrite.hasChanges()) {
+            inputs.forEach(input -> input.findings = findings);
+        }
+        List<ManifestInfo> outputs = rewrite.result().getLiveFilesList();
+        outputs.forEach(output -> outputFindings.put(output.getLocation(), findings));
+        long rowCount =
+                outputs.stream().mapToLong(ManifestInfo::getAddedRowCount).sum();
+        long fileCount =
+                outputs.stream().mapToLong(ManifestInfo::getAddedFileCount).sum();
+        if (rewrite.task().getLevel() != ManifestLevels.MERGED && rowCount > fileCount * MIN_SAMPLE_ROWS_PER_FILE) {
+            finalBytesPerRow = (double) rewrite.result().getAddedBytes() / rowCount;
+        }
+    }
+
+    /** Forgets the outputs of rewrites that were committed or discarded. */
+    void retainOutputs(List<Rewrite> uncommitted) {
+        outputFindings
+                .keySet()
+                .retainAll(Rewrite.getLocations(uncommitted.stream()
+                        .flatMap(rewrite -> rewrite.result().getLiveFilesList().stream())
+                        .toList()));
+    }
+
+    void recordFailure(RewriteTask task, long nowNanos) {
+        findInputs(task).forEach(input -> input.recordFailure(nowNanos));
     }
 
     boolean hasFailedInput() {
-        return states.values().stream().anyMatch(state -> state.failureCount > 0);
+        return manifests.values().stream().anyMatch(TrackedManifest::hasFailed);
     }
 
-    void recordUnchanged(List<ManifestInfo> inputs) {
-        updateStates(inputs, state -> {
-            state.examined = true;
-            state.failureCount = 0;
-        });
-    }
-
-    void recordFailure(List<ManifestInfo> inputs, long nowNanos) {
-        updateStates(
-                inputs,
-                state -> state.retryNanos =
-                        nowNanos + BACKOFF.getDelay(state.failureCount++).toNanos());
-    }
-
-    private void planFirstLevel(
-            List<ManifestInfo> members, long batchRowCount, Duration interval, long nowNanos, List<Batch> batches) {
-        List<ManifestInfo> inputs = new ArrayList<>();
-        long fileCount = 0;
-        long rowCount = 0;
-        for (ManifestInfo manifest : members) {
-            inputs.add(manifest);
-            fileCount += ManifestCounts.countLiveFiles(manifest);
-            rowCount += ManifestCounts.countLiveRows(manifest);
-            boolean isFull =
-                    fileCount >= BATCH_FILE_COUNT || inputs.size() >= BATCH_MANIFEST_COUNT || rowCount >= batchRowCount;
-            if (isFull && canChange(inputs)) {
-                batches.add(new Batch(1, inputs));
-                inputs = new ArrayList<>();
-                fileCount = 0;
-                rowCount = 0;
+    /** The backlog is the new files, and the merged files that are overdue for their final encoding. */
+    void populateStatus(TableStatus.Builder status, long nowNanos) {
+        status.setLiveFileCount(manifests.values().stream()
+                .mapToLong(TrackedManifest::getFileCount)
+                .sum());
+        for (TrackedManifest manifest : listManifests(false)) {
+            Duration age = manifest.getAge(nowNanos)
+                    .minus(manifest.level == ManifestLevels.NEW ? Duration.ZERO : maxMergedAge);
+            if (manifest.level <= ManifestLevels.MERGED
+                    && !age.isNegative()
+                    && writableSpecIds.contains(manifest.info.getSpecId())) {
+                status.setBacklogFileCount(status.getBacklogFileCount() + manifest.getFileCount())
+                        .setBacklogAgeMs(Math.max(status.getBacklogAgeMs(), age.toMillis()));
             }
         }
-        if (!inputs.isEmpty()
-                && canChange(inputs)
-                && nowNanos - getState(inputs.get(0)).firstSeenNanos
-                        >= TimeUnit.MILLISECONDS.toNanos(interval.toMillis())) {
-            batches.add(new Batch(1, inputs));
+    }
+
+    private static List<Batch> planBatches(
+            List<TrackedManifest> available, CompactionPolicy policy, Predicate<TrackedManifest> needsPurge) {
+        Map<Tier, List<TrackedManifest>> tiers = available.stream()
+                .filter(manifest -> !manifest.isIsolated())
+                .collect(Collectors.groupingBy(
+                        manifest -> new Tier(manifest.level, manifest.info.getSpecId()),
+                        () -> new TreeMap<>(Tier.PRIORITY),
+                        Collectors.toList()));
+        List<Batch> batches = new ArrayList<>();
+        tiers.forEach((tier, members) -> batches.addAll(policy.planLevel(tier.level(), members)));
+
+        Set<TrackedManifest> remaining = new LinkedHashSet<>(available);
+        batches.forEach(batch -> batch.inputs().forEach(remaining::remove));
+        for (TrackedManifest manifest : remaining) {
+            if (needsPurge.test(manifest) || manifest.isIsolated()) {
+                batches.add(Batch.createSingle(manifest));
+            } else if (!manifest.isTransient() && manifest.info.getAddedFileCount() > 0) {
+                // Added entries inherit their snapshot id, which PyIceberg 0.11 misreads. A copy has explicit ones.
+                batches.add(0, Batch.createSingle(manifest));
+            }
         }
+        return batches;
     }
 
-    private boolean canChange(List<ManifestInfo> inputs) {
-        return inputs.size() > 1
-                || (ManifestCounts.countLiveFiles(inputs.get(0)) > 1 && !getState(inputs.get(0)).examined);
+    private CompactionPolicy advancePolicy(TableVersion table, Rewrites settings, long nowNanos) {
+        Duration interval = settings.interval();
+        maxMergedAge = CompactionPolicy.scaleInterval(interval, CompactionPolicy.MAX_MERGED_AGE_INTERVALS);
+        Duration idleTime = Duration.ofNanos(nowNanos - lastDataNanos);
+        boolean isSettled =
+                idleTime.compareTo(CompactionPolicy.scaleInterval(interval, CompactionPolicy.IDLE_INTERVALS)) >= 0
+                        && listManifests(false).stream()
+                                .noneMatch(manifest -> manifest.isTransient()
+                                        && !manifest.isIsolated()
+                                        && writableSpecIds.contains(manifest.info.getSpecId()));
+        if (isSettled) {
+            inactiveSequenceNumber = lastDataSequenceNumber;
+            startActivityPeriod(nowNanos);
+        } else if (Duration.ofNanos(nowNanos - periodStartNanos)
+                        .compareTo(CompactionPolicy.scaleInterval(interval, ACTIVITY_PERIOD_INTERVALS))
+                >= 0) {
+            inactiveSequenceNumber = periodStartSequenceNumber;
+            startActivityPeriod(nowNanos);
+        }
+        return new CompactionPolicy(
+                interval,
+                idleTime,
+                isSettled,
+                (long) (settings.targetFileBytes() / estimateBytesPerRow(table)),
+                settings.compactsFiles() ? inactiveSequenceNumber : 0,
+                nowNanos);
     }
 
-    /** A manifest list has no file sizes, so a batch's bytes are limited through the table's mean row size. */
-    private static long computeBatchRowCount(TableVersion table, Rewrites settings) {
+    private void startActivityPeriod(long nowNanos) {
+        periodStartNanos = nowNanos;
+        periodStartSequenceNumber = lastDataSequenceNumber;
+    }
+
+    /** A rewrite that does not purge only removes rows, so it keeps what was known of all its inputs. */
+    private static Findings deriveFindings(Rewrite rewrite, List<TrackedManifest> inputs) {
+        Map<String, Boolean> isAffected = new HashMap<>();
+        Set<String> used = Set.copyOf(rewrite.result().getUsedDeleteManifestLocationsList());
+        for (ManifestInfo deletes : rewrite.task().getDeleteManifestsList()) {
+            List<Optional<Boolean>> effects = inputs.stream()
+                    .map(input -> input.findDeleteEffect(deletes))
+                    .toList();
+            if (rewrite.task().getPurgesDeletedRows()) {
+                isAffected.put(deletes.getLocation(), used.contains(deletes.getLocation()));
+            } else if (effects.stream().allMatch(Optional::isPresent)) {
+                isAffected.put(deletes.getLocation(), effects.contains(Optional.of(true)));
+            }
+        }
+        return new Findings(rewrite.task().getInactiveSequenceNumber(), isAffected);
+    }
+
+    /** A manifest list has no file sizes, so the table's mean row size stands in until a final file was written. */
+    private double estimateBytesPerRow(TableVersion table) {
+        if (finalBytesPerRow > 0) {
+            return finalBytesPerRow;
+        }
         Map<String, String> summary =
                 table.findHead().map(SnapshotInfo::summary).orElse(Map.of());
-        double bytesPerRow =
-                (double) readTotal(summary, "total-files-size") / Math.max(1, readTotal(summary, "total-records"));
-        return (long) (settings.targetFileBytes() / Math.max(1, bytesPerRow));
+        return Math.max(
+                1, (double) readTotal(summary, "total-files-size") / Math.max(1, readTotal(summary, "total-records")));
     }
 
     private static long readTotal(Map<String, String> summary, String key) {
         return Objects.requireNonNullElse(Longs.tryParse(summary.getOrDefault(key, "")), 0L);
     }
 
-    private static boolean isRewritable(MaintenanceStore.LiveManifest manifest) {
-        return manifest.hasWritableSpec()
-                && !manifest.info().getHoldsDeleteFiles()
-                && ManifestCounts.countLiveFiles(manifest.info()) > 0;
+    private List<TrackedManifest> listManifests(boolean holdsDeleteFiles) {
+        return manifests.values().stream()
+                .filter(manifest ->
+                        manifest.info.getHoldsDeleteFiles() == holdsDeleteFiles && manifest.getFileCount() > 0)
+                .toList();
     }
 
-    private ManifestState getState(ManifestInfo manifest) {
-        return requireNonNull(states.get(manifest.getLocation()));
-    }
-
-    private void updateStates(List<ManifestInfo> manifests, Consumer<ManifestState> update) {
-        manifests.stream()
-                .map(manifest -> states.get(manifest.getLocation()))
+    private List<TrackedManifest> findInputs(RewriteTask task) {
+        return task.getInputsList().stream()
+                .map(input -> manifests.get(input.getLocation()))
                 .filter(Objects::nonNull)
-                .forEach(update);
+                .toList();
     }
 }

@@ -7,7 +7,7 @@ import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.MaintenanceSettings.Rewrites;
 import io.epochsink.table.api.MaintenanceStore.LiveManifest;
-import io.epochsink.table.api.ManifestCounts;
+import io.epochsink.table.api.ManifestLevels;
 import io.epochsink.table.api.Rewrite;
 import io.epochsink.table.api.Rewrite.ManifestIndex;
 import io.epochsink.table.api.TableVersion;
@@ -141,6 +141,7 @@ final class RewriteScheduler {
                 entry -> !entry.rewrite.isApplicable(current.view().getVersion(), current.index()))) {
             settledNanos = context.loop().getNanoTime();
         }
+        planner.retainOutputs(Lists.transform(finished, entry -> entry.rewrite));
         for (FinishedRewrite entry : finished) {
             List<ManifestInfo> unchecked = entry.rewrite.findUncheckedDeletes(current.index());
             if ((!unchecked.isEmpty() || !entry.isRecentlyVerified()) && entry.verification.isFree()) {
@@ -168,28 +169,24 @@ final class RewriteScheduler {
                 .map(ManifestInfo::getLocation)
                 .collect(Collectors.toSet());
         int capacity = context.store().getRewriteCapacity();
-        for (RewritePlanner.Batch batch : planner.planBatches(
+        for (RewriteTask.Builder planned : planner.planTasks(
                 current.view().getVersion(), claimed, settings, context.loop().getNanoTime())) {
             // Each kind has a share, so that neither long tasks nor a backlog of short ones starves the other.
-            boolean isFirstLevel = batch.level() == 1;
-            int limit = Math.max(1, isFirstLevel ? capacity - capacity / 3 : capacity / 3);
+            boolean isFirstLevel = planned.getLevel() == ManifestLevels.MERGED;
+            int limit = Math.max(1, capacity / 2);
             if (running.stream()
-                            .filter(other -> (other.getLevel() == 1) == isFirstLevel)
+                            .filter(other -> (other.getLevel() == ManifestLevels.MERGED) == isFirstLevel)
                             .count()
                     < limit) {
-                startTask(current, batch, settings);
+                startTask(current, planned, settings);
             }
         }
     }
 
-    private void startTask(Head current, RewritePlanner.Batch batch, Rewrites settings) {
+    private void startTask(Head current, RewriteTask.Builder planned, Rewrites settings) {
         TableVersion version = current.view().getVersion();
-        RewriteTask task = RewriteTask.newBuilder()
-                .addAllInputs(batch.inputs())
-                .addAllDeleteManifests(current.index().deleteManifests())
-                .setLevel(batch.level())
+        RewriteTask task = planned.addAllDeleteManifests(current.index().deleteManifests())
                 .setMaxBaseSequenceNumber(version.lastSequenceNumber() + settings.leaseCommitCount())
-                .setTargetFileBytes(settings.compactsFiles() ? settings.targetFileBytes() : 0)
                 .build();
         String tableUuid = version.uuid();
         long startNanos = context.loop().getNanoTime();
@@ -207,25 +204,22 @@ final class RewriteScheduler {
 
     private void finishTask(Rewrite rewrite, long startNanos) {
         RewriteTask task = rewrite.task();
-        long inputRowCount = task.getInputsList().stream()
-                .mapToLong(ManifestCounts::countLiveRows)
-                .sum();
-        long outputRowCount = ManifestCounts.countLiveRows(rewrite.result().getLiveFiles());
-        if (!rewrite.result().hasLiveFiles()) {
-            planner.recordUnchanged(task.getInputsList());
-            endTask(task);
-        } else if (inputRowCount == outputRowCount) {
-            finished.add(new FinishedRewrite(rewrite, startNanos));
-            endTask(task);
-        } else {
-            failTask(task, "its inputs have %d rows, and its outputs %d".formatted(inputRowCount, outputRowCount));
+        Optional<String> error = rewrite.findValidationError();
+        if (error.isPresent()) {
+            failTask(task, error.get());
+            return;
         }
+        planner.recordResult(rewrite);
+        if (rewrite.hasChanges()) {
+            finished.add(new FinishedRewrite(rewrite, startNanos));
+        }
+        endTask(task);
     }
 
     private void failTask(RewriteTask task, String cause) {
         taskError = "A rewrite of %d manifests failed and will be retried: %s".formatted(task.getInputsCount(), cause);
         LOG.warn("Table {}: {}", context.table(), taskError);
-        planner.recordFailure(task.getInputsList(), context.loop().getNanoTime());
+        planner.recordFailure(task, context.loop().getNanoTime());
         endTask(task);
     }
 

@@ -1,0 +1,115 @@
+package io.epochsink.coordinator.table.plan;
+
+import com.google.common.collect.Comparators;
+import io.epochsink.table.api.ManifestLevels;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Which data manifests are due for a rewrite at one moment. journal/compaction-levels.md has the reasons.
+ *
+ * @param interval the longest wait of a new manifest
+ * @param idleTime how long ago the table last got a new manifest
+ * @param isSettled whether the table is idle, and none of its manifests is transient
+ * @param finalRowCount the expected number of rows in a file of the target size
+ */
+record CompactionPolicy(
+        Duration interval,
+        Duration idleTime,
+        boolean isSettled,
+        long finalRowCount,
+        long inactiveSequenceNumber,
+        long nowNanos) {
+    // These are multiples of the interval.
+    static final int IDLE_INTERVALS = 3;
+    static final int MAX_MERGED_AGE_INTERVALS = 60;
+
+    private static final Duration MIN_SCALED_INTERVAL = Duration.ofMillis(100);
+    private static final int FAN_IN = 10;
+    private static final long LARGE_MANIFEST_BYTES = 2 << 20;
+    private static final long MAX_INPUT_BYTES = 8 << 20;
+    private static final BatchLimits OPEN_LIMITS =
+            new BatchLimits(200, MAX_INPUT_BYTES, Long.MAX_VALUE, Long.MAX_VALUE);
+    private static final BatchLimits FINAL_LIMITS =
+            new BatchLimits(FAN_IN, MAX_INPUT_BYTES, Long.MAX_VALUE, Long.MAX_VALUE);
+
+    /** {@code level} is that of {@link io.epochsink.table.v1.RewriteTask#getLevel}. */
+    record Batch(int level, List<TrackedManifest> inputs) {
+        static Batch createSingle(TrackedManifest input) {
+            return new Batch(
+                    input.level == ManifestLevels.NEW
+                            ? ManifestLevels.MERGED
+                            : Math.max(input.level, ManifestLevels.FINAL),
+                    List.of(input));
+        }
+    }
+
+    static Duration scaleInterval(Duration interval, int factor) {
+        return Comparators.max(interval, MIN_SCALED_INTERVAL).multipliedBy(factor);
+    }
+
+    /** Returns disjoint batches of {@code manifests}, which have one level and one partition spec, and are oldest first. */
+    List<Batch> planLevel(int level, List<TrackedManifest> manifests) {
+        return switch (level) {
+            case ManifestLevels.NEW -> createBatches(ManifestLevels.MERGED, splitNew(manifests));
+            case ManifestLevels.MERGED -> createBatches(ManifestLevels.FINAL, splitMerged(manifests));
+            case ManifestLevels.OPEN -> createBatches(ManifestLevels.FINAL, selectOpen(manifests));
+            // The smallest first, so that few manifests are pending at a time.
+            case ManifestLevels.PENDING ->
+                sortBySize(manifests).stream().map(Batch::createSingle).toList();
+            default -> createBatches(level + 1, FINAL_LIMITS.splitManifests(selectSmall(manifests), rest -> false));
+        };
+    }
+
+    /** Several merged files make one final file, so that its size can come close to the target. */
+    private List<List<TrackedManifest>> splitNew(List<TrackedManifest> manifests) {
+        return new BatchLimits(100, MAX_INPUT_BYTES, 4_000, finalRowCount / 8).splitManifests(manifests, rest -> {
+            boolean hasSeveralFiles = rest.size() > 1 || rest.get(0).getFileCount() > 1;
+            return rest.get(0)
+                            .getAge(nowNanos)
+                            .compareTo(hasSeveralFiles ? interval : scaleInterval(interval, IDLE_INTERVALS))
+                    >= 0;
+        });
+    }
+
+    private List<List<TrackedManifest>> splitMerged(List<TrackedManifest> manifests) {
+        return new BatchLimits(200, LARGE_MANIFEST_BYTES, 2_000, finalRowCount - finalRowCount / 20)
+                .splitManifests(
+                        manifests,
+                        rest -> idleTime.compareTo(scaleInterval(interval, IDLE_INTERVALS)) >= 0
+                                || rest.get(0)
+                                                .getAge(nowNanos)
+                                                .compareTo(scaleInterval(interval, MAX_MERGED_AGE_INTERVALS))
+                                        >= 0);
+    }
+
+    /** All open manifests meet in one task, so that late rows find the other small files of their partition. */
+    private List<List<TrackedManifest>> selectOpen(List<TrackedManifest> manifests) {
+        List<TrackedManifest> sorted = sortBySize(manifests);
+        List<TrackedManifest> selected = sorted.subList(0, OPEN_LIMITS.countFitting(sorted));
+        if ((isSettled && selected.size() > 1)
+                || selected.stream()
+                        .anyMatch(manifest -> manifest.findings.inactiveSequenceNumber() < inactiveSequenceNumber)) {
+            return List.of(selected);
+        }
+        List<TrackedManifest> small = selectSmall(selected);
+        return small.size() >= FAN_IN ? List.of(small) : List.of();
+    }
+
+    private static List<TrackedManifest> sortBySize(List<TrackedManifest> manifests) {
+        return manifests.stream()
+                .sorted(Comparator.comparingLong(manifest -> manifest.info.getSizeBytes()))
+                .toList();
+    }
+
+    private static List<TrackedManifest> selectSmall(List<TrackedManifest> manifests) {
+        return manifests.stream()
+                .filter(manifest -> manifest.info.getSizeBytes() < LARGE_MANIFEST_BYTES)
+                .toList();
+    }
+
+    private static List<Batch> createBatches(int level, List<List<TrackedManifest>> inputs) {
+        return inputs.stream().map(manifests -> new Batch(level, manifests)).toList();
+    }
+}

@@ -1,0 +1,86 @@
+package io.epochsink.coordinator.table.plan;
+
+import io.epochsink.runtime.ExponentialBackoff;
+import io.epochsink.table.api.ManifestCounts;
+import io.epochsink.table.api.ManifestLevels;
+import io.epochsink.table.api.Rewrite;
+import io.epochsink.table.v1.ManifestInfo;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+
+/** A manifest of the head of {@code main}, and what rewrite planning has learned about it. */
+final class TrackedManifest {
+    /** After this many failures a manifest is tried alone, so that one bad file does not block its neighbours. */
+    private static final int MAX_SHARED_FAILURES = 3;
+
+    private static final ExponentialBackoff BACKOFF =
+            new ExponentialBackoff(Duration.ofSeconds(1), Duration.ofSeconds(512));
+
+    /**
+     * What tasks have established about a manifest. Manifests are immutable, so it stays true, also after a rollback.
+     *
+     * @param inactiveSequenceNumber that of the latest task that grouped its files
+     * @param isAffectedByDeletes by the location of each delete manifest that was examined, whether it may delete a row
+     */
+    record Findings(long inactiveSequenceNumber, Map<String, Boolean> isAffectedByDeletes) {
+        static final Findings NONE = new Findings(0, Map.of());
+    }
+
+    final ManifestInfo info;
+    final int level;
+    Findings findings;
+
+    private final long firstSeenNanos;
+    private long retryNanos;
+    private int failureCount;
+
+    TrackedManifest(ManifestInfo info, int level, Findings findings, long nowNanos) {
+        this.info = info;
+        this.level = level > ManifestLevels.OPEN && level < ManifestLevels.PENDING ? ManifestLevels.OPEN : level;
+        // The task that wrote a pending manifest has not examined its files.
+        this.findings = level == ManifestLevels.PENDING ? Findings.NONE : findings;
+        firstSeenNanos = nowNanos;
+        retryNanos = nowNanos;
+    }
+
+    Duration getAge(long nowNanos) {
+        return Duration.ofNanos(nowNanos - firstSeenNanos);
+    }
+
+    long getFileCount() {
+        return ManifestCounts.countLiveFiles(info);
+    }
+
+    /** Returns whether it awaits a rewrite whatever else happens. */
+    boolean isTransient() {
+        return !info.getHoldsDeleteFiles() && (level < ManifestLevels.OPEN || level == ManifestLevels.PENDING);
+    }
+
+    /** Returns whether {@code deletes} may delete a row of this data manifest; nothing if no task has examined that. */
+    Optional<Boolean> findDeleteEffect(ManifestInfo deletes) {
+        return Rewrite.mayDeleteFrom(deletes, info)
+                ? Optional.ofNullable(findings.isAffectedByDeletes().get(deletes.getLocation()))
+                : Optional.of(false);
+    }
+
+    void recordFailure(long nowNanos) {
+        retryNanos = nowNanos + BACKOFF.getDelay(failureCount++).toNanos();
+    }
+
+    void recordSuccess() {
+        failureCount = 0;
+    }
+
+    boolean hasFailed() {
+        return failureCount > 0;
+    }
+
+    boolean isIsolated() {
+        return failureCount >= MAX_SHARED_FAILURES;
+    }
+
+    boolean isBackingOff(long nowNanos) {
+        return nowNanos - retryNanos < 0;
+    }
+}

@@ -1,0 +1,152 @@
+package io.epochsink.coordinator.table.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import io.epochsink.table.api.MaintenanceSettings;
+import io.epochsink.table.api.MaintenanceSettings.Rewrites;
+import io.epochsink.table.api.MaintenanceStore.LiveManifest;
+import io.epochsink.table.api.ManifestLevels;
+import io.epochsink.table.api.Rewrite;
+import io.epochsink.table.api.TableVersion;
+import io.epochsink.table.v1.ManifestInfo;
+import io.epochsink.table.v1.RewriteResult;
+import io.epochsink.table.v1.RewriteTask;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RewritePlannerTest {
+    /** Without a snapshot summary, a row counts as one byte. */
+    private static final Rewrites SETTINGS = MaintenanceSettings.parseProperties(
+                    Map.of("write.target-file-size-bytes", "1000"))
+            .rewrites();
+
+    private static final TableVersion TABLE =
+            new TableVersion("table", 0, -1, Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), List.of(), 0, "");
+
+    private final RewritePlanner planner = new RewritePlanner();
+
+    /** Oldest first. */
+    private final List<LiveManifest> head = new ArrayList<>();
+
+    private long sequenceNumber;
+    private long nowNanos;
+
+    @Test
+    void mergedFilesWaitUntilTheyFillAFinalFile() {
+        List<ManifestInfo> merged = Stream.generate(() -> addManifest(ManifestLevels.MERGED, 100))
+                .limit(9)
+                .toList();
+        assertThat(planAfter(Duration.ZERO)).isEmpty();
+
+        addManifest(ManifestLevels.MERGED, 100);
+        assertThat(planAfter(Duration.ofSeconds(10)))
+                .map(RewriteTask::getInputsList)
+                .containsExactly(merged);
+    }
+
+    @Test
+    void smallFilesOfOldDataAreGroupedWhileNewDataArrives() {
+        List<ManifestInfo> open = List.of(addManifest(ManifestLevels.OPEN, 1), addManifest(ManifestLevels.OPEN, 1));
+        assertThat(planAfter(Duration.ZERO)).isEmpty();
+
+        addManifest(ManifestLevels.NEW, 1);
+        RewriteTask task = Iterables.getOnlyElement(planAfter(Duration.ofMinutes(20)));
+
+        assertThat(task.getInputsList()).isEqualTo(open);
+        assertThat(task.getInactiveSequenceNumber()).isEqualTo(2);
+    }
+
+    @Test
+    void deleteManifestIsDroppedOnlyOnceEveryOlderManifestIsPurged() {
+        ManifestInfo original = addManifest(ManifestLevels.FINAL, 10);
+        ManifestInfo deletes = addDeleteManifest();
+        assertThat(planAfter(Duration.ZERO)).isEmpty();
+
+        RewriteTask purge = Iterables.getOnlyElement(planAfter(Duration.ofMinutes(1)));
+        ManifestInfo pending = commitRewrite(purge, ManifestLevels.PENDING);
+        RewriteTask remainder = Iterables.getOnlyElement(planAfter(Duration.ZERO));
+        assertThat(remainder.getInputsList()).containsExactly(pending);
+        assertThat(remainder.getPurgesDeletedRows()).isTrue();
+
+        ManifestInfo purged = commitRewrite(remainder, ManifestLevels.FINAL);
+        Rewrite drop = createRewrite(Iterables.getOnlyElement(planAfter(Duration.ZERO)), RewriteResult.newBuilder());
+        assertThat(drop.task().getInputsList()).containsExactly(deletes);
+        assertThat(drop.isValidOn(TABLE, Rewrite.ManifestIndex.create(List.of(purged, deletes))))
+                .isTrue();
+        assertThat(drop.isValidOn(TABLE, Rewrite.ManifestIndex.create(List.of(original, deletes))))
+                .as("validity after a rollback of the purge")
+                .isFalse();
+    }
+
+    @Test
+    void deleteManifestThatIsStillUsedCausesNoFurtherTask() {
+        addManifest(ManifestLevels.FINAL, 10);
+        ManifestInfo deletes = addDeleteManifest();
+        planAfter(Duration.ZERO);
+        RewriteTask purge = Iterables.getOnlyElement(planAfter(Duration.ofMinutes(1)));
+
+        planner.recordResult(
+                createRewrite(purge, RewriteResult.newBuilder().addUsedDeleteManifestLocations(deletes.getLocation())));
+
+        assertThat(planAfter(Duration.ofHours(1))).isEmpty();
+    }
+
+    @Test
+    void resultMustAccountForEveryRow() {
+        RewriteTask task = RewriteTask.newBuilder()
+                .addInputs(addManifest(ManifestLevels.NEW, 5))
+                .build();
+        RewriteResult.Builder result = RewriteResult.newBuilder().addLiveFiles(addManifest(ManifestLevels.MERGED, 3));
+        assertThat(createRewrite(task, result.setPurgedRowCount(2)).findValidationError())
+                .isEmpty();
+        assertThat(createRewrite(task, result.setPurgedRowCount(1)).findValidationError())
+                .isPresent();
+    }
+
+    private List<RewriteTask> planAfter(Duration delay) {
+        nowNanos += delay.toNanos();
+        planner.setManifests(Lists.reverse(head), nowNanos);
+        List<ManifestInfo> deletes = head.stream()
+                .map(LiveManifest::info)
+                .filter(ManifestInfo::getHoldsDeleteFiles)
+                .toList();
+        return planner.planTasks(TABLE, Set.of(), SETTINGS, nowNanos).stream()
+                .map(task -> task.addAllDeleteManifests(deletes).build())
+                .toList();
+    }
+
+    private ManifestInfo commitRewrite(RewriteTask task, int outputLevel) {
+        head.removeIf(manifest -> task.getInputsList().contains(manifest.info()));
+        ManifestInfo output = addManifest(outputLevel, 1);
+        planner.recordResult(createRewrite(task, RewriteResult.newBuilder().addLiveFiles(output)));
+        return output;
+    }
+
+    private static Rewrite createRewrite(RewriteTask task, RewriteResult.Builder result) {
+        return new Rewrite(TABLE.uuid(), task, result.build(), Set.of());
+    }
+
+    private ManifestInfo addManifest(int level, long rowCount) {
+        return addManifest(level, ManifestInfo.newBuilder().setExistingRowCount(rowCount));
+    }
+
+    private ManifestInfo addManifest(int level, ManifestInfo.Builder builder) {
+        ManifestInfo info = builder.setLocation("manifest-" + ++sequenceNumber)
+                .setSequenceNumber(sequenceNumber)
+                .setExistingFileCount(1)
+                .build();
+        head.add(new LiveManifest(info, level, true));
+        return info;
+    }
+
+    private ManifestInfo addDeleteManifest() {
+        return addManifest(ManifestLevels.NEW, ManifestInfo.newBuilder().setHoldsDeleteFiles(true));
+    }
+}

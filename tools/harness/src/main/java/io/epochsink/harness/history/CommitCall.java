@@ -1,5 +1,9 @@
 package io.epochsink.harness.history;
 
+import com.google.common.collect.Lists;
+import io.epochsink.tablesim.api.CommitCall.AddedSnapshot;
+import io.epochsink.tablesim.api.CommitCall.Changes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -10,7 +14,7 @@ import java.util.OptionalLong;
  *
  * @param appliedMicros {@link #NEVER} if the table did not change
  * @param repliedMicros {@link #NEVER} if there was no reply
- * @param snapshots the snapshots that the request adds, parents first
+ * @param snapshots the snapshots that the request adds to main, parents first
  * @param mainSnapshotId where the request moves main; {@link #NO_SNAPSHOT} if it does not
  * @param removedSnapshotIds those that an applied request expired
  * @param properties the table properties that an applied request set
@@ -56,7 +60,7 @@ public record CommitCall(
                 call.receivedAtMicros(),
                 isApplied ? call.appliedAtMicros() : NEVER,
                 call.repliedAtMicros() == 0 ? NEVER : call.repliedAtMicros(),
-                call.changes().snapshots().stream()
+                selectSnapshotsOfMain(call.changes()).stream()
                         .map(added -> new Snapshot(
                                 added.snapshotId(),
                                 Objects.requireNonNullElse(added.parentId(), NO_SNAPSHOT),
@@ -66,6 +70,19 @@ public record CommitCall(
                 Objects.requireNonNullElse(call.changes().mainSnapshotId(), NO_SNAPSHOT),
                 isApplied ? call.changes().removedSnapshotIds() : List.of(),
                 isApplied ? call.changes().setProperties() : Map.of());
+    }
+
+    /** Leaves out the snapshots that the request adds for a tag or for another branch. */
+    private static List<AddedSnapshot> selectSnapshotsOfMain(Changes changes) {
+        List<AddedSnapshot> ancestors = new ArrayList<>();
+        Long nextId = changes.mainSnapshotId();
+        for (AddedSnapshot snapshot : Lists.reverse(changes.snapshots())) {
+            if (nextId != null && snapshot.snapshotId() == nextId) {
+                ancestors.add(snapshot);
+                nextId = snapshot.parentId();
+            }
+        }
+        return Lists.reverse(ancestors);
     }
 
     public boolean isApplied() {

@@ -55,6 +55,7 @@ public final class SnapshotRecorder {
             TableMetadata metadata = ((HasTableOperations) loaded).operations().current();
             List<Snapshot> snapshots = metadata.snapshots().stream()
                     .filter(snapshot -> snapshot.sequenceNumber() > lastSequenceNumber)
+                    .filter(snapshot -> !isEmptyGuard(snapshot, metadata))
                     .sorted(Comparator.comparingLong(Snapshot::sequenceNumber))
                     .toList();
             long metadataBytes = snapshots.isEmpty()
@@ -67,5 +68,12 @@ public final class SnapshotRecorder {
             }
         });
         return recorded;
+    }
+
+    /** A guard snapshot that has rows, or is the head of main, is recorded, and so is checked like any other. */
+    private static boolean isEmptyGuard(Snapshot snapshot, TableMetadata metadata) {
+        return snapshot.summary().containsKey("epochsink.history-guard")
+                && snapshot.summary().getOrDefault("total-records", "0").equals("0")
+                && !snapshot.equals(metadata.currentSnapshot());
     }
 }

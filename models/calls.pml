@@ -4,7 +4,8 @@
  * Loads start at any time, so also during a commit call (a poll). Each is started, served and answered in separate steps, so
  * two loads can be served and answered in either order, and a view can be older than its predecessor. A request is
  * applied at any time or never, and hedges race it. Other clients move the branch. The committer starts without state,
- * while a request of its predecessor is in flight. Epochs are identified by number; commit.pml has digests and terms.
+ * while a request of its predecessor is in flight. Until it has adopted the watermark, a replica that is one commit behind
+ * can serve a load. Epochs are identified by number; commit.pml has digests and terms.
  *
  * Checked: the table gains each epoch once and in order (P2, P4), an epoch is recorded only if the table has it (P1), the
  * adopted watermark is the table's last (P6), and an intact table never stops the job.
@@ -17,6 +18,7 @@
 /* The table. Snapshots are numbered in the order of their commits. */
 byte head;
 byte watermarks[MAX_SNAPSHOT + 1];
+bool is_own_fence[MAX_SNAPSHOT + 1];
 
 /* A request adds its epoch, or is a fence if that is 0. */
 typedef Request { byte base = NONE; byte epoch };
@@ -50,10 +52,10 @@ byte awaited_number;
 #define REPLACES_VIEW(l) (loads[l].number > view_number)
 #endif
 
-#ifdef OVERLAPPING_FENCE_LOAD
-#define HAS_BRANCH_MOVED (view != adoption_base)
-#else
+#ifdef ANY_MOVED_HEAD
 #define HAS_BRANCH_MOVED (view != adoption_base && view_number >= awaited_number)
+#else
+#define HAS_BRANCH_MOVED is_own_fence[view]
 #endif
 
 #ifdef NO_CONFIRMING_LOAD
@@ -88,6 +90,7 @@ inline add_snapshot(added_epoch) {
 inline apply_request(r) {
     requests[r].base == head && head < MAX_SNAPSHOT ->
     add_snapshot(requests[r].epoch);
+    is_own_fence[head] = (adoption == MOVE_BRANCH && requests[r].epoch == 0);
     set_request(r, NONE, 0)
 }
 
@@ -99,6 +102,10 @@ inline start_load(l) {
 
 inline serve_load(l) {
     loads[l].number != 0 && loads[l].snapshot == NONE -> loads[l].snapshot = head
+}
+
+inline serve_stale_load(l) {
+    loads[l].number != 0 && loads[l].snapshot == NONE && adoption != ADOPTED && head > 0 -> loads[l].snapshot = head - 1
 }
 
 inline receive_load(l) {
@@ -127,7 +134,6 @@ active proctype committer() {
         committed = watermarks[view];
         adoption = READ_POSITION
     }
-    :: d_step { /* repeat a failed read */ adoption == READ_POSITION && HAS_BRANCH_MOVED -> committed = watermarks[view] }
     :: d_step { /* AdoptWatermark */
         adoption == READ_POSITION ->
         assert(committed == watermarks[head]);
@@ -151,7 +157,10 @@ active proctype committer() {
 }
 
 active proctype catalog() {
-    d_step { /* the predecessor's request */ set_request(2, 0, 1) };
+    if /* the predecessor's request */
+    :: d_step { set_request(2, 0, 1) }
+    :: d_step { add_snapshot(0); set_request(2, 1, 1) }
+    fi;
     do
     :: d_step { apply_request(0) }
     :: d_step { apply_request(1) }
@@ -159,5 +168,6 @@ active proctype catalog() {
     :: d_step { /* another client commits */ head < MAX_SNAPSHOT -> add_snapshot(0) }
     :: d_step { serve_load(0) }
     :: d_step { serve_load(1) }
+    :: d_step { serve_stale_load(0) }
     od
 }

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.table.api.TableView;
 import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.metadata.MarkerFiles;
 import io.epochsink.table.v1.CollectionMarker;
 import io.epochsink.table.v1.ManifestInfo;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.iceberg.Table;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +71,21 @@ class DamagedMetadataTest extends SimulatedTableTest {
 
         assertThatThrownBy(() -> readDataFiles(manifest)).hasMessageContaining(manifest.getLocation() + " is damaged");
         assertThat(fixture.auditTable().orElseThrow()).contains(manifest.getLocation() + " is damaged");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void sweepCannotReadItsReferencesFromATruncatedManifestOrList(Truncation truncation) {
+        committer.commitEpochs(startJob(), 2);
+        TableView view = committer.loadTable();
+        for (String location : List.of(
+                readNewestManifest().getLocation(),
+                fixture.loadTable().currentSnapshot().manifestListLocation())) {
+            truncateObject(location, truncation);
+
+            assertThatThrownBy(committer.store().getMaintenanceStore().readReferencedFiles(view, List.of())::join)
+                    .hasMessageContaining(location + " is damaged");
+        }
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.epochsink.coordinator.table;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochsink.protocol.v1.AdoptWatermark;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobState;
@@ -22,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * when a prepared epoch must be discarded.
  *
  * <p>A request that nobody remembers may still be in flight, even for a job that looks new. So the watermark is read
- * only after {@code main} has moved, which invalidates every such request.
+ * only from a view whose head is of a request that was built during the adoption, which has invalidated every such
+ * request. Any other change of the head could be an old one that a lagging replica of the catalog shows late.
  */
 final class Adoption {
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
@@ -31,7 +34,6 @@ final class Adoption {
         VALIDATE_TABLE,
         /** A deposed committer also finds the table ahead of its state, and must not disturb its successor. */
         CONFIRM_TERM,
-        LOAD_BASE,
         MOVE_BRANCH,
         READ_POSITION,
         RECORD
@@ -43,10 +45,10 @@ final class Adoption {
     private boolean callInFlight;
     private long nextCallNanos;
     private long baseLoadNumber;
-    private long baseSnapshotId;
-    /** The first load that starts after the base is known. An overlapping one can return an older head. */
-    private long laterLoadNumber;
+    /** The last request that was built before the term was confirmed. */
+    private long priorRequestNumber;
 
+    private @Nullable TableView fencedView;
     private JobUpdate.@Nullable Builder update;
     private String error = "";
 
@@ -67,7 +69,7 @@ final class Adoption {
     }
 
     boolean needsFence() {
-        return step == Step.MOVE_BRANCH;
+        return step == Step.MOVE_BRANCH && context.loader.hasLoaded(baseLoadNumber);
     }
 
     /** Returns whether the fence must create the job's watermark, or end the retirement of a resubmitted job. */
@@ -91,23 +93,25 @@ final class Adoption {
         if (step == Step.CONFIRM_TERM) {
             startCall(() -> context.environment.log().append(context.createRecord(List.of())), result -> {
                 if (result.getRejection().isEmpty()) {
+                    // The validation may have created the table.
                     baseLoadNumber = context.loader.requestLoad();
-                    step = Step.LOAD_BASE;
+                    priorRequestNumber = context.builtRequests.getLastNumber();
+                    step = Step.MOVE_BRANCH;
                 }
             });
         }
-        if (step == Step.LOAD_BASE && context.loader.hasLoaded(baseLoadNumber)) {
-            baseSnapshotId = view.getHeadSnapshotId();
-            laterLoadNumber = context.loader.requestLoad();
-            step = Step.MOVE_BRANCH;
-        }
-        Optional<Watermark> watermark = view.findWatermark(job.getSpec().getName());
-        boolean branchMoved = context.loader.hasLoaded(laterLoadNumber) && view.getHeadSnapshotId() != baseSnapshotId;
-        if ((step == Step.MOVE_BRANCH || step == Step.READ_POSITION) && branchMoved && !needsRegistration(view)) {
+        if (step == Step.MOVE_BRANCH
+                && context.builtRequests.hasHeadAfter(priorRequestNumber, view)
+                && !needsRegistration(view)) {
+            fencedView = view;
             step = Step.READ_POSITION;
+        }
+        if (step == Step.READ_POSITION) {
+            TableView fenced = requireNonNull(fencedView);
+            Watermark watermark = fenced.findWatermark(job.getSpec().getName()).orElseThrow();
             startCall(
-                    () -> context.store.readPosition(watermark.get(), job.getCommitted()),
-                    position -> recordPosition(job, view, watermark.get(), position));
+                    () -> context.store.readPosition(watermark, job.getCommitted()),
+                    position -> recordPosition(job, fenced, watermark, position));
         }
         if (update != null && update.hasAdoptWatermark()) {
             update.getAdoptWatermarkBuilder()

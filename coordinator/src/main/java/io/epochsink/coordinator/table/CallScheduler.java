@@ -211,6 +211,7 @@ final class CallScheduler {
                     if (!(result instanceof BuildResult.Built built)) {
                         unbuiltHandler.accept(result);
                     } else if (attempt == current) {
+                        context.builtRequests.recordRequest(built);
                         current.lastRequest = new BuiltRequest(view, intents, built, context.loop.getNanoTime());
                         sendRequest(current, current.lastRequest);
                     }

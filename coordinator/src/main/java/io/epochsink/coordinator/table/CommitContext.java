@@ -20,6 +20,7 @@ final class CommitContext {
     final Alarm alarm;
     final TableStore store;
     final TableLoader loader;
+    final BuiltRequests builtRequests = new BuiltRequests();
 
     CommitContext(CommitEnvironment environment, String table, long term, Alarm alarm) {
         this.environment = environment;

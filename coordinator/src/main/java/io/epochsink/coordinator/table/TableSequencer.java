@@ -119,17 +119,21 @@ final class TableSequencer {
             headChangeNanos = context.loop.getNanoTime();
         }
         Optional<CommitIntent> data = planner.planIntent(view);
-        maintenance.advanceState(view, getDeletionBlocker());
+        maintenance.advanceState(view, getDeletionBlocker(view));
         return data;
     }
 
-    private String getDeletionBlocker() {
+    private String getDeletionBlocker(TableView view) {
         if (context.loader.getViewAge().compareTo(MAX_VIEW_AGE_FOR_DELETION) > 0) {
             return "The catalog has not returned the table for more than %d s"
                     .formatted(MAX_VIEW_AGE_FOR_DELETION.toSeconds());
         }
-        return capabilities.isRefused(CatalogCapabilities.Feature.FULL_HISTORY)
-                ? "The catalog does not return earlier snapshots, so the files that it retains are unknown"
+        // A new term has learned nothing yet. Our requests never expire their base, so they leave two snapshots.
+        boolean showsHistory = view.findVersion()
+                .filter(version -> version.snapshots().size() > 1)
+                .isPresent();
+        return !showsHistory
+                ? "The catalog does not return earlier snapshots, so the files that it may retain are unknown"
                 : planner.getDeletionBlocker();
     }
 

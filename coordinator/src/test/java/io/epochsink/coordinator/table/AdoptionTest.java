@@ -39,6 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class AdoptionTest {
     private static final int SAVED_SLICE_COUNT = 12;
+    private static final long FENCE_SNAPSHOT_ID = 7;
 
     /** A table in which each snapshot has added one epoch of the job. */
     private record View(long epoch) implements TableView {
@@ -63,7 +64,7 @@ class AdoptionTest {
         }
     }
 
-    /** The test completes each load. No request is ever built. */
+    /** The test completes each load. Each request would make the head {@link #FENCE_SNAPSHOT_ID}. */
     private static final class ScriptedStore implements Warehouse, TableStore {
         final List<CompletableFuture<TableView>> loads = new ArrayList<>();
         final List<Long> readEpochs = new ArrayList<>();
@@ -87,7 +88,7 @@ class AdoptionTest {
 
         @Override
         public CompletableFuture<BuildResult> buildRequest(TableView base, List<CommitIntent> intents) {
-            return new CompletableFuture<>();
+            return completedFuture(new BuildResult.Built(new CommitRequest() {}, FENCE_SNAPSHOT_ID));
         }
 
         @Override
@@ -119,7 +120,7 @@ class AdoptionTest {
 
         @Override
         public CompletableFuture<CallOutcome> sendRequest(CommitRequest request) {
-            throw new UnsupportedOperationException();
+            return new CompletableFuture<>();
         }
 
         @Override
@@ -150,7 +151,21 @@ class AdoptionTest {
     private final ScriptedStore store = new ScriptedStore();
     private final List<JobUpdate> updates = new ArrayList<>();
 
-    /** The counterexample of the mutation {@code OVERLAPPING_FENCE_LOAD} in {@code models/calls.pml}. */
+    /** The counterexample of the mutation {@code ANY_MOVED_HEAD} in {@code models/calls.pml}. */
+    @Test
+    void oldCommitThatALaggingReplicaShowsLateIsNotTakenForTheFence() {
+        startCommitter(SAVED_SLICE_COUNT);
+        completeLoad(0, 4);
+        completeLoad(1, 4);
+        loop.advance(Duration.ofSeconds(2));
+        completeLoad(store.loads.size() - 1, 5);
+        assertThat(store.readEpochs).isEmpty();
+
+        loop.advance(Duration.ofSeconds(2));
+        completeLoad(store.loads.size() - 1, FENCE_SNAPSHOT_ID);
+        assertThat(store.readEpochs).containsExactly(FENCE_SNAPSHOT_ID);
+    }
+
     @Test
     void olderViewOfAnOverlappingLoadIsNotTakenForAMovedBranch() {
         startCommitter(SAVED_SLICE_COUNT);
@@ -163,6 +178,7 @@ class AdoptionTest {
         completeLoad(2, 5);
         assertThat(store.readEpochs).isEmpty();
 
+        loop.advance(Duration.ofSeconds(2));
         completeLoad(3, 7);
         assertThat(store.readEpochs).containsExactly(7L);
         assertThat(updates.get(0).getAdoptWatermark().getCheckpoint().getEpoch())
@@ -175,7 +191,8 @@ class AdoptionTest {
         startCommitter(sliceCount);
         completeLoad(0, 5);
         completeLoad(1, 5);
-        completeLoad(2, 6);
+        loop.advance(Duration.ofSeconds(2));
+        completeLoad(2, FENCE_SNAPSHOT_ID);
 
         assertThat(updates.get(0).getFailJob()).contains("whose 12 slices differ");
     }

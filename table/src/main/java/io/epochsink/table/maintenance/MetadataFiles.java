@@ -8,6 +8,7 @@ import io.epochsink.table.metadata.ManifestLists;
 import io.epochsink.table.v1.ManifestInfo;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
@@ -30,6 +31,10 @@ public final class MetadataFiles {
         Snapshot snapshot = version.snapshot(reference.snapshotId());
         List<ManifestInfo> manifests = ManifestLists.readList(storage, snapshot);
         for (ManifestInfo manifest : manifests) {
+            // Another client's expiry deletes the manifests that this snapshot shared with the ones that it removes.
+            if (!storage.getObjectSize(manifest.getLocation()).equals(OptionalLong.of(manifest.getSizeBytes()))) {
+                throw new NotFoundException("The manifest %s is missing or truncated", manifest.getLocation());
+            }
             if (base.getMetadata().spec(manifest.getSpecId()) == null) {
                 throw new NotFoundException("The table no longer has partition spec %d", manifest.getSpecId());
             }

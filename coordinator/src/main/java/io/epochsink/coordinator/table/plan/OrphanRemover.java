@@ -38,6 +38,9 @@ final class OrphanRemover {
     private final MaintenanceStore store;
     private final CallSlot calls;
 
+    /** The read of all manifests has its own backoff, which the cheap calls before its retry do not reset. */
+    private final CallSlot referenceReads;
+
     /** Null between passes, and after a failed call. */
     private @Nullable Step nextStep;
 
@@ -56,6 +59,7 @@ final class OrphanRemover {
         this.context = context;
         store = context.store();
         calls = new CallSlot(context, "prepare the removal of orphans");
+        referenceReads = new CallSlot(context, "read the files that the snapshots reference");
     }
 
     void advanceState(TableView view, Cleanup settings) {
@@ -64,7 +68,7 @@ final class OrphanRemover {
         }
         isPassOutdated |= context.loop().getElapsed(advancedNanos).compareTo(MAX_PASS_SUSPENSION) > 0;
         advancedNanos = context.loop().getNanoTime();
-        if (!calls.isFree()) {
+        if (!calls.isFree() || !referenceReads.isFree()) {
             return;
         }
         Step step = nextStep;
@@ -85,7 +89,7 @@ final class OrphanRemover {
     }
 
     String getError() {
-        return Stream.of(calls.getError(), sweep == null ? "" : sweep.getError(), sweepError)
+        return Stream.of(calls.getError(), referenceReads.getError(), sweep == null ? "" : sweep.getError(), sweepError)
                 .filter(error -> !error.isEmpty())
                 .findFirst()
                 .orElse("");
@@ -138,9 +142,9 @@ final class OrphanRemover {
     private void readReferences(DeletionRule rule, TableView view, Cleanup settings) {
         if (continuePass(rule, view, settings)) {
             isPassOutdated = false;
-            startCall(
+            referenceReads.startCall(
                     store.readReferencedFiles(view, rule.marker().getManifestListsList()),
-                    isReferenced -> (later, current) -> confirmMarker(rule, isReferenced, view));
+                    isReferenced -> nextStep = (later, current) -> confirmMarker(rule, isReferenced, view));
         }
     }
 

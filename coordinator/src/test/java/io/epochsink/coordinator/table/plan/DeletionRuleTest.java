@@ -1,0 +1,91 @@
+package io.epochsink.coordinator.table.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.epochsink.table.api.SnapshotInfo;
+import io.epochsink.table.api.StoredFile;
+import io.epochsink.table.api.StoredFile.EpochFile;
+import io.epochsink.table.api.StoredFile.MetadataFile;
+import io.epochsink.table.api.StoredFile.RequestFile;
+import io.epochsink.table.api.TableVersion;
+import io.epochsink.table.api.Watermark;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** Each condition by itself. In a running table most of them overlap, and matter only after a restore of the catalog. */
+class DeletionRuleTest {
+    private static final Duration AGE = Duration.ofHours(1);
+    private static final Instant FIRST_COMMIT_TIME = Instant.ofEpochSecond(1_000);
+    private static final Instant FILE_TIME = Instant.ofEpochSecond(2_000);
+    private static final Instant MARKER_TIME = Instant.ofEpochSecond(3_000);
+
+    private final TableVersion marked = createVersion(5, "list-5", Map.of());
+    private final TableVersion later = createVersion(9, "list-9", Map.of());
+    private final DeletionRule rule = new DeletionRule(
+            DeletionRule.createMarker(marked), createFile(new StoredFile.MarkerFile(), MARKER_TIME), AGE);
+
+    @Test
+    void markerIsValidOnlyAfterTheGracePeriod() {
+        assertThat(rule.isValidFor(later, AGE)).isTrue();
+        assertThat(rule.isValidFor(later, AGE.plusMillis(1))).isFalse();
+    }
+
+    @Test
+    void markerIsInvalidForAVersionThatDoesNotDescendFromIt() {
+        assertThat(rule.isValidFor(createVersion(4, "list-5", Map.of()), AGE)).isFalse();
+        assertThat(rule.isValidFor(createVersion(5, "other-list-5", Map.of()), AGE))
+                .isFalse();
+    }
+
+    @Test
+    void fileMustBeSettledInTheMarkerAndInTheCurrentVersion() {
+        for (StoredFile.Kind kind : List.of(new EpochFile("uuid", 5), new RequestFile(4), new MetadataFile(4))) {
+            assertThat(rule.createSettlementTest(later))
+                    .accepts(createFile(kind, FILE_TIME))
+                    .rejects(createFile(kind, MARKER_TIME));
+            assertThat(rule.createSettlementTest(createVersion(4, "list-4", Map.of())))
+                    .rejects(createFile(kind, FILE_TIME));
+        }
+        for (StoredFile.Kind kind : List.of(
+                new EpochFile("uuid", 6), new EpochFile("other-uuid", 1), new RequestFile(5), new MetadataFile(5))) {
+            assertThat(rule.createSettlementTest(later)).rejects(createFile(kind, FILE_TIME));
+        }
+    }
+
+    @Test
+    void metadataFileIsKeptIfItPrecedesOurFirstCommitOrTheTableRetainsIt() {
+        TableVersion retaining =
+                createVersion(9, "list-9", Map.of("write.metadata.delete-after-commit.enabled", "false"));
+
+        assertThat(rule.createSettlementTest(later)).rejects(createFile(new MetadataFile(1), FIRST_COMMIT_TIME));
+        assertThat(rule.createSettlementTest(retaining)).rejects(createFile(new MetadataFile(1), FILE_TIME));
+    }
+
+    private static StoredFile createFile(StoredFile.Kind kind, Instant modifiedAt) {
+        return new StoredFile("file", modifiedAt, "table-uuid", kind);
+    }
+
+    /** {@code number} is the version's only snapshot, its sequence number, its epoch and its only metadata version. */
+    private static TableVersion createVersion(long number, String manifestList, Map<String, String> properties) {
+        return new TableVersion(
+                "table-uuid",
+                number,
+                number,
+                Map.of(
+                        number,
+                        new SnapshotInfo(
+                                number, -1, number, 0, SnapshotInfo.Origin.OWN, manifestList, Map.of(), false)),
+                Map.of(),
+                properties,
+                Map.of("job", new Watermark("uuid", number, ByteString.EMPTY, "", number, 0)),
+                Map.of(),
+                List.of("metadata/%05d-%s.metadata.json".formatted(number, new UUID(0, 0))),
+                FIRST_COMMIT_TIME.toEpochMilli(),
+                "");
+    }
+}

@@ -2,7 +2,9 @@ package io.epochsink.simulation;
 
 import io.epochsink.coordinator.job.JobSettings;
 import io.epochsink.coordinator.node.NodeSettings;
+import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.simulation.check.TableSettings;
 import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.simulation.store.StoreProfile;
 import java.time.Duration;
@@ -62,6 +64,11 @@ public record Configuration(
                     .setIdleEpochIntervalMs(scheduler.drawElement(List.of(0, 0, 3_600_000)))
                     .setFixedSliceCount(scheduler.drawChance(0.7) ? sliceCount : 0)
                     .setMaxSnapshotsPerRequest(scheduler.drawElement(List.of(1, 1, 4)))
+                    .setBadRecordPolicy(
+                            random.nextBoolean()
+                                    ? BadRecordPolicy.BAD_RECORD_POLICY_DEAD_LETTER
+                                    : BadRecordPolicy.BAD_RECORD_POLICY_FAIL)
+                    .putAllTableProperties(TableSettings.drawProperties(scheduler))
                     .build());
         }
         return new Configuration(

@@ -40,8 +40,7 @@ final class FaultInjector {
     List<Fault> drawFaultKinds() {
         double share = scheduler.drawElement(List.of(0.1, 0.25, 0.6));
         List<Fault> kinds = new ArrayList<>(Arrays.stream(Fault.values())
-                // A rollback ends its jobs' part in the run.
-                .filter(kind -> scheduler.drawChance(kind == Fault.ROLL_BACK_TABLE ? share / 10 : share))
+                .filter(kind -> scheduler.drawChance(share))
                 .toList());
         kinds.add(scheduler.drawElement(List.of(Fault.KILL_PROCESS, Fault.RESCALE, Fault.SUSPECT_NODE)));
         return kinds;
@@ -50,6 +49,8 @@ final class FaultInjector {
     /** Injects faults for {@code duration}, and then repairs all that remain. */
     void injectFaults(List<Fault> kinds, Duration duration) {
         world.setMessageFaultProbability(scheduler.drawElement(List.of(0.0, 0.01, 0.08)));
+        TableFaultInjector tableFaults = new TableFaultInjector(world, this::repairLater);
+        tableFaults.startInjecting();
         double meanGapMillis = scheduler.drawElement(List.of(400, 1_500, 4_000));
         long endNanos = scheduler.getNowNanos() + duration.toNanos();
         while (scheduler.getNowNanos() < endNanos && scheduler.getViolation() == null) {
@@ -60,6 +61,7 @@ final class FaultInjector {
             }
             injectFault(scheduler.drawElement(kinds));
         }
+        tableFaults.stopInjecting();
         world.setMessageFaultProbability(0);
         List.copyOf(pendingRepairs.keySet()).forEach(this::runRepair);
     }
@@ -122,14 +124,7 @@ final class FaultInjector {
             case ADD_SLICE -> world.getChecker(job.getName()).getSource().addSlice();
             case STORE_OUTAGE -> world.listMachines().forEach(each -> blockLink(each.name, Network.STORE));
             case CHANGE_STORE_PROFILE -> table.setProfile(Configuration.drawStoreProfile(scheduler));
-            case EXTERNAL_COMMIT ->
-                table.commitExternally(applied -> {
-                    if (!applied) {
-                        table.requestPause(scheduler.drawDuration(100, 10_000));
-                    }
-                });
-            case CHANGE_SCHEMA -> table.changeSchema();
-            case MAINTENANCE -> table.commitExternally(applied -> {});
+            case CHANGE_SCHEMA -> table.getExternalClient().changeSchema();
             case DELETE_STAGED_FILES -> world.objects.deleteUnrequestedFiles();
             case LOSE_COORDINATOR_STATE -> world.replaceClusterState(ClusterTransitions.INITIAL_STATE);
             case RESTORE_COORDINATOR_STATE -> {
@@ -137,12 +132,6 @@ final class FaultInjector {
                 world.configuration
                         .jobs()
                         .forEach(each -> world.alterJob(createAlteration(each).setPaused(false)));
-            }
-            case ROLL_BACK_TABLE -> {
-                table.rollBack();
-                world.configuration.jobs().stream()
-                        .filter(each -> each.getTable().equals(job.getTable()))
-                        .forEach(each -> world.getChecker(each.getName()).expectFailure());
             }
         }
     }

@@ -16,7 +16,10 @@ import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.simulation.store.ObjectStore;
+import io.epochsink.simulation.store.SimulatedRequest;
 import io.epochsink.simulation.store.SimulatedTable;
+import io.epochsink.simulation.store.TableListener;
+import io.epochsink.simulation.store.TableState;
 import io.epochsink.simulation.writer.SimulatedSource;
 import io.epochsink.table.api.CompletedEpoch;
 import io.epochsink.writer.SavedEpoch;
@@ -51,6 +54,8 @@ final class JobChecker {
     private long highestRecordedEpoch;
     private long tableRowCount;
     private boolean failureExpected;
+    private boolean wasRolledBack;
+    private boolean lostSavedEpochs;
     private LongConsumer freshnessRecorder = nanos -> {};
 
     JobChecker(Scheduler scheduler, String jobName, SimulatedSource source, ObjectStore objects) {
@@ -69,9 +74,49 @@ final class JobChecker {
         freshnessRecorder = recorder;
     }
 
-    /** From now on, the job must stop instead of making progress. */
-    void expectFailure() {
-        failureExpected = !tableEpochs.isEmpty();
+    /** Checks each epoch that a request adds to {@code table}. While the table lacks one, the job must stop. */
+    void observeTable(SimulatedTable table) {
+        table.addListener(new TableListener() {
+            @Override
+            public void onRequestApplied(SimulatedRequest request) {
+                request.epochs().stream()
+                        .filter(epochs -> epochs.job().equals(jobName))
+                        .flatMap(epochs -> epochs.epochs().stream())
+                        .forEach(epoch -> onEpochAdded(epoch.getCheckpoint(), table));
+            }
+
+            @Override
+            public void onVersion(TableState previous, TableState current) {
+                boolean isRolledBack = current.findWatermark(jobName)
+                        .filter(watermark -> watermark.lastEpochOnMain() < watermark.epoch())
+                        .isPresent();
+                wasRolledBack |= isRolledBack;
+                failureExpected = isRolledBack || lostSavedEpochs;
+            }
+        });
+    }
+
+    /** The table is back at {@code epoch}, and no process runs. The job continues from there unless {@code state} has saved more. */
+    void onTableRestored(long epoch, JobState state) {
+        job = state;
+        lostSavedEpochs = state.getCommitted().getEpoch() > epoch;
+        if (epoch < tableEpochs.size()) {
+            failureExpected = lostSavedEpochs;
+        }
+        if (!lostSavedEpochs) {
+            List<CompletedEpoch> lost = tableEpochs.subList((int) epoch, tableEpochs.size());
+            tableRowCount -= lost.stream()
+                    .flatMap(entry -> entry.reports().stream())
+                    .flatMap(report -> report.getRangesList().stream())
+                    .mapToLong(SliceRange::getRecordCount)
+                    .sum();
+            lost.clear();
+            highestRecordedEpoch = Math.min(highestRecordedEpoch, epoch);
+        }
+    }
+
+    boolean isFailureExpected() {
+        return failureExpected;
     }
 
     /** Returns whether every record is saved and the job has all its writers, or it has failed as it should. */
@@ -80,7 +125,7 @@ final class JobChecker {
             return !job.getFailure().isEmpty();
         }
         return tableRowCount == source.getRecordCount()
-                && job.getCommitted().getTotalRowCount() == tableRowCount
+                && job.getCommitted().getTotalRowCount() + job.getCommitted().getTotalDeadLetterCount() == tableRowCount
                 && job.getRoundStatus() == RoundStatus.ROUND_STATUS_ASSIGNED
                 && job.getMembersCount() == job.getSpec().getWriterCount();
     }
@@ -95,7 +140,7 @@ final class JobChecker {
                         job.getSpec().getWriterCount());
     }
 
-    void onEpochAdded(Checkpoint checkpoint, SimulatedTable table) {
+    private void onEpochAdded(Checkpoint checkpoint, SimulatedTable table) {
         CompletedEpoch epoch = objects.getLedgerEntry(checkpoint.getDigest());
         long number = checkpoint.getEpoch();
         check(!failureExpected, () -> "P4: epoch " + number + " was added to a table that lacks an earlier one");
@@ -147,7 +192,11 @@ final class JobChecker {
         check(
                 job.getPreparedCount() <= 2 * job.getSpec().getMaxSnapshotsPerRequest(),
                 () -> "P7: " + job.getPreparedCount() + " epochs are prepared");
-        check(failureExpected || job.getFailure().isEmpty(), () -> "The job stopped: " + job.getFailure());
+        check(
+                failureExpected
+                        || job.getFailure().isEmpty()
+                        || (wasRolledBack && job.getFailure().contains("rolled back")),
+                () -> "The job stopped: " + job.getFailure());
         highestRecordedEpoch = Math.max(highestRecordedEpoch, number);
         if (job.getRoundStatus() == RoundStatus.ROUND_STATUS_ASSIGNED) {
             recordedMembers.putAll(job.getRound(), job.getMembersList());

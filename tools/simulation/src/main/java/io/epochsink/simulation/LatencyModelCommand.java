@@ -4,6 +4,7 @@ import io.epochsink.coordinator.job.JobSettings;
 import io.epochsink.coordinator.node.NodeSettings;
 import io.epochsink.coordinator.table.CommitSettings;
 import io.epochsink.coordinator.table.HedgingMode;
+import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.simulation.store.SimulatedTable;
@@ -128,7 +129,7 @@ final class LatencyModelCommand implements Callable<Integer> {
 
     private void commitExternally(Scheduler scheduler, SimulatedTable table, Samples samples) {
         samples.externalCallCount++;
-        table.commitExternally(applied -> {
+        table.getExternalClient().appendRow(applied -> {
             samples.externalCommitCount += applied ? 1 : 0;
             scheduler.schedule(
                     applied ? Duration.ofSeconds(externalIntervalSeconds) : EXTERNAL_RETRY_DELAY,
@@ -145,6 +146,7 @@ final class LatencyModelCommand implements Callable<Integer> {
                         .setMinWriterCount(1)
                         .setFixedSliceCount(1)
                         .setEpochIntervalMs(1_000)
+                        .setBadRecordPolicy(BadRecordPolicy.BAD_RECORD_POLICY_FAIL)
                         .setMaxSnapshotsPerRequest(maxSnapshotsPerRequest)
                         .build())
                 .toList();

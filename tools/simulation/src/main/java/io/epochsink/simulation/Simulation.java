@@ -3,12 +3,16 @@ package io.epochsink.simulation;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochsink.protocol.v1.AlterJob;
+import io.epochsink.simulation.check.TablePair;
 import io.epochsink.simulation.runtime.LogCapture;
 import io.epochsink.simulation.runtime.Scheduler;
+import io.epochsink.simulation.store.SimulatedTable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -17,7 +21,7 @@ import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One run: random faults under load, then none, and every job must save all its records. */
+/** One run: random faults under load, then none, and every job must save all its records and publish its dead letters. */
 public final class Simulation {
     private static final Logger LOG = LoggerFactory.getLogger(Simulation.class);
     private static final Duration FAULT_PERIOD = Duration.ofSeconds(30);
@@ -46,7 +50,7 @@ public final class Simulation {
             FaultInjector faults = new FaultInjector(world);
             faults.injectFaults(faults.drawFaultKinds(), FAULT_PERIOD);
             LOG.info("Faults end");
-            world.awaitConvergence();
+            finishRun(world);
         });
     }
 
@@ -87,5 +91,36 @@ public final class Simulation {
                     scheduler.getEventCount(),
                     scheduler.getBranchCounts());
         });
+    }
+
+    /** The longer endings each have a share of the runs. */
+    private static void finishRun(World world) {
+        world.stopSources();
+        TablePair tables = world.scheduler.drawElement(world.tableCheckers).getTables();
+        double ending = world.scheduler.getRandom().nextDouble();
+        if (ending < 0.1) {
+            deleteJobsBeforePublication(world, tables.deadLetters());
+            return;
+        }
+        if (ending < 0.25) {
+            CatalogRestore.restoreTables(world, tables);
+        }
+        world.awaitConvergence();
+        if (ending < 0.45) {
+            LOG.info("The garbage must be removed");
+            world.awaitGarbageRemoval();
+        }
+    }
+
+    private static void deleteJobsBeforePublication(World world, SimulatedTable deadLetters) {
+        deadLetters.setDroppingAll(true);
+        world.awaitSavedRecords();
+        LOG.info("The jobs are deleted");
+        new TreeMap<>(world.getLog().getState().getJobsMap())
+                .forEach((name, job) ->
+                        world.alterJob(AlterJob.newBuilder().setJob(name).setDelete(job.getUuid())));
+        world.runFor(world.scheduler.drawDuration(100, 10_000));
+        deadLetters.setDroppingAll(false);
+        world.awaitDeadLetters();
     }
 }

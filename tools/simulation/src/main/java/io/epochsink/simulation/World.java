@@ -4,20 +4,25 @@ import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.protocol.v1.AlterJob;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.SubmitJob;
+import io.epochsink.simulation.check.TableChecker;
+import io.epochsink.simulation.check.TablePair;
 import io.epochsink.simulation.runtime.Network;
 import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.simulation.store.ObjectStore;
 import io.epochsink.simulation.store.SimulatedTable;
+import io.epochsink.simulation.store.TableState;
 import io.epochsink.simulation.writer.SimulatedApplication;
 import io.epochsink.simulation.writer.SimulatedSource;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** All machines and services of one run, wired to the checkers. */
@@ -25,14 +30,15 @@ final class World {
     /** Longer than the longest exclusion of a writer together with the longest timeout of a stuck epoch. */
     private static final Duration CONVERGENCE_TIMEOUT = Duration.ofMinutes(8);
 
-    private static final Duration WRITER_CHECK_INTERVAL = Duration.ofMillis(500);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     /** A loss of power can bring back deleted segments, which count until the writer's next alignment. */
     private static final int MAX_RECOVERED_LOG_FACTOR = 2;
 
     final Scheduler scheduler;
     final Configuration configuration;
     final Network network;
-    final ObjectStore objects = new ObjectStore();
+    final ObjectStore objects;
+    final List<TableChecker> tableCheckers = new ArrayList<>();
     final SortedMap<String, SimulatedTable> tables = new TreeMap<>();
     final SortedMap<String, JobChecker> checkers = new TreeMap<>();
     final List<CoordinatorMachine> coordinators = new ArrayList<>();
@@ -43,6 +49,7 @@ final class World {
     World(Scheduler scheduler, Configuration configuration) {
         this.scheduler = scheduler;
         this.configuration = configuration;
+        objects = new ObjectStore(scheduler);
         network = new Network(scheduler, configuration.maxNetworkDelay());
         log = new SimulatedLog(scheduler, network, ClusterTransitions.INITIAL_STATE, this::checkClusterState);
     }
@@ -50,17 +57,17 @@ final class World {
     /** Starts every machine and source, and submits the jobs. */
     void start() {
         for (JobSpec job : configuration.jobs()) {
-            tables.computeIfAbsent(
-                    job.getTable(),
-                    table -> new SimulatedTable(
-                            scheduler,
-                            table,
-                            configuration.store(),
-                            (name, epoch) -> getChecker(name).onEpochAdded(epoch, getTable(table))));
+            if (!tables.containsKey(job.getTable())) {
+                TablePair pair =
+                        new TablePair(objects, createTable(job, ""), createTable(job, TableState.DEAD_LETTER_SUFFIX));
+                tableCheckers.add(new TableChecker(scheduler, pair, () -> log.getState()));
+            }
             SimulatedSource source =
                     new SimulatedSource(scheduler, configuration.sliceCount(), job.getFixedSliceCount() == 0);
             source.startProducing(configuration.recordsPerSecond(), configuration.skew());
             checkers.put(job.getName(), new JobChecker(scheduler, job.getName(), source, objects));
+            getChecker(job.getName()).observeTable(getTable(job.getTable()));
+            new HealthChecker(this, job.getName()).pollStatus();
         }
         for (int index = 0; index < configuration.nodeCount(); index++) {
             coordinators.add(new CoordinatorMachine(this, "c" + index));
@@ -78,16 +85,53 @@ final class World {
         scheduler.runUntil(() -> false, duration);
     }
 
-    /** Stops the sources, and reports a violation unless every job then saves all its records with all its writers. */
-    void awaitConvergence() {
+    void stopSources() {
         checkers.values().forEach(checker -> checker.getSource().stopProducing());
-        scheduler.runUntil(this::hasConverged, CONVERGENCE_TIMEOUT);
-        if (!hasConverged()) {
-            scheduler.reportViolation("No progress without faults: "
-                    + checkers.values().stream()
-                            .filter(checker -> !checker.hasConverged())
-                            .map(JobChecker::describeProgress)
-                            .collect(Collectors.joining("; ")));
+    }
+
+    /** Stops the sources, and reports a violation unless every job then saves all its records with all its writers, and its dead letters are published. */
+    void awaitConvergence() {
+        awaitSavedRecords();
+        awaitDeadLetters();
+    }
+
+    void awaitSavedRecords() {
+        stopSources();
+        awaitCompletion(() -> {
+            resumeRepairedJobs();
+            return checkers.values().stream()
+                    .filter(checker -> !checker.hasConverged())
+                    .findFirst()
+                    .map(JobChecker::describeProgress);
+        });
+    }
+
+    void awaitDeadLetters() {
+        tableCheckers.forEach(checker -> awaitCompletion(checker::findUnpublishedDeadLetters));
+    }
+
+    /** Reports a violation unless maintenance removes the present orphans and snapshots. */
+    void awaitGarbageRemoval() {
+        coordinators.forEach(machine -> machine.getProcess().setClockSkew(Duration.ZERO));
+        tableCheckers.stream()
+                .flatMap(checker -> checker.recordGarbage().stream())
+                .toList()
+                .forEach(backlog -> awaitCompletion(() -> {
+                    resumeRepairedJobs();
+                    return backlog.get();
+                }));
+    }
+
+    /** Runs until {@code remainingWork} describes nothing, and reports a violation if that takes too long. */
+    void awaitCompletion(Supplier<Optional<String>> remainingWork) {
+        long deadlineNanos = scheduler.getNowNanos() + CONVERGENCE_TIMEOUT.toNanos();
+        for (Optional<String> work = remainingWork.get();
+                work.isPresent() && scheduler.getViolation() == null;
+                work = remainingWork.get()) {
+            if (scheduler.getNowNanos() >= deadlineNanos) {
+                scheduler.reportViolation("No progress without faults: " + work.get());
+            }
+            runFor(POLL_INTERVAL);
         }
     }
 
@@ -150,8 +194,24 @@ final class World {
         return Long.toHexString(scheduler.getRandom().nextLong());
     }
 
-    private boolean hasConverged() {
-        return checkers.values().stream().allMatch(JobChecker::hasConverged);
+    private SimulatedTable createTable(JobSpec job, String suffix) {
+        SimulatedTable table = new SimulatedTable(
+                scheduler, objects, job.getTable() + suffix, job.getTablePropertiesMap(), configuration.store());
+        tables.put(table.getName(), table);
+        return table;
+    }
+
+    /** Acts as the operator who has undone a rollback. */
+    private void resumeRepairedJobs() {
+        checkers.forEach((job, checker) -> {
+            if (!checker.isFailureExpected()
+                    && !log.getState()
+                            .getJobsOrDefault(job, JobState.getDefaultInstance())
+                            .getFailure()
+                            .isEmpty()) {
+                alterJob(AlterJob.newBuilder().setJob(job).setPaused(false));
+            }
+        });
     }
 
     private void checkClusterState(ClusterState state) {
@@ -175,6 +235,6 @@ final class World {
                 }
             }
         }
-        scheduler.schedule(WRITER_CHECK_INTERVAL, this::checkWriters);
+        scheduler.schedule(POLL_INTERVAL, this::checkWriters);
     }
 }

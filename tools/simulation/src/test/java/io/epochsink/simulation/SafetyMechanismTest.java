@@ -2,180 +2,152 @@ package io.epochsink.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import java.io.File;
+import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.platform.engine.discovery.DiscoverySelectors;
+import org.junit.platform.launcher.core.LauncherDiscoveryRequestBuilder;
+import org.junit.platform.launcher.core.LauncherFactory;
+import org.junit.platform.launcher.listeners.SummaryGeneratingListener;
 
 /**
- * Shows that the simulation's checks can fail. Each case removes one safety mechanism from a copy of a production
- * source file, compiles the copy, and runs the simulation with it.
+ * Shows that the checks can fail. Each case removes one safety mechanism from a compiled copy of the production sources,
+ * and expects a violation from the simulation or a failure of a test. The resources {@code *-mutations.yaml} list them.
  */
 class SafetyMechanismTest {
-    private static final Path COORDINATOR = Path.of("../../coordinator/src/main/java/io/epochsink/coordinator");
-    private static final long MAX_SEED_COUNT = 20_000;
+    private static final Path ROOT = Path.of("../..");
+    private static final List<String> MODULES = List.of("coordinator", "table", "writer");
+    private static final long MAX_SEED_COUNT = Long.getLong("epochsink.max-mutation-seeds", 20_000);
 
-    record Mutation(String mechanism, String file, String original, String replacement, String expectedViolation) {
-        @Override
-        public String toString() {
-            return mechanism;
-        }
+    private static URLClassLoader loader;
+
+    static List<Mutation> listMutations() {
+        return Stream.of("protocol", "maintenance", "writer")
+                .flatMap(area -> Mutation.readMutations(area + "-mutations.yaml").stream())
+                .toList();
     }
 
-    static Stream<Mutation> listMutations() {
-        return Stream.of(
-                new Mutation(
-                        "PREPARED is conditional on the round",
-                        "state/JobTransitions.java",
-                        "require(Jobs.isInRound(job, round, RoundStatus.ROUND_STATUS_ASSIGNED), \"The round has ended\");",
-                        "",
-                        "P6|No progress|saved under schema"),
-                new Mutation(
-                        "PREPARED follows its predecessor",
-                        "state/JobTransitions.java",
-                        "epoch.getCheckpoint().getEpoch() == previous.getEpoch() + 1",
-                        "true || epoch.getCheckpoint().getEpoch() == previous.getEpoch() + 1",
-                        "P4|P6|P7"),
-                new Mutation(
-                        "alignment waits for prepared epochs",
-                        "job/Alignment.java",
-                        "decision == null && job.getPreparedCount() == 0",
-                        "decision == null",
-                        "P6"),
-                new Mutation(
-                        "alignment in a new term waits for a read of the table",
-                        "job/Alignment.java",
-                        "&& Jobs.isVerified(job)",
-                        "",
-                        "P6"),
-                new Mutation(
-                        "Align waits for the recorded assignment",
-                        "job/Alignment.java",
-                        "            return new Stay();\n        }\n        return new Run(",
-                        "        }\n        return new Run(",
-                        "P8|Exception"),
-                new Mutation(
-                        "Saved waits for COMMITTED",
-                        "job/EpochPipeline.java",
-                        "Checkpoint committed = context.job.getCommitted();",
-                        "Checkpoint committed = Jobs.getLastPrepared(context.job);",
-                        "P1"),
-                new Mutation(
-                        "Saved compares the digest",
-                        "job/EpochPipeline.java",
-                        "noneMatch(epoch -> epoch.endsAt(committed))",
-                        "noneMatch(epoch -> epoch.number == committed.getEpoch())",
-                        "P1|P2"),
-                new Mutation(
-                        "a round id names its owner's process",
-                        "job/JobCoordinator.java",
-                        ".setIncarnation(job.getOwner().getIncarnation())",
-                        "",
-                        "P1|P2|P6"),
-                new Mutation(
-                        "the window bounds unsaved epochs",
-                        "job/EpochPipeline.java",
-                        "unsavedEpochs.size() >= getWindow()",
-                        "false",
-                        "P7"),
-                new Mutation(
-                        "an epoch needs a report from every member",
-                        "job/PendingEpoch.java",
-                        "reportCount == memberCount",
-                        "reportCount >= Math.max(1, memberCount - 1)",
-                        "P5"),
-                new Mutation(
-                        "a repeated report is ignored",
-                        "job/RunningRound.java",
-                        "if (report.getEpoch() > 0 && report.getEpoch() <= group.getReportedEpoch()) {",
-                        "if (report.getEpoch() <= group.getReportedEpoch()) {"
-                                + " if (pipeline.findIncompleteEpoch() != null) {"
-                                + " pipeline.findIncompleteEpoch().addReports(group, List.of(report)); }",
-                        "P2|P5"),
-                new Mutation(
-                        "the watermark decides which epochs are sent",
-                        "table/Comparison.java",
-                        "prepared.subList(index + 1, prepared.size())",
-                        "prepared",
-                        "P4"),
-                new Mutation(
-                        "the watermark is compared by digest",
-                        "table/Comparison.java",
-                        "if (watermark.matches(checkpoint)) {",
-                        "if (watermark.epoch() == checkpoint.getEpoch()) {",
-                        "P1|P2"),
-                new Mutation(
-                        "a rollback stops the job",
-                        "table/Comparison.java",
-                        "found.isPresent() && found.get().isRolledBack()",
-                        "false",
-                        "P4|No progress"),
-                new Mutation(
-                        "a schema change discards prepared epochs",
-                        "table/JobReconciler.java",
-                        "if (invalidatesStagedEpochs(layout)) {",
-                        "if (false) {",
-                        "saved under schema"),
-                new Mutation(
-                        "a new job adopts the watermark",
-                        "table/Adoption.java",
-                        ".setCheckpoint(checkpoint)",
-                        "",
-                        "P6|No progress"),
-                new Mutation(
-                        "an epoch with a missing file is discarded",
-                        "table/TableCommitter.java",
-                        ".discardPreparedEpochs(missing.location());",
-                        ".hashCode();",
-                        "No progress|time does not advance"));
+    @BeforeAll
+    static void compileMutatedSources(@TempDir Path directory) throws IOException {
+        String classPath = System.getProperty("java.class.path");
+        List<String> arguments = Lists.newArrayList("-proc:none", "-cp", classPath, "-d", directory.toString());
+        List<URL> urls = Lists.newArrayList(directory.toUri().toURL());
+        for (String entry : Splitter.on(File.pathSeparator).split(classPath)) {
+            urls.add(Path.of(entry).toUri().toURL());
+        }
+        List<Path> sourceFiles = new ArrayList<>();
+        for (String module : MODULES) {
+            urls.add(ROOT.resolve(module + "/target/test-classes").toUri().toURL());
+            try (Stream<Path> files = Files.walk(ROOT.resolve(module + "/src/main/java"))) {
+                files.forEach(sourceFiles::add);
+            }
+        }
+        for (var mutations :
+                Multimaps.index(listMutations(), Mutation::file).asMap().entrySet()) {
+            List<Path> matches = sourceFiles.stream()
+                    .filter(file -> file.endsWith(mutations.getKey() + ".java"))
+                    .toList();
+            assertThat(matches).as("source files named %s", mutations.getKey()).hasSize(1);
+            String source = Files.readString(matches.get(0));
+            for (Mutation mutation : mutations.getValue()) {
+                source = mutation.insertSwitch(source);
+            }
+            arguments.add(Files.writeString(directory.resolve(matches.get(0).getFileName()), source)
+                    .toString());
+        }
+        assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments.toArray(String[]::new)))
+                .isZero();
+        loader = new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
+    }
+
+    @AfterAll
+    static void closeLoader() throws IOException {
+        loader.close();
+    }
+
+    /** Otherwise a test that cannot run here would count as catching its mutations. */
+    @Test
+    void testsPassWithEveryMechanism() throws ReflectiveOperationException {
+        for (String test : listMutations().stream()
+                .map(Mutation::test)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList()) {
+            assertThat(runInLoader(test)).as(test).isEmpty();
+        }
     }
 
     @ParameterizedTest
     @MethodSource("listMutations")
-    void simulationFailsWithoutMechanism(Mutation mutation, @TempDir Path directory) throws Exception {
-        Path file = COORDINATOR.resolve(mutation.file());
-        String source = Files.readString(file);
-        assertThat(source).containsOnlyOnce(mutation.original());
-        Path mutatedFile = Files.writeString(
-                directory.resolve(file.getFileName()), source.replace(mutation.original(), mutation.replacement()));
-        String classPath = System.getProperty("java.class.path");
-        assertThat(ToolProvider.getSystemJavaCompiler()
-                        .run(
-                                null,
-                                null,
-                                null,
-                                "-proc:none",
-                                "-cp",
-                                classPath,
-                                "-d",
-                                directory.toString(),
-                                mutatedFile.toString()))
-                .isZero();
+    void checkFailsWithoutMechanism(Mutation mutation) throws ReflectiveOperationException {
+        System.setProperty(Mutation.ACTIVE_PROPERTY, mutation.mechanism());
+        try {
+            Optional<?> failure = mutation.test() != null
+                    ? runInLoader(mutation.test())
+                    : (Optional<?>) loader.loadClass(Simulation.class.getName())
+                            .getMethod("findViolation", long.class)
+                            .invoke(null, MAX_SEED_COUNT);
 
-        try (URLClassLoader loader = createLoader(directory, classPath)) {
-            Optional<?> violation = (Optional<?>) loader.loadClass(Simulation.class.getName())
-                    .getMethod("findViolation", long.class)
-                    .invoke(null, MAX_SEED_COUNT);
-
-            assertThat(violation.map(String::valueOf).orElse("no violation"))
-                    .containsPattern(mutation.expectedViolation());
+            System.out.println(mutation + ": "
+                    + failure.flatMap(text -> text.toString().lines().findFirst())
+                            .orElse("not caught"));
+            assertThat(failure).as(mutation.mechanism()).isPresent();
+            assertThat(failure.orElseThrow().toString())
+                    .as(mutation.mechanism())
+                    .containsPattern(Objects.requireNonNullElse(mutation.violation(), ""));
+        } finally {
+            System.clearProperty(Mutation.ACTIVE_PROPERTY);
         }
     }
 
-    private static URLClassLoader createLoader(Path firstDirectory, String classPath) throws Exception {
-        List<URL> urls = new ArrayList<>(List.of(firstDirectory.toUri().toURL()));
-        for (String entry : classPath.split(File.pathSeparator, -1)) {
-            urls.add(Path.of(entry).toUri().toURL());
+    private static Optional<?> runInLoader(String test) throws ReflectiveOperationException {
+        ClassLoader previous = Thread.currentThread().getContextClassLoader();
+        Thread.currentThread().setContextClassLoader(loader);
+        try {
+            return (Optional<?>) loader.loadClass(TestRunner.class.getName())
+                    .getMethod("findFailure", String.class)
+                    .invoke(null, "io.epochsink." + test);
+        } finally {
+            Thread.currentThread().setContextClassLoader(previous);
         }
-        return new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
+    }
+
+    /** Runs tests in the class loader that has the mutated classes. */
+    public static final class TestRunner {
+        private TestRunner() {}
+
+        public static Optional<String> findFailure(String test) {
+            SummaryGeneratingListener listener = new SummaryGeneratingListener();
+            LauncherFactory.create()
+                    .execute(
+                            LauncherDiscoveryRequestBuilder.request()
+                                    .selectors(
+                                            test.contains("#")
+                                                    ? DiscoverySelectors.selectMethod(test)
+                                                    : DiscoverySelectors.selectClass(test))
+                                    .build(),
+                            listener);
+            return listener.getSummary().getFailures().stream()
+                    .findFirst()
+                    .map(failure -> failure.getTestIdentifier().getDisplayName() + ": " + failure.getException());
+        }
     }
 }

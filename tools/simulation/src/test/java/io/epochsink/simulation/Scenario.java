@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.coordinator.node.NodeSettings;
 import io.epochsink.protocol.v1.AlterJob;
+import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobStatus;
@@ -12,6 +13,8 @@ import io.epochsink.simulation.store.StoreProfile;
 import io.epochsink.writer.WriterStatistics;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
@@ -23,6 +26,8 @@ final class Scenario {
 
     /** The sizes of a scenario. Job i writes to table i. */
     static final class Builder {
+        final Map<String, String> tableProperties = new TreeMap<>();
+        BadRecordPolicy badRecordPolicy = BadRecordPolicy.BAD_RECORD_POLICY_FAIL;
         int jobCount = 1;
         int idleEpochIntervalMillis;
         int processCount = 3;
@@ -77,6 +82,8 @@ final class Scenario {
                             .setFixedSliceCount(sliceCount)
                             .setEpochIntervalMs(1_000)
                             .setIdleEpochIntervalMs(idleEpochIntervalMillis)
+                            .setBadRecordPolicy(badRecordPolicy)
+                            .putAllTableProperties(tableProperties)
                             .setMaxSnapshotsPerRequest(1)
                             .build())
                     .toList();

@@ -131,8 +131,7 @@ class StoreFailureTest {
         cluster.run(scenario -> {
             scenario.waitForSavedEpochs(10);
             long savedEpoch = scenario.getSavedEpoch();
-            scenario.getTable().rollBack();
-            scenario.world.getChecker(Scenario.JOB).expectFailure();
+            scenario.getTable().getExternalClient().rollBack();
 
             scenario.runSeconds(10);
 
@@ -173,7 +172,7 @@ class StoreFailureTest {
         cluster.run(scenario -> {
             long savedEpoch = scenario.getSavedEpoch();
             for (int commit = 0; commit < 100; commit++) {
-                scenario.getTable().commitToAnotherBranch();
+                scenario.getTable().getExternalClient().commitToAnotherBranch();
                 scenario.runSeconds(1.1);
             }
 
@@ -184,7 +183,7 @@ class StoreFailureTest {
     @Test
     void sendsNoCallDuringAPauseForAnotherClientAndResumesAfterIt() {
         cluster.run(scenario -> {
-            scenario.getTable().requestPause(Duration.ofSeconds(30));
+            scenario.getTable().getExternalClient().recordLostAttempts(Duration.ofSeconds(30));
             scenario.runSeconds(1);
             long callCount = scenario.getTable().getCallCount();
             scenario.runSeconds(28);

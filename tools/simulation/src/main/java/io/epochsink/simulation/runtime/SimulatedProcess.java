@@ -7,7 +7,7 @@ import java.util.List;
 
 /** One run of a process, from its start to its death: an event loop that can be paused, with its own clocks. */
 public final class SimulatedProcess implements EventLoop {
-    private static final long START_UNIX_MILLIS = 1_800_000_000_000L;
+    public static final long START_UNIX_MILLIS = 1_800_000_000_000L;
 
     private final Scheduler scheduler;
     private final String machine;

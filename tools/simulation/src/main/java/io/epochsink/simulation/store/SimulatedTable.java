@@ -1,89 +1,95 @@
 package io.epochsink.simulation.store;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
-import com.google.protobuf.ByteString;
-import io.epochsink.protocol.v1.Checkpoint;
-import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.simulation.runtime.Scheduler;
-import io.epochsink.simulation.runtime.SimulatedProcess;
 import io.epochsink.table.api.CallOutcome;
-import io.epochsink.table.api.CommitIntent;
-import io.epochsink.table.api.CommitRequest;
-import io.epochsink.table.api.MaintenanceStore;
-import io.epochsink.table.api.Watermark;
+import io.epochsink.table.api.StoredFile;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
- * One table in a compare-and-swap catalog. Like a real one it compares only the head of the branch: it does not look at
+ * One table in a compare-and-swap catalog. Like a real one it checks only a request's requirements: it does not look at
  * watermarks, never deduplicates, and goes on with a call whose caller has died.
  */
 public final class SimulatedTable {
-    /** A request, with the process that built it. */
-    record Request(
-            long baseSnapshotId,
-            long baseBranchCommitCount,
-            int baseSchemaId,
-            CommitIntent batch,
-            SimulatedProcess sender)
-            implements CommitRequest {}
-
+    private static final int MAX_METADATA_LOG_LENGTH = 12;
     private static final List<CallOutcome> ERRORS = List.of(
             new CallOutcome.Conflict(),
             new CallOutcome.Throttled(Duration.ofSeconds(1)),
             new CallOutcome.Failed("simulated error"));
 
     private final Scheduler scheduler;
+    private final ObjectStore objects;
     private final RandomGenerator latencyRandom;
-    private final BiConsumer<String, Checkpoint> onEpochAdded;
+    private final ExternalClient externalClient;
+    private final List<TableListener> listeners = new ArrayList<>();
     private final List<Runnable> heldCalls = new ArrayList<>();
-    private final NavigableMap<Long, Integer> schemaIdsByChangeNanos = new TreeMap<>(Map.of(Long.MIN_VALUE, 0));
     private final Multiset<String> callsByMachine = HashMultiset.create();
-    private final TreeMap<Long, TableState> versionsByNanos = new TreeMap<>();
-    private Duration replicaLag = Duration.ZERO;
+    private final Set<CatalogLimitation> limitations = EnumSet.noneOf(CatalogLimitation.class);
+    private final NavigableMap<Long, TableState> versionsByNanos = new TreeMap<>();
     private StoreProfile profile;
     private TableState state;
+    private Duration replicaLag = Duration.ZERO;
     private double faultProbability;
     private long freeNanos;
-    private List<MaintenanceStore.CommitAttempt> commitAttempts = List.of();
-    private long nextSnapshotId = 1;
     private long callCount;
     private long loadCount;
-
     private boolean holding;
     private boolean droppingAll;
 
-    /** {@code onEpochAdded} receives the job name and checkpoint of each epoch that a snapshot adds. */
     public SimulatedTable(
-            Scheduler scheduler, String name, StoreProfile profile, BiConsumer<String, Checkpoint> onEpochAdded) {
+            Scheduler scheduler,
+            ObjectStore objects,
+            String name,
+            Map<String, String> properties,
+            StoreProfile profile) {
         this.scheduler = scheduler;
+        this.objects = objects;
         this.profile = profile;
-        this.onEpochAdded = onEpochAdded;
         latencyRandom = scheduler.splitRandom();
-        state = new TableState(name, -1, 0, 0, Map.of());
+        state = new TableState(name, properties);
+        versionsByNanos.put(Long.MIN_VALUE, state);
+        externalClient = new ExternalClient(scheduler, objects, this);
     }
 
-    TableState load() {
-        loadCount++;
-        versionsByNanos.put(scheduler.getNowNanos(), state);
-        Map.Entry<Long, TableState> replica =
-                versionsByNanos.floorEntry(scheduler.getNowNanos() - replicaLag.toNanos());
-        return replica != null && !replicaLag.isZero() && scheduler.drawChance(0.5) ? replica.getValue() : state;
+    public String getName() {
+        return state.name;
     }
 
-    /** Serves half of the loads from a replica that is {@code lag} behind. */
-    public void setReplicaLag(Duration lag) {
-        replicaLag = lag;
+    /** Returns the current version, without a load. */
+    public TableState getState() {
+        return state;
+    }
+
+    /** Returns the version that was current just before {@code nanos}. */
+    public TableState getStateBefore(long nanos) {
+        return versionsByNanos.lowerEntry(nanos).getValue();
+    }
+
+    /** Returns the id of the schema of the last change that returned before {@code nanos}. */
+    public int getSchemaIdAt(long nanos) {
+        return Math.min(getStateBefore(nanos).schemaId, state.schemaId);
+    }
+
+    public ExternalClient getExternalClient() {
+        return externalClient;
+    }
+
+    public void addListener(TableListener listener) {
+        listeners.add(listener);
     }
 
     public long getCallCount() {
@@ -102,7 +108,20 @@ public final class SimulatedTable {
         this.profile = profile;
     }
 
-    /** Sets the probability of each of: a very late request, a lost request, a wrong reply, a lost reply. */
+    public boolean hasLimitation(CatalogLimitation... anyOf) {
+        return Arrays.stream(anyOf).anyMatch(limitations::contains);
+    }
+
+    public void addLimitation(CatalogLimitation limitation) {
+        limitations.add(limitation);
+    }
+
+    /** Serves half of the loads from a replica that is {@code lag} behind. */
+    public void setReplicaLag(Duration lag) {
+        replicaLag = lag;
+    }
+
+    /** Sets the probability of each of: a very late request, a lost request, a wrong reply, a lost reply, a failed storage call. */
     public void setFaultProbability(double probability) {
         faultProbability = probability;
     }
@@ -127,99 +146,77 @@ public final class SimulatedTable {
         this.droppingAll = droppingAll;
     }
 
-    /** Acts as if another client kept losing to the committer. */
-    public void requestPause(Duration duration) {
-        scheduler.countBranch("pause requested for another client");
-        Instant latest = Instant.MAX;
-        commitAttempts = List.of(
-                new MaintenanceStore.CommitAttempt(scheduler.getNowNanos(), 2, latest.minus(duration.dividedBy(2))),
-                new MaintenanceStore.CommitAttempt(scheduler.getNowNanos(), 3, latest));
+    /** Makes {@code version} current. An earlier version stands for a restore of the catalog from a backup. */
+    public void setState(TableState version) {
+        TableState previous = state;
+        state = version;
+        versionsByNanos.put(scheduler.getNowNanos(), version);
+        notifyListeners(listener -> listener.onVersion(previous, version));
     }
 
-    /** Returns the id of the schema of the last change that returned before {@code nanos}. */
-    public int getSchemaIdAt(long nanos) {
-        return schemaIdsByChangeNanos.lowerEntry(nanos).getValue();
+    TableState loadState() {
+        loadCount++;
+        return !replicaLag.isZero() && scheduler.drawChance(0.5)
+                ? getStateBefore(scheduler.getNowNanos() - replicaLag.toNanos())
+                : state;
     }
 
-    public void changeSchema() {
-        schemaIdsByChangeNanos.put(scheduler.getNowNanos(), state.schemaId() + 1);
-        state = new TableState(
-                state.name(),
-                state.headSnapshotId(),
-                state.schemaId() + 1,
-                state.branchCommitCount(),
-                state.watermarks());
+    boolean drawFault() {
+        return scheduler.drawChance(faultProbability);
     }
 
-    /** Takes the sequence number of every request that was built before, and leaves the head where it is. */
-    public void commitToAnotherBranch() {
-        state = new TableState(
-                state.name(),
-                state.headSnapshotId(),
-                state.schemaId(),
-                state.branchCommitCount() + 1,
-                state.watermarks());
+    void notifyListeners(Consumer<TableListener> event) {
+        listeners.forEach(event);
     }
 
-    /** Makes one commit call as another client would, on the current head, and passes on whether it was applied. */
-    public void commitExternally(Consumer<Boolean> onReply) {
-        long baseSnapshotId = state.headSnapshotId();
-        boolean[] applied = {false};
-        serveCall(
-                () -> {
-                    applied[0] = state.headSnapshotId() == baseSnapshotId;
-                    if (applied[0]) {
-                        addSnapshot(state.watermarks());
-                    }
-                },
-                () -> onReply.accept(applied[0]));
+    /** Stores and publishes the version that {@code change} makes of a copy of the current one. */
+    void updateState(Consumer<TableState> change) {
+        TableState next = state.createSuccessor();
+        change.accept(next);
+        if (hasLimitation(CatalogLimitation.HIDES_HISTORY)) {
+            next.references.keySet().retainAll(Set.of(TableState.MAIN));
+            next.snapshots.keySet().retainAll(Set.of(next.getHeadSnapshotId()));
+            next.metadataLog.clear();
+        }
+        String location = next.name + "/" + Strings.padStart(Long.toString(next.versionNumber), 5, '0') + "-"
+                + new UUID(0, objects.createId()) + ".metadata.json";
+        objects.putObject(location, next.name, new StoredFile.MetadataFile(next.versionNumber), next);
+        next.metadataLog.add(location);
+        if (next.metadataLog.size() > MAX_METADATA_LOG_LENGTH) {
+            next.metadataLog.remove(0);
+        }
+        setState(next);
     }
 
-    /** Moves the branch to before every job's last epoch. As in Iceberg, the watermarks stay. */
-    public void rollBack() {
-        Map<String, Watermark> watermarks = new HashMap<>(state.watermarks());
-        watermarks.replaceAll((job, watermark) -> new Watermark(
-                watermark.jobUuid(), watermark.epoch(), watermark.digest(), "", Math.max(0, watermark.epoch() - 1), 0));
-        addSnapshot(watermarks);
-    }
-
-    List<MaintenanceStore.CommitAttempt> listCommitAttempts() {
-        return commitAttempts;
-    }
-
-    void receiveCall(Request request, Consumer<CallOutcome> reply) {
+    void receiveCall(SimulatedRequest request, Consumer<CallOutcome> reply) {
         callCount++;
         callsByMachine.add(request.sender().getMachine());
         if (holding) {
             heldCalls.add(() -> reply.accept(createOutcome(applyRequest(request))));
             return;
         }
-        if (scheduler.drawChance(faultProbability)) {
+        if (drawFault()) {
             scheduler.countBranch("request held in the catalog");
             scheduler.schedule(scheduler.drawDuration(500, 20_000), () -> applyRequest(request));
             reply.accept(scheduler.drawElement(ERRORS));
             return;
         }
-        boolean dropped = droppingAll || scheduler.drawChance(faultProbability);
+        boolean dropped = droppingAll || drawFault();
         boolean[] applied = {false};
         serveCall(() -> applied[0] = !dropped && applyRequest(request), () -> {
             if (dropped) {
                 scheduler.countBranch("request acknowledged and not applied");
                 reply.accept(new CallOutcome.Acknowledged());
-            } else if (scheduler.drawChance(faultProbability)) {
+            } else if (drawFault()) {
                 scheduler.countBranch(applied[0] ? "request applied and answered with an error" : "request failed");
                 reply.accept(scheduler.drawElement(ERRORS));
-            } else if (!scheduler.drawChance(faultProbability)) {
+            } else if (!drawFault()) {
                 reply.accept(createOutcome(applied[0]));
             }
         });
     }
 
-    private static CallOutcome createOutcome(boolean applied) {
-        return applied ? new CallOutcome.Acknowledged() : new CallOutcome.Conflict();
-    }
-
-    private void serveCall(Runnable swap, Runnable reply) {
+    void serveCall(Runnable swap, Runnable reply) {
         long latencyNanos = profile.drawLatency(latencyRandom).toNanos();
         double swapFraction = latencyRandom.nextDouble();
         long waitNanos = profile.serialized() ? Math.max(0, freeNanos - scheduler.getNowNanos()) : 0;
@@ -229,51 +226,40 @@ public final class SimulatedTable {
         scheduler.schedule(Duration.ofNanos(waitNanos + latencyNanos), reply);
     }
 
-    private boolean applyRequest(Request request) {
-        if (request.baseSnapshotId() != state.headSnapshotId()
-                || request.baseBranchCommitCount() != state.branchCommitCount()) {
+    private static CallOutcome createOutcome(boolean applied) {
+        return applied ? new CallOutcome.Acknowledged() : new CallOutcome.Conflict();
+    }
+
+    private boolean applyRequest(SimulatedRequest request) {
+        if (!request.isApplicableTo(state)) {
             scheduler.countBranch("request lost the compare-and-swap");
             return false;
         }
-        if (request.batch() instanceof CommitIntent.Epochs && request.baseSchemaId() != state.schemaId()) {
-            scheduler.countBranch("request asserted an outdated schema");
+        if (limitations.stream().anyMatch(limitation -> limitation.refusesRequest(request))) {
+            scheduler.countBranch("request refused for an unsupported feature");
             return false;
         }
         if (!request.sender().isAlive()) {
             scheduler.countBranch("request applied after its committer died");
         }
-        Map<String, Watermark> watermarks = new HashMap<>(state.watermarks());
-        if (request.batch() instanceof CommitIntent.Fence fence) {
-            fence.newJobUuids()
-                    .forEach((job, uuid) -> watermarks.put(job, new Watermark(uuid, 0, ByteString.EMPTY, "", 0, 0)));
-        } else if (request.batch() instanceof CommitIntent.Epochs epochs) {
-            epochs.jobs().forEach(job -> addEpochs(job, watermarks));
-        }
-        addSnapshot(watermarks);
-        return true;
-    }
-
-    private void addEpochs(CommitIntent.JobEpochs job, Map<String, Watermark> watermarks) {
-        if (job.epochs().size() > 1) {
+        if (request.epochs().stream().anyMatch(job -> job.epochs().size() > 1)) {
             scheduler.countBranch("chain of snapshots applied");
         }
-        for (PreparedEpoch epoch : job.epochs()) {
-            Checkpoint checkpoint = epoch.getCheckpoint();
-            onEpochAdded.accept(job.job(), checkpoint);
-            watermarks.put(
-                    job.job(),
-                    new Watermark(
-                            job.jobUuid(),
-                            checkpoint.getEpoch(),
-                            checkpoint.getDigest(),
-                            "",
-                            checkpoint.getEpoch(),
-                            0));
-        }
-    }
-
-    private void addSnapshot(Map<String, Watermark> watermarks) {
-        state = new TableState(
-                state.name(), nextSnapshotId++, state.schemaId(), state.branchCommitCount(), Map.copyOf(watermarks));
+        notifyListeners(listener -> listener.onRequestAccepted(request));
+        notifyListeners(listener -> listener.onRequestApplied(request));
+        updateState(next -> {
+            request.snapshots().forEach(next::addSnapshot);
+            next.references.putAll(Maps.filterKeys(
+                    request.references(),
+                    name -> name.equals(TableState.MAIN) || !hasLimitation(CatalogLimitation.IGNORES_TAGS)));
+            next.watermarks.putAll(request.watermarks());
+            if (!hasLimitation(CatalogLimitation.IGNORES_SNAPSHOT_REMOVAL)) {
+                next.removeSnapshots(request.expiredSnapshotIds());
+            }
+            if (next.firstCommitUnixMillis == 0) {
+                next.firstCommitUnixMillis = request.snapshots().get(0).timestampMillis();
+            }
+        });
+        return true;
     }
 }

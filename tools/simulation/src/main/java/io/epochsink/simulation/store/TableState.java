@@ -1,48 +1,97 @@
 package io.epochsink.simulation.store;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.table.api.SnapshotInfo;
+import io.epochsink.table.api.SnapshotInfo.Origin;
 import io.epochsink.table.api.TableVersion;
+import io.epochsink.table.api.TableVersion.Reference;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** One version of a simulated table's metadata. */
-public record TableState(
-        String name, long headSnapshotId, int schemaId, long branchCommitCount, Map<String, Watermark> watermarks)
-        implements TableView {
+/** One version of a simulated table's metadata. Only a copy that the catalog has not yet published is modified. */
+public final class TableState implements TableView {
+    public static final String MAIN = "main";
+    public static final String DEAD_LETTER_SUFFIX = "_dead_letters";
+
+    final String name;
+    /** By id, in the order of their sequence numbers. */
+    final Map<Long, Snapshot> snapshots = new LinkedHashMap<>();
+
+    final SortedMap<String, Reference> references = new TreeMap<>();
+    /** {@link Watermark#lastEpochOnMain} is not stored, but derived from the head. */
+    final SortedMap<String, Watermark> watermarks = new TreeMap<>();
+
+    final SortedMap<String, String> properties;
+    /** Ends with the location of this version. */
+    final List<String> metadataLog = new ArrayList<>();
+
+    long versionNumber;
+    long lastSequenceNumber;
+    long firstCommitUnixMillis;
+    int schemaId;
+    private final Supplier<TableVersion> version = Suppliers.memoize(this::describeVersion)::get;
+
+    TableState(String name, Map<String, String> properties) {
+        this.name = name;
+        this.properties = new TreeMap<>(properties);
+    }
+
+    TableState createSuccessor() {
+        TableState next = new TableState(name, properties);
+        next.snapshots.putAll(snapshots);
+        next.references.putAll(references);
+        next.watermarks.putAll(watermarks);
+        next.metadataLog.addAll(metadataLog);
+        next.versionNumber = versionNumber + 1;
+        next.lastSequenceNumber = lastSequenceNumber;
+        next.firstCommitUnixMillis = firstCommitUnixMillis;
+        next.schemaId = schemaId;
+        return next;
+    }
+
+    public long getVersionNumber() {
+        return versionNumber;
+    }
+
+    public Map<Long, Snapshot> getSnapshots() {
+        return Collections.unmodifiableMap(snapshots);
+    }
+
+    /** Returns the snapshot of the tag or branch {@code reference}. */
+    public Optional<Snapshot> findSnapshot(String reference) {
+        return Optional.ofNullable(references.get(reference)).map(found -> snapshots.get(found.snapshotId()));
+    }
+
     @Override
     public long getHeadSnapshotId() {
-        return headSnapshotId;
+        Reference main = references.get(MAIN);
+        return main == null ? -1 : main.snapshotId();
     }
 
     @Override
     public boolean isOlderThan(TableView other) {
-        return headSnapshotId < other.getHeadSnapshotId();
+        return versionNumber < ((TableState) other).versionNumber;
     }
 
     @Override
     public Optional<Watermark> findWatermark(String job) {
-        return Optional.ofNullable(watermarks.get(job));
-    }
-
-    @Override
-    public Optional<TableVersion> findVersion() {
-        return Optional.of(new TableVersion(
-                name,
-                headSnapshotId + branchCommitCount,
-                headSnapshotId,
-                Map.of(),
-                Map.of(),
-                Map.of("epochsink.maintenance.enabled", "false"),
-                new TreeMap<>(watermarks),
-                Map.of(),
-                List.of(),
-                0,
-                name));
+        return Optional.ofNullable(version.get().watermarks().get(job));
     }
 
     @Override
@@ -51,6 +100,77 @@ public record TableState(
                 .setTableUuid(name)
                 .setSchemaJson(Integer.toString(schemaId))
                 .setDataLocation(name)
+                .setDeadLetterDataLocation(
+                        spec.getBadRecordPolicy() == BadRecordPolicy.BAD_RECORD_POLICY_DEAD_LETTER
+                                ? name + DEAD_LETTER_SUFFIX
+                                : "")
                 .build();
+    }
+
+    @Override
+    public Optional<TableVersion> findVersion() {
+        return Optional.of(version.get());
+    }
+
+    void addSnapshot(Snapshot snapshot) {
+        snapshots.put(snapshot.id(), snapshot);
+        lastSequenceNumber = snapshot.sequenceNumber();
+    }
+
+    /** As in Iceberg, the references to these snapshots are removed with them. */
+    void removeSnapshots(Collection<Long> ids) {
+        ids.forEach(snapshots::remove);
+        references.values().removeIf(reference -> !snapshots.containsKey(reference.snapshotId()));
+    }
+
+    static Reference createReference(Snapshot snapshot, boolean isTag) {
+        return new Reference(snapshot.id(), isTag, null, null);
+    }
+
+    private TableVersion describeVersion() {
+        Optional<Snapshot> head = findSnapshot(MAIN);
+        Map<String, Long> epochsOnMain = head.map(Snapshot::lastEpochs).orElse(Map.of());
+        Map<String, Watermark> located = new TreeMap<>(Maps.transformEntries(
+                watermarks,
+                (job, stored) -> new Watermark(
+                        stored.jobUuid(),
+                        stored.epoch(),
+                        stored.digest(),
+                        stored.ledgerLocation(),
+                        epochsOnMain.getOrDefault(job, 0L),
+                        stored.deadLetterCount())));
+        return new TableVersion(
+                name,
+                lastSequenceNumber,
+                getHeadSnapshotId(),
+                describeSnapshots(head.orElse(null)),
+                references,
+                properties,
+                located,
+                Map.of(),
+                metadataLog,
+                firstCommitUnixMillis,
+                name);
+    }
+
+    private Map<Long, SnapshotInfo> describeSnapshots(@Nullable Snapshot head) {
+        List<SnapshotInfo> newestFirst = new ArrayList<>();
+        Snapshot ancestor = head;
+        for (Snapshot snapshot : Lists.reverse(List.copyOf(snapshots.values()))) {
+            while (ancestor != null && ancestor.sequenceNumber() > snapshot.sequenceNumber()) {
+                ancestor = ancestor.parent();
+            }
+            boolean isOnMain = ancestor != null && ancestor.id() == snapshot.id();
+            newestFirst.add(new SnapshotInfo(
+                    snapshot.id(),
+                    snapshot.parent() == null ? -1 : snapshot.parent().id(),
+                    snapshot.sequenceNumber(),
+                    snapshot.timestampMillis(),
+                    snapshot.origin() == Origin.OWN && !isOnMain ? Origin.ROLLED_BACK : snapshot.origin(),
+                    snapshot.manifestList(),
+                    Map.of(),
+                    false));
+        }
+        return Maps.uniqueIndex(Lists.reverse(newestFirst), SnapshotInfo::id);
     }
 }

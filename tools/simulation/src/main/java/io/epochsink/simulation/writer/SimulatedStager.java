@@ -4,6 +4,7 @@ import io.epochsink.protocol.StagedFileNames;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.InlineRows;
 import io.epochsink.protocol.v1.StagedFile;
+import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.runtime.EventLoop;
 import io.epochsink.simulation.runtime.Network;
 import io.epochsink.simulation.runtime.Scheduler;
@@ -24,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Reads an epoch from the group's logs, and uploads one file for each table partition, up to the request's limit. In a
@@ -43,6 +45,8 @@ public record SimulatedStager(
         implements EpochStager {
     /** The production stager discards encoded files when uploads fail and memory is short. */
     private static final double DISCARD_PROBABILITY = 0.01;
+    /** In a job with a dead-letter table, one in this many offsets is a bad record. */
+    private static final int BAD_OFFSET_INTERVAL = 5;
 
     @Override
     public CompletableFuture<StagedEpoch> stageEpoch(StagingRequest request) {
@@ -63,6 +67,8 @@ public record SimulatedStager(
         private final RecordCursor cursor;
         private final Map<Long, List<ObjectStore.Row>> rowsByPartition = new TreeMap<>();
         private final Map<Integer, Long> recordCounts = new TreeMap<>();
+        private final List<ObjectStore.Row> deadLetters = new ArrayList<>();
+        private final Map<String, List<ObjectStore.Row>> rowsByLocation = new TreeMap<>();
         private final BitSet truncatedSlices = new BitSet();
 
         Staging(StagingRequest request, Consumer<StagedEpoch> onEncoded) {
@@ -93,27 +99,28 @@ public record SimulatedStager(
                     .equals(ByteBuffer.wrap(SimulatedApplication.encodePayload(row.slice(), row.offset())))) {
                 scheduler.reportViolation("P2: the log of " + machine + " replayed other bytes for " + row);
             }
+            boolean isDeadLetter =
+                    !request.align().getLayout().getDeadLetterDataLocation().isEmpty()
+                            && row.offset() % BAD_OFFSET_INTERVAL == 1;
             long partition = row.offset() % partitionCount;
-            if (!rowsByPartition.containsKey(partition)
+            if (!isDeadLetter
+                    && !rowsByPartition.containsKey(partition)
                     && rowsByPartition.size() == request.limits().maxFileCount()) {
                 truncatedSlices.set(row.slice());
                 scheduler.countBranch("epoch shortened by its file budget");
             }
             if (!truncatedSlices.get(row.slice())) {
-                rowsByPartition
-                        .computeIfAbsent(partition, key -> new ArrayList<>())
-                        .add(row);
+                List<ObjectStore.Row> rows = isDeadLetter
+                        ? deadLetters
+                        : rowsByPartition.computeIfAbsent(partition, key -> new ArrayList<>());
+                rows.add(row);
                 recordCounts.merge(row.slice(), 1L, Long::sum);
             }
         }
 
         private void uploadFiles() {
-            Align align = request.align();
-            StagedFileNames names = new StagedFileNames(align.getRound(), request.epoch(), request.memberIndex());
-            String directory =
-                    StagedFileNames.getStagingLocation(align.getLayout().getDataLocation(), align.getJobUuid());
-            List<StagedFile> files = new ArrayList<>();
-            Map<String, List<ObjectStore.Row>> rowsByLocation = new TreeMap<>();
+TableLayout layout = request.align().getLayout();
+List<StagedFile> files = new ArrayList<>();
             List<InlineRows> inlineRows = new ArrayList<>();
             long remainingInlineBytes = request.limits().maxInlineBytes();
             for (List<ObjectStore.Row> rows : rowsByPartition.values()) {
@@ -124,29 +131,34 @@ public record SimulatedStager(
                     inlineRows.add(encoded);
                     continue;
                 }
-                String name = names.createName(scheduler.getRandom().nextLong());
-                files.add(StagedFile.newBuilder()
-                        .setName(name)
-                        .setRowCount(rows.size())
-                        .setSizeBytes(1)
-                        .build());
-                rowsByLocation.put(directory + name, rows);
-            }
-            StagedEpoch staged = new StagedEpoch(files, List.of(), Map.of(), recordCounts, Map.of(), inlineRows);
-            if (files.isEmpty()) {
-                result.complete(staged);
-                return;
-            }
-            onEncoded.accept(staged);
-            if (scheduler.drawChance(DISCARD_PROBABILITY)) {
-                scheduler.countBranch("drafted files replaced by others");
-                uploadFiles();
-                return;
-            }
+files.add(addFile(layout.getDataLocation(), rows));
+}
+StagedEpoch staged = new StagedEpoch(files, deadLetters.isEmpty() ? List.of() : List.of(addFile(layout.getDeadLetterDataLocation(), deadLetters)), Map.of(), recordCounts,
+deadLetters.stream().collect(Collectors.groupingBy(ObjectStore.Row::slice, Collectors.counting())), inlineRows);
+if (rowsByLocation.isEmpty()) { result.complete(staged); return; }
+onEncoded.accept(staged);
+if (scheduler.drawChance(DISCARD_PROBABILITY)) {
+scheduler.countBranch("drafted files replaced by others");
+rowsByLocation.clear();
+uploadFiles();
+return;
+}
             network.openChannel(machine, Network.STORE).send(() -> {
                 rowsByLocation.forEach(objects::putFile);
                 network.openChannel(Network.STORE, machine).send(() -> result.complete(staged));
             });
+        }
+
+        private StagedFile addFile(String dataLocation, List<ObjectStore.Row> rows) {
+            Align align = request.align();
+            String name = new StagedFileNames(align.getRound(), request.epoch(), request.memberIndex())
+                    .createName(scheduler.getRandom().nextLong());
+            rowsByLocation.put(StagedFileNames.getStagingLocation(dataLocation, align.getJobUuid()) + name, rows);
+            return StagedFile.newBuilder()
+                    .setName(name)
+                    .setRowCount(rows.size())
+                    .setSizeBytes(1)
+                    .build();
         }
     }
 }

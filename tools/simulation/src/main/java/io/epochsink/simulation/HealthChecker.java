@@ -1,0 +1,71 @@
+package io.epochsink.simulation;
+
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.JobState;
+import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that a job whose status stays healthy is reading every slice: each that has waiting records saves some. */
+final class HealthChecker {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+    /** A slice may make no progress for this long, and for {@link #MAX_IDLE_EPOCH_COUNT} saved epochs or three times as long. */
+    private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(10);
+
+    private static final int MAX_IDLE_EPOCH_COUNT = 10;
+
+    private final World world;
+    private final String jobName;
+    /** The job's state at the start of the present period of healthy status. */
+    private @Nullable JobState initialJob;
+
+    private long initialNanos;
+
+    HealthChecker(World world, String jobName) {
+        this.world = world;
+        this.jobName = jobName;
+    }
+
+    void pollStatus() {
+        world.scheduler.schedule(POLL_INTERVAL, this::pollStatus);
+        JobState job = world.getLog().getState().getJobsOrDefault(jobName, JobState.getDefaultInstance());
+        if (!isHealthy(job)) {
+            initialJob = null;
+            return;
+        }
+        if (initialJob != null) {
+            long epochCount =
+                    job.getCommitted().getEpoch() - initialJob.getCommitted().getEpoch();
+            Duration timeout = MAX_IDLE_TIME.multipliedBy(epochCount > MAX_IDLE_EPOCH_COUNT ? 1 : 3);
+            if (world.scheduler.getNowNanos() - initialNanos < timeout.toNanos()) {
+                return;
+            }
+            checkSlices(initialJob.getCommitted(), job.getCommitted());
+        }
+        initialJob = job;
+        initialNanos = world.scheduler.getNowNanos();
+    }
+
+    private void checkSlices(Checkpoint initial, Checkpoint current) {
+        world.scheduler.countBranch("healthy status checked");
+        for (int slice = 0; slice < initial.getEndOffsetsCount(); slice++) {
+            Map.Entry<Long, Long> waiting =
+                    world.getChecker(jobName).getSource().getRecords(slice).ceilingEntry(initial.getEndOffsets(slice));
+            if (waiting != null
+                    && waiting.getValue() < initialNanos
+                    && current.getEndOffsets(slice) <= waiting.getKey()) {
+                world.scheduler.reportViolation(
+                        "%s: the status is healthy from epoch %d to %d, and slice %d is not read"
+                                .formatted(jobName, initial.getEpoch(), current.getEpoch(), slice));
+            }
+        }
+    }
+
+    private boolean isHealthy(JobState job) {
+        return world.coordinators.stream()
+                .filter(machine -> machine.name.equals(job.getOwner().getNodeId()) && machine.isRunning())
+                .flatMap(machine -> machine.getNode().getJobStatus(jobName).stream())
+                .anyMatch(status -> status.getPhase().equals("running")
+                        && status.getBlockedBy().isEmpty());
+    }
+}

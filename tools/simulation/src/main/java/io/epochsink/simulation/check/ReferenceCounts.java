@@ -1,0 +1,60 @@
+package io.epochsink.simulation.check;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
+import io.epochsink.simulation.store.ContentFile;
+import io.epochsink.simulation.store.Manifest;
+import io.epochsink.simulation.store.Snapshot;
+import io.epochsink.simulation.store.TableState;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** Tracks which files the retained snapshots of a table reference, and when each file first left them. A restore of the catalog does not restart a grace period. */
+final class ReferenceCounts {
+    private final Multiset<String> counts = HashMultiset.create();
+    private final Map<String, Long> releaseNanos = new HashMap<>();
+
+    void recordVersion(TableState previous, TableState current, long nowNanos) {
+        listOnlyIn(current, previous)
+                .forEach(snapshot -> visitFiles(snapshot, location -> counts.add(location, 1) == 0));
+        listOnlyIn(previous, current)
+                .forEach(snapshot -> visitFiles(snapshot, location -> releaseFile(location, nowNanos)));
+    }
+
+    boolean isReferenced(String location) {
+        return counts.contains(location);
+    }
+
+    boolean wasReferencedAfter(String location, long nanos) {
+        return releaseNanos.getOrDefault(location, Long.MIN_VALUE) > nanos;
+    }
+
+    private boolean releaseFile(String location, long nowNanos) {
+        boolean wasLastReference = counts.remove(location, 1) == 1;
+        if (wasLastReference) {
+            releaseNanos.putIfAbsent(location, nowNanos);
+        }
+        return wasLastReference;
+    }
+
+    /** Visits the files of a manifest only if {@code visitor} returns true for the manifest. */
+    private static void visitFiles(Snapshot snapshot, Predicate<String> visitor) {
+        var unused = visitor.test(snapshot.manifestList());
+        for (Manifest manifest : snapshot.manifests()) {
+            if (visitor.test(manifest.getLocation())) {
+                for (ContentFile file : manifest.files()) {
+                    unused = visitor.test(file.location());
+                }
+            }
+        }
+    }
+
+    private static Collection<Snapshot> listOnlyIn(TableState version, TableState other) {
+        return Maps.filterKeys(
+                        version.getSnapshots(), id -> !other.getSnapshots().containsKey(id))
+                .values();
+    }
+}

@@ -1,0 +1,197 @@
+package io.epochsink.simulation.store;
+
+import io.epochsink.simulation.runtime.Scheduler;
+import io.epochsink.table.api.MaintenanceStore.CommitAttempt;
+import io.epochsink.table.api.SnapshotInfo.Origin;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Other engines and operators, who change a table through Iceberg's protocol. An operation without a target does nothing. */
+public final class ExternalClient {
+    private static final String BRANCH = "branch";
+
+    private final Scheduler scheduler;
+    private final ObjectStore objects;
+    private final SimulatedTable table;
+    private List<CommitAttempt> commitAttempts = List.of();
+    private boolean hasDeletedFiles;
+
+    ExternalClient(Scheduler scheduler, ObjectStore objects, SimulatedTable table) {
+        this.scheduler = scheduler;
+        this.objects = objects;
+        this.table = table;
+    }
+
+    /** Appends a row in one commit call on the current head, and passes on whether the call was applied. */
+    public void appendRow(Consumer<Boolean> onReply) {
+        long baseSnapshotId = table.getState().getHeadSnapshotId();
+        boolean[] applied = {false};
+        table.serveCall(
+                () -> {
+                    applied[0] = table.getState().getHeadSnapshotId() == baseSnapshotId;
+                    if (applied[0]) {
+                        appendRowTo(TableState.MAIN);
+                    }
+                },
+                () -> onReply.accept(applied[0]));
+    }
+
+    /** Takes the sequence number of every request that was built before, and leaves {@code main} where it is. */
+    public void commitToAnotherBranch() {
+        appendRowTo(BRANCH);
+    }
+
+    /** Adds every stored file of the table's epochs to a branch, as an operator who recovers lost rows would. */
+    public void addOrphansToBranch() {
+        commitFiles(
+                BRANCH,
+                objects.listFiles(table.getName() + "/epochsink/", "")
+                        .map(file -> new ContentFile(file.location(), List.of()))
+                        .toList(),
+                manifest -> false);
+    }
+
+    /** Leaves the manifest lists of a commit that keeps losing, and whose attempts take {@code attemptDuration} each. */
+    public void recordLostAttempts(Duration attemptDuration) {
+        scheduler.countBranch("pause requested for another client");
+        long snapshotId = objects.createId();
+        commitAttempts = List.of(
+                new CommitAttempt(snapshotId, 2, objects.getTime().minus(attemptDuration)),
+                new CommitAttempt(snapshotId, 3, objects.getTime()));
+    }
+
+    /** Deletes one row, with a position delete or by copying the rest of its file. */
+    public void deleteRow(boolean copyOnWrite) {
+        drawDataFile().ifPresent(file -> {
+            if (copyOnWrite) {
+                replaceFile(file, file.rowIds().subList(1, file.rowIds().size()));
+            } else {
+                commitFiles(
+                        TableState.MAIN,
+                        List.of(writeFile(file.rowIds().subList(0, 1), file.location())),
+                        manifest -> true);
+            }
+        });
+    }
+
+    public void rewriteFile() {
+        drawDataFile().ifPresent(file -> replaceFile(file, file.rowIds()));
+    }
+
+    /** Expires every snapshot without a reference, and at once deletes the files that only those had. */
+    public void expireSnapshots() {
+        TableState base = table.getState();
+        Map<Long, Snapshot> expired = new LinkedHashMap<>(base.snapshots);
+        base.references.values().forEach(reference -> expired.remove(reference.snapshotId()));
+        table.updateState(next -> next.removeSnapshots(expired.keySet()));
+        Set<String> retained = table.getState().snapshots.values().stream()
+                .flatMap(Snapshot::streamLocations)
+                .collect(Collectors.toSet());
+        expired.values().stream()
+                .flatMap(Snapshot::streamLocations)
+                .filter(location -> !retained.contains(location))
+                .forEach(objects::deleteObject);
+        hasDeletedFiles |= !expired.isEmpty();
+    }
+
+    public boolean hasDeletedFiles() {
+        return hasDeletedFiles;
+    }
+
+    /** Creates or moves a tag or branch, if the table retains {@code snapshot}. A move of {@code main} leaves the watermarks alone. */
+    public void setReference(String name, Snapshot snapshot, boolean isTag) {
+        if (table.getState().snapshots.containsKey(snapshot.id())) {
+            table.updateState(next -> next.references.put(name, TableState.createReference(snapshot, isTag)));
+        }
+    }
+
+    public void dropReference(String name) {
+        table.updateState(next -> next.references.remove(name));
+    }
+
+    /** Moves {@code main} to its newest retained ancestor that lacks an epoch. */
+    public void rollBack() {
+        TableState base = table.getState();
+        base.findSnapshot(TableState.MAIN)
+                .flatMap(head -> head.streamAncestors()
+                        .filter(ancestor -> base.snapshots.containsKey(ancestor.id())
+                                && !ancestor.lastEpochs().equals(head.lastEpochs()))
+                        .findFirst())
+                .ifPresent(target -> setReference(TableState.MAIN, target, false));
+    }
+
+    public void changeSchema() {
+        table.updateState(next -> next.schemaId++);
+    }
+
+    public void setProperty(String key, String value) {
+        table.updateState(next -> next.properties.put(key, value));
+    }
+
+    List<CommitAttempt> getCommitAttempts() {
+        return commitAttempts;
+    }
+
+    /** Draws one of the newest files, because a pending rewrite is most likely to have those as inputs. */
+    private Optional<ContentFile> drawDataFile() {
+        List<ContentFile> files = table.getState().findSnapshot(TableState.MAIN).stream()
+                .flatMap(head -> head.streamFiles(false))
+                .filter(file -> !file.rowIds().isEmpty())
+                .limit(20)
+                .toList();
+        return files.isEmpty() ? Optional.empty() : Optional.of(scheduler.drawElement(files));
+    }
+
+    private void replaceFile(ContentFile file, List<Long> rowIds) {
+        Manifest replaced = table.getState().findSnapshot(TableState.MAIN).orElseThrow().manifests().stream()
+                .filter(manifest -> manifest.files().contains(file))
+                .findFirst()
+                .orElseThrow();
+        List<ContentFile> files = new ArrayList<>(replaced.files());
+        files.set(files.indexOf(file), writeFile(rowIds, ""));
+        commitFiles(TableState.MAIN, files, manifest -> !manifest.equals(replaced));
+    }
+
+    private void appendRowTo(String branch) {
+        commitFiles(branch, List.of(writeFile(List.of(objects.createId()), "")), manifest -> true);
+    }
+
+    private ContentFile writeFile(List<Long> rowIds, String deletesFrom) {
+        return objects.putContentFile(table.getName(), null, rowIds, deletesFrom);
+    }
+
+    /** A branch that does not exist starts at the head of {@code main}. */
+    private void commitFiles(String branch, List<ContentFile> added, Predicate<Manifest> isKept) {
+        TableState base = table.getState();
+        Optional<Snapshot> parent = base.findSnapshot(branch).or(() -> base.findSnapshot(TableState.MAIN));
+        List<Manifest> manifests = Stream.concat(
+                        Stream.of(objects.putManifest(base.name, null, 0, added)),
+                        parent.stream()
+                                .flatMap(snapshot -> snapshot.manifests().stream())
+                                .filter(isKept))
+                .toList();
+        Snapshot snapshot = new Snapshot(
+                objects.createId(),
+                parent.orElse(null),
+                base.lastSequenceNumber + 1,
+                objects.getTime().toEpochMilli(),
+                Origin.EXTERNAL,
+                objects.createLocation(base.name, "list"),
+                manifests,
+                parent.map(Snapshot::lastEpochs).orElse(Map.of()));
+        objects.putObject(snapshot.manifestList(), base.name, null, snapshot);
+        table.updateState(next -> {
+            next.addSnapshot(snapshot);
+            next.references.put(branch, TableState.createReference(snapshot, false));
+        });
+    }
+}

@@ -1,0 +1,232 @@
+package io.epochsink.simulation.store;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.simulation.runtime.SimulatedProcess;
+import io.epochsink.table.api.BuildResult;
+import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.Rewrite;
+import io.epochsink.table.api.SnapshotInfo.Origin;
+import io.epochsink.table.api.StoredFile;
+import io.epochsink.table.api.TableVersion.Reference;
+import io.epochsink.table.api.Watermark;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns intents into one request and stores its manifest lists. It stands for the product's Iceberg request builder. */
+final class RequestEncoder {
+    /** Lower than the product's limit, so that a backlog often needs several requests. */
+    private static final int MAX_DEAD_LETTER_EPOCHS = 3;
+
+    private final ObjectStore objects;
+    private final TableState base;
+    private final SimulatedRequest request;
+    private @Nullable Snapshot head;
+
+    RequestEncoder(ObjectStore objects, TableState base, SimulatedProcess sender) {
+        this.objects = objects;
+        this.base = base;
+        request = new SimulatedRequest(
+                base,
+                sender,
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new TreeMap<>(),
+                new TreeMap<>(),
+                new ArrayList<>(),
+                new ArrayList<>());
+        head = base.findSnapshot(TableState.MAIN).orElse(null);
+    }
+
+    BuildResult encodeIntents(List<CommitIntent> intents) {
+        if (head != null) {
+            objects.readObject(head.manifestList(), Snapshot.class);
+        }
+        for (CommitIntent intent : intents) {
+            Optional<BuildResult> refusal = encodeIntent(intent);
+            if (refusal.isPresent()) {
+                return refusal.get();
+            }
+        }
+        if (request.snapshots().isEmpty()) {
+            return new BuildResult.NothingToCommit();
+        }
+        request.epochs().stream().flatMap(this::streamFileLocations).forEach(objects::markRequested);
+        Reference main = request.references().get(TableState.MAIN);
+        if (main == null) {
+            request.expiredSnapshotIds().clear();
+        }
+        return new BuildResult.Built(
+                request, main == null ? Iterables.getLast(request.snapshots()).id() : main.snapshotId());
+    }
+
+    private Optional<BuildResult> encodeIntent(CommitIntent intent) {
+        if (intent instanceof CommitIntent.Epochs epochs) {
+            return appendEpochs(epochs);
+        } else if (intent instanceof CommitIntent.RestoreReference reference) {
+            return restoreReference(reference);
+        } else if (intent instanceof CommitIntent.Fence fence) {
+            Maps.filterKeys(fence.newJobUuids(), job -> !base.watermarks.containsKey(job))
+                    .forEach((job, uuid) ->
+                            request.watermarks().put(job, new Watermark(uuid, 0, ByteString.EMPTY, "", 0, 0)));
+            extendMain(List.of(), Set.of());
+        } else if (intent instanceof CommitIntent.DeadLetters deadLetters) {
+            extendMain(
+                    deadLetters.jobs().stream()
+                            .flatMap(job -> publishDeadLetters(job).stream())
+                            .toList(),
+                    Set.of());
+        } else if (intent instanceof CommitIntent.Rewrites rewrites) {
+            appendRewrites(rewrites.rewrites());
+        } else if (intent instanceof CommitIntent.GuardTag) {
+            request.references()
+                    .put(
+                            CommitIntent.GuardTag.TAG,
+                            TableState.createReference(addSnapshot(null, Origin.GUARD, List.of(), Map.of()), true));
+        } else {
+            request.expiredSnapshotIds().addAll(((CommitIntent.Expiry) intent).snapshotIds());
+        }
+        return Optional.empty();
+    }
+
+    private Optional<BuildResult> appendEpochs(CommitIntent.Epochs epochs) {
+        for (CommitIntent.JobEpochs job : epochs.jobs()) {
+            Optional<String> missing = streamFileLocations(job)
+                    .filter(location -> !objects.hasObject(location))
+                    .findFirst();
+            if (missing.isPresent()) {
+                return Optional.of(new BuildResult.MissingFile(job.job(), missing.get()));
+            }
+        }
+        request.epochs().addAll(epochs.jobs());
+        for (int index = 0; index < epochs.getSnapshotCount(); index++) {
+            List<Manifest> added = new ArrayList<>();
+            for (CommitIntent.JobEpochs job : epochs.jobs()) {
+                if (index < job.epochs().size()) {
+                    LedgerRecord entry = objects.getLedgerRecord(
+                            job.epochs().get(index).getCheckpoint().getDigest());
+                    entry.data().ifPresent(added::add);
+                    setWatermark(job.job(), entry);
+                }
+            }
+            extendMain(added, Set.of());
+        }
+        return Optional.empty();
+    }
+
+    /** Moves the job's watermark, and returns the manifests that it then covers. */
+    private List<Manifest> publishDeadLetters(CommitIntent.JobDeadLetters job) {
+        LedgerRecord last = objects.readObject(job.committed().ledgerLocation(), LedgerRecord.class);
+        List<LedgerRecord> entries =
+                Lists.reverse(objects.listLedgerChain(job.committed().digest(), job.publishedEpoch())).stream()
+                        .filter(entry -> entry.deadLetters().isPresent())
+                        .map(entry -> objects.readObject(entry.location(), LedgerRecord.class))
+                        .limit(MAX_DEAD_LETTER_EPOCHS)
+                        .toList();
+        setWatermark(job.job(), entries.isEmpty() ? last : Iterables.getLast(entries));
+        return entries.stream().flatMap(entry -> entry.deadLetters().stream()).toList();
+    }
+
+    private void appendRewrites(List<Rewrite> rewrites) {
+        Rewrite.ManifestIndex index = Rewrite.ManifestIndex.create(Lists.transform(getHeadManifests(), Manifest::info));
+        List<Manifest> added = new ArrayList<>();
+        Set<String> removed = new HashSet<>();
+        for (Rewrite rewrite : rewrites) {
+            if (rewrite.isValidOn(base.getVersion(), index)) {
+                added.add(objects.getManifest(rewrite.result().getLiveFiles()));
+                removed.addAll(Rewrite.getLocations(rewrite.task().getInputsList()));
+            }
+        }
+        if (!added.isEmpty()) {
+            request.rewriteSnapshots().add(extendMain(added, removed));
+        }
+    }
+
+    private Optional<BuildResult> restoreReference(CommitIntent.RestoreReference intent) {
+        try {
+            TableState version = objects.readObject(intent.metadataLocation(), TableState.class);
+            Snapshot original = objects.readObject(
+                    version.findSnapshot(intent.name()).orElseThrow().manifestList(), Snapshot.class);
+            original.manifests().forEach(manifest -> objects.readObject(manifest.getLocation(), Manifest.class));
+            Snapshot copy = addSnapshot(original, Origin.RESTORED_COPY, original.manifests(), original.lastEpochs());
+            request.references()
+                    .put(
+                            intent.name(),
+                            TableState.createReference(
+                                    copy,
+                                    requireNonNull(version.references.get(intent.name()))
+                                            .isTag()));
+            return Optional.empty();
+        } catch (UncheckedIOException e) {
+            return Optional.of(new BuildResult.Unrestorable(intent.name(), e.toString()));
+        }
+    }
+
+    private void setWatermark(String job, LedgerRecord entry) {
+        Checkpoint checkpoint = entry.epoch().checkpoint();
+        request.watermarks()
+                .put(
+                        job,
+                        new Watermark(
+                                entry.epoch().job().getUuid(),
+                                checkpoint.getEpoch(),
+                                checkpoint.getDigest(),
+                                entry.location(),
+                                checkpoint.getEpoch(),
+                                checkpoint.getTotalDeadLetterCount()));
+    }
+
+    private Snapshot extendMain(List<Manifest> added, Set<String> removed) {
+        Map<String, Long> lastEpochs = new HashMap<>(head == null ? Map.of() : head.lastEpochs());
+        request.watermarks().forEach((job, watermark) -> lastEpochs.put(job, watermark.epoch()));
+        List<Manifest> manifests = new ArrayList<>(added);
+        getHeadManifests().stream()
+                .filter(manifest -> !removed.contains(manifest.getLocation()))
+                .forEach(manifests::add);
+        Snapshot snapshot = addSnapshot(head, Origin.OWN, manifests, lastEpochs);
+        request.references().put(TableState.MAIN, TableState.createReference(snapshot, false));
+        head = snapshot;
+        return snapshot;
+    }
+
+    private Snapshot addSnapshot(
+            @Nullable Snapshot parent, Origin origin, List<Manifest> manifests, Map<String, Long> lastEpochs) {
+        Snapshot snapshot = new Snapshot(
+                objects.createId(),
+                parent,
+                base.lastSequenceNumber + request.snapshots().size() + 1,
+                objects.getTime().toEpochMilli(),
+                origin,
+                objects.createLocation(base.name, "list"),
+                manifests,
+                lastEpochs);
+        objects.putObject(
+                snapshot.manifestList(), base.name, new StoredFile.RequestFile(base.lastSequenceNumber), snapshot);
+        request.snapshots().add(snapshot);
+        return snapshot;
+    }
+
+    private List<Manifest> getHeadManifests() {
+        return head == null ? List.of() : head.manifests();
+    }
+
+    private Stream<String> streamFileLocations(CommitIntent.JobEpochs job) {
+        return job.epochs().stream()
+                .flatMap(epoch -> objects.getLedgerRecord(epoch.getCheckpoint().getDigest())
+                        .streamFileLocations());
+    }
+}

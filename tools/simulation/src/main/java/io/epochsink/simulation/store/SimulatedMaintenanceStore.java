@@ -1,0 +1,203 @@
+package io.epochsink.simulation.store;
+
+import com.google.common.collect.Iterables;
+import io.epochsink.simulation.runtime.Scheduler;
+import io.epochsink.table.api.MaintenanceStore;
+import io.epochsink.table.api.MaintenanceStore.CommitAttempt;
+import io.epochsink.table.api.MaintenanceStore.FilePage;
+import io.epochsink.table.api.MaintenanceStore.FileRange;
+import io.epochsink.table.api.MaintenanceStore.LiveManifest;
+import io.epochsink.table.api.Rewrite;
+import io.epochsink.table.api.StoredFile;
+import io.epochsink.table.api.TableVersion;
+import io.epochsink.table.api.TableView;
+import io.epochsink.table.api.Watermark;
+import io.epochsink.table.v1.CollectionMarker;
+import io.epochsink.table.v1.ManifestInfo;
+import io.epochsink.table.v1.RewriteResult;
+import io.epochsink.table.v1.RewriteTask;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** The storage operations of one table's maintenance. A table and its dead-letter table share their directories. */
+record SimulatedMaintenanceStore(StoreConnection connection, ObjectStore objects, SimulatedTable table)
+        implements MaintenanceStore {
+    private static final int PAGE_SIZE = 100;
+    private static final int REWRITE_CAPACITY = 3;
+
+    @Override
+    public CompletableFuture<List<LiveManifest>> readManifests(TableView view) {
+        return callStorage(() -> ((TableState) view)
+                .findSnapshot(TableState.MAIN).stream()
+                        .flatMap(head -> objects.readObject(head.manifestList(), Snapshot.class).manifests().stream())
+                        .map(manifest -> new LiveManifest(manifest.info(), manifest.level(), true))
+                        .toList());
+    }
+
+    @Override
+    public int getRewriteCapacity() {
+        return REWRITE_CAPACITY;
+    }
+
+    @Override
+    public CompletableFuture<RewriteResult> runRewrite(TableView view, RewriteTask task) {
+        Scheduler scheduler = connection.scheduler();
+        return connection.exchangeMessages(reply -> {
+            RewriteResult result = new SimulatedRewriter(objects, table).runTask(task);
+            scheduler.schedule(scheduler.drawDuration(20, 10_000), () -> reply.accept(result));
+        });
+    }
+
+    @Override
+    public CompletableFuture<Boolean> verifyRewrite(
+            TableView view, Rewrite rewrite, List<ManifestInfo> deleteManifests) {
+        return callStorage(() -> new SimulatedRewriter(objects, table).verifyRewrite(rewrite, deleteManifests));
+    }
+
+    @Override
+    public CompletableFuture<Optional<TableVersion>> readVersion(String metadataLocation) {
+        return callStorage(() -> Optional.of(metadataLocation)
+                .filter(objects::hasObject)
+                .map(location -> objects.readObject(location, TableState.class).getVersion()));
+    }
+
+    @Override
+    public CompletableFuture<List<CommitAttempt>> listCommitAttempts(TableView view) {
+        return callStorage(table.getExternalClient()::getCommitAttempts);
+    }
+
+    @Override
+    public CompletableFuture<List<StoredFile>> listMarkers(TableView view) {
+        return callStorage(() -> objects.listFiles(getMarkerDirectory(), "").toList());
+    }
+
+    @Override
+    public CompletableFuture<Void> writeMarker(TableView view, CollectionMarker marker) {
+        return connection.runInStore(() -> {
+            objects.putObject(
+                    getMarkerDirectory() + objects.createId(), table.getName(), new StoredFile.MarkerFile(), marker);
+            throwIfFaulty();
+        });
+    }
+
+    @Override
+    public CompletableFuture<CollectionMarker> readMarker(String location) {
+        return callStorage(() -> objects.readObject(location, CollectionMarker.class));
+    }
+
+    @Override
+    public CompletableFuture<Predicate<String>> readReferencedFiles(TableView view, List<String> formerManifestLists) {
+        return callStorage(() -> {
+            Set<String> locations = new HashSet<>();
+            ((TableState) view)
+                    .snapshots
+                    .values()
+                    .forEach(snapshot -> addReferences(snapshot.manifestList(), location -> true, locations));
+            formerManifestLists.forEach(list -> addReferences(list, objects::hasObject, locations));
+            return locations::contains;
+        });
+    }
+
+    @Override
+    public List<FileRange> getFileRanges(TableView view) {
+        String mainTable = table.getName().replace(TableState.DEAD_LETTER_SUFFIX, "");
+        return List.of(
+                new FileRange(mainTable + "/", ""), new FileRange(mainTable + TableState.DEAD_LETTER_SUFFIX + "/", ""));
+    }
+
+    @Override
+    public CompletableFuture<FilePage> listFiles(TableView view, FileRange range) {
+        return callStorage(() -> {
+            List<StoredFile> page = objects.listFiles(range.prefix(), range.startAfter())
+                    .limit(PAGE_SIZE)
+                    .map(file -> file.kind() instanceof StoredFile.MetadataFile ? replaceOwner(file, "") : file)
+                    .toList();
+            return new FilePage(
+                    page,
+                    page.size() < PAGE_SIZE
+                            ? List.of()
+                            : List.of(new FileRange(
+                                    range.prefix(), Iterables.getLast(page).location())));
+        });
+    }
+
+    @Override
+    public CompletableFuture<List<StoredFile>> resolveOwners(TableView view, List<StoredFile> files) {
+        return callStorage(() -> files.stream()
+                .filter(file -> objects.hasObject(file.location()))
+                .map(file -> replaceOwner(file, objects.readObject(file.location(), TableState.class).name))
+                .toList());
+    }
+
+    @Override
+    public CompletableFuture<List<StoredFile>> listLedgerEntries(Watermark watermark) {
+        return callStorage(() -> objects.listFiles(ObjectStore.getDirectory(watermark.ledgerLocation()), "")
+                .limit(PAGE_SIZE)
+                .toList());
+    }
+
+    @Override
+    public CompletableFuture<Void> raiseLedgerFloor(Watermark watermark, long firstEpoch) {
+        return connection.runInStore(() -> {
+            throwIfFaulty();
+            objects.raiseLedgerFloor(watermark.ledgerLocation(), firstEpoch);
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteFiles(List<String> locations) {
+        if (!locations.isEmpty()) {
+            table.notifyListeners(listener -> listener.onDeletionSent(locations));
+        }
+        return connection.runInStore(() -> {
+            throwIfFaulty();
+            List<String> existing =
+                    locations.stream().filter(objects::hasObject).toList();
+            if (!existing.isEmpty()) {
+                table.notifyListeners(listener -> listener.onDeletion(existing));
+                existing.forEach(objects::deleteObject);
+            }
+        });
+    }
+
+    private void addReferences(String manifestList, Predicate<String> isRead, Set<String> locations) {
+        if (locations.add(manifestList) && isRead.test(manifestList)) {
+            for (Manifest manifest :
+                    objects.readObject(manifestList, Snapshot.class).manifests()) {
+                if (locations.add(manifest.getLocation()) && isRead.test(manifest.getLocation())) {
+                    objects.readObject(manifest.getLocation(), Manifest.class)
+                            .files()
+                            .forEach(file -> locations.add(file.location()));
+                }
+            }
+        }
+    }
+
+    private <T> CompletableFuture<T> callStorage(Supplier<T> operation) {
+        return connection.callStore(() -> {
+            throwIfFaulty();
+            return operation.get();
+        });
+    }
+
+    private void throwIfFaulty() {
+        if (table.drawFault()) {
+            throw new UncheckedIOException(new IOException("simulated storage error"));
+        }
+    }
+
+    private String getMarkerDirectory() {
+        return ObjectStore.getLedgerDirectory(table.getName(), "markers");
+    }
+
+    private static StoredFile replaceOwner(StoredFile file, String tableUuid) {
+        return new StoredFile(file.location(), file.modifiedAt(), tableUuid, file.kind());
+    }
+}

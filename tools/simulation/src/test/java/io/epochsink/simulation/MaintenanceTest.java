@@ -1,0 +1,165 @@
+package io.epochsink.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.protocol.v1.AlterJob;
+import io.epochsink.protocol.v1.BadRecordPolicy;
+import io.epochsink.simulation.check.TableSettings;
+import io.epochsink.simulation.store.SimulatedRequest;
+import io.epochsink.simulation.store.SimulatedTable;
+import io.epochsink.simulation.store.Snapshot;
+import io.epochsink.simulation.store.TableListener;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Races of maintenance that random runs reach too rarely, or whose outcome they cannot require. */
+class MaintenanceTest {
+    private static final String TAG = "month-end";
+
+    private final Scenario.Builder cluster = new Scenario.Builder();
+
+    MaintenanceTest() {
+        cluster.tableProperties.putAll(Map.of(
+                TableSettings.GRACE_PERIOD,
+                "8000",
+                TableSettings.MAX_SNAPSHOTS,
+                "1",
+                TableSettings.HISTORY_RETENTION,
+                "0",
+                "epochsink.rewrite.interval-ms",
+                "1000"));
+    }
+
+    @Test
+    void tagThatARequestInFlightRemovesIsRestoredWithItsRows() {
+        cluster.runEachStep(10, (scenario, step) -> {
+            Snapshot tagged = tagExpiringSnapshot(scenario);
+
+            scenario.runSeconds(30);
+
+            Snapshot restored = scenario.getTable().getState().findSnapshot(TAG).orElseThrow();
+            assertThat(restored.scanRowIds()).isEqualTo(tagged.scanRowIds());
+            assertThat(restored.streamLocations()).allMatch(scenario.world.objects::hasObject);
+        });
+    }
+
+    @Test
+    void nothingIsDeletedWhileARemovedTagIsNotRestored() {
+        cluster.runEachStep(10, (scenario, step) -> {
+            tagExpiringSnapshot(scenario);
+            scenario.getTable().setDroppingAll(true);
+            scenario.runSeconds(3);
+
+            assertThat(countDeletions(scenario, 4)).isZero();
+            scenario.getTable().setDroppingAll(false);
+        });
+    }
+
+    @Test
+    void nothingIsDeletedWhileARollbackIsUnresolved() {
+        cluster.run(scenario -> {
+            assertThat(countDeletions(scenario, 20)).isPositive();
+            scenario.getTable().getExternalClient().rollBack();
+            scenario.runSeconds(3);
+
+            assertThat(countDeletions(scenario, 30)).isZero();
+        });
+    }
+
+    @Test
+    void sequencerThatWasPausedDeletesNothingByItsOldView() {
+        cluster.runEachStep(30, (scenario, step) -> {
+            waitForDeletion(scenario);
+            scenario.runEvents(step);
+            scenario.world.coordinators.forEach(machine -> machine.getProcess().pause());
+            scenario.getTable().getExternalClient().setProperty(TableSettings.GC_ENABLED, "false");
+            scenario.runSeconds(12);
+            scenario.world.coordinators.forEach(machine -> machine.getProcess().resume());
+
+            assertThat(countDeletions(scenario, 3)).isZero();
+        });
+    }
+
+    /** While deletion is off, an operator may add orphans to the table again. */
+    @Test
+    void sweepThatWasSuspendedDoesNotContinue() {
+        cluster.runEachStep(30, (scenario, step) -> {
+            waitForDeletion(scenario);
+            scenario.runEvents(step);
+            // Every storage call fails, so the sweep is still in progress when the sequencer sees the property.
+            scenario.getTable().setFaultProbability(1);
+            scenario.getTable().getExternalClient().setProperty(TableSettings.GC_ENABLED, "false");
+            scenario.runSeconds(20);
+            scenario.getTable().setFaultProbability(0);
+            scenario.getTable().getExternalClient().addOrphansToBranch();
+            scenario.getTable().getExternalClient().setProperty(TableSettings.GC_ENABLED, "true");
+
+            assertThat(countDeletions(scenario, 20)).isPositive();
+        });
+    }
+
+    @Test
+    void deadLettersOfARequestThatLandsAfterItsJobWasDeletedArePublished() {
+        cluster.badRecordPolicy = BadRecordPolicy.BAD_RECORD_POLICY_DEAD_LETTER;
+        cluster.run(scenario -> {
+            scenario.getTable().setHolding(true);
+            scenario.runSeconds(8);
+            scenario.world.alterJob(AlterJob.newBuilder()
+                    .setJob(Scenario.JOB)
+                    .setDelete(scenario.getJob().getUuid()));
+            scenario.runSeconds(8);
+            scenario.getTable().setHolding(false);
+            scenario.getTable().releaseHeldCalls();
+
+            scenario.world.awaitDeadLetters();
+            scenario.world.submitJob(scenario.world.configuration.jobs().get(0));
+        });
+    }
+
+    /** Tags a snapshot just before a request that expires it is applied, and returns the snapshot once it has expired. */
+    private static Snapshot tagExpiringSnapshot(Scenario scenario) {
+        scenario.runSeconds(15);
+        SimulatedTable table = scenario.getTable();
+        List<Snapshot> tagged = new ArrayList<>();
+        table.addListener(new TableListener() {
+            @Override
+            public void onRequestAccepted(SimulatedRequest request) {
+                if (tagged.isEmpty() && !request.expiredSnapshotIds().isEmpty()) {
+                    tagged.add(table.getState()
+                            .getSnapshots()
+                            .get(request.expiredSnapshotIds().get(0)));
+                    table.getExternalClient().setReference(TAG, tagged.get(0), true);
+                }
+            }
+        });
+        scenario.waitUntil(() -> !tagged.isEmpty());
+        assertThat(table.getState().findSnapshot(TAG)).isEmpty();
+        return tagged.get(0);
+    }
+
+    private static long countDeletions(Scenario scenario, double seconds) {
+        List<String> locations = recordDeletions(scenario);
+        scenario.runSeconds(seconds);
+        return locations.size();
+    }
+
+    /** A pass deletes its older markers just before it sweeps. */
+    private static void waitForDeletion(Scenario scenario) {
+        scenario.runSeconds(15);
+        List<String> locations = recordDeletions(scenario);
+        scenario.waitUntil(() -> locations.stream().anyMatch(location -> location.contains("/markers/")));
+    }
+
+    private static List<String> recordDeletions(Scenario scenario) {
+        List<String> deleted = new ArrayList<>();
+        scenario.getTable().addListener(new TableListener() {
+            @Override
+            public void onDeletionSent(List<String> locations) {
+                deleted.addAll(locations);
+            }
+        });
+        return deleted;
+    }
+}

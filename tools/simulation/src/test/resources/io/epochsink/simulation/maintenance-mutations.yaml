@@ -1,0 +1,259 @@
+# Mutation.java describes the fields.
+
+- mechanism: a sweep keeps referenced files
+  file: Sweep
+  guard: '!isReferenced.test(file.location())'
+  replacement: 'true'
+  violation: 'although'
+
+- mechanism: a sweep keeps the files of other tables
+  file: Sweep
+  guard: 'orphansByTable.get(startView.getVersion().uuid())'
+  replacement: 'List.copyOf(orphansByTable.values())'
+  violation: 'another table'
+
+- mechanism: a sweep keeps the files of its marker's snapshots
+  file: OrphanRemover
+  guard: 'rule.marker().getManifestListsList()'
+  replacement: 'List.<String>of()'
+  violation: 'grace period'
+
+- mechanism: a sweep confirms its marker after it has read the references
+  file: OrphanRemover
+  guard: 'markers.contains(rule.markerFile())'
+  replacement: 'true'
+  violation: 'although'
+
+- mechanism: a suspended sweep is abandoned
+  file: OrphanRemover
+  guard: 'if (<<isPassOutdated>> ||'
+  replacement: 'false'
+  test: 'simulation.MaintenanceTest#sweepThatWasSuspendedDoesNotContinue'
+
+- mechanism: orphan removal obeys gc.enabled
+  file: OrphanRemover
+  guard: '!settings.removesOrphans()'
+  replacement: 'false'
+  violation: 'gc.enabled'
+
+- mechanism: the files of uncommitted epochs are kept
+  file: DeletionRule
+  guard: 'epochFile.epoch() <= state.getCommittedEpochsOrDefault(epochFile.jobUuid(), -1)'
+  replacement: 'true'
+  violation: 'although'
+
+- mechanism: the files that a request can still add are kept
+  file: DeletionRule
+  guard: 'requestFile.maxBaseSequenceNumber() < state.getLastSequenceNumber()'
+  replacement: 'true'
+  violation: 'in flight|deleted file'
+
+- mechanism: the metadata files in the log are kept
+  file: DeletionRule
+  guard: 'metadata.version() < state.getOldestMetadataVersion()'
+  replacement: 'true'
+  violation: 'the table references it'
+
+- mechanism: a marker must outlive the grace period
+  file: DeletionRule
+  guard: 'age.compareTo(gracePeriod) >= 0'
+  replacement: 'true'
+  test: 'coordinator.table.plan.DeletionRuleTest'
+
+- mechanism: a marker is not ahead of the table
+  file: DeletionRule
+  guard: 'version.lastSequenceNumber() >= marker.getLastSequenceNumber()'
+  replacement: 'true'
+  test: 'coordinator.table.plan.DeletionRuleTest'
+
+- mechanism: a marker knows the earlier snapshots of the table
+  file: DeletionRule
+  guard: 'markedLists.contains(snapshot.manifestList())'
+  replacement: 'true'
+  test: 'coordinator.table.plan.DeletionRuleTest'
+
+- mechanism: a deleted file is older than the marker
+  file: DeletionRule
+  guard: 'file.modifiedAt().isBefore(markerFile.modifiedAt())'
+  replacement: 'true'
+  test: 'coordinator.table.plan.DeletionRuleTest'
+
+- mechanism: a deleted file was settled at the marker
+  file: DeletionRule
+  guard: 'isSettled(file, marker)'
+  replacement: 'true'
+  test: 'coordinator.table.plan.DeletionRuleTest'
+
+- mechanism: a deleted file is settled now
+  file: DeletionRule
+  guard: 'isSettled(file, currentMarker)'
+  replacement: 'true'
+  test: 'coordinator.table.plan.DeletionRuleTest'
+
+- mechanism: metadata files before our first commit are kept
+  file: DeletionRule
+  guard: 'file.modifiedAt().toEpochMilli() > current.firstCommitUnixMillis()'
+  replacement: 'true'
+  test: 'coordinator.table.plan.DeletionRuleTest'
+
+- mechanism: metadata files are kept if the table says so
+  file: DeletionRule
+  guard: 'Boolean.parseBoolean(current.properties().getOrDefault(DELETE_METADATA_PROPERTY, "true"))'
+  replacement: 'true'
+  test: 'coordinator.table.plan.DeletionRuleTest'
+
+- mechanism: a rollback blocks deletion
+  file: TableMaintenance
+  guard: 'if (<<deletionBlocker.isEmpty()>>)'
+  replacement: 'true'
+  test: 'simulation.MaintenanceTest#nothingIsDeletedWhileARollbackIsUnresolved'
+
+- mechanism: a hidden history blocks deletion
+  file: TableSequencer
+  guard: 'return <<!showsHistory>>'
+  replacement: 'false'
+  violation: 'hidden snapshot'
+
+- mechanism: an old view blocks deletion
+  file: TableSequencer
+  guard: 'context.loader.getViewAge().compareTo(MAX_VIEW_AGE_FOR_DELETION) > 0'
+  replacement: 'false'
+  test: 'simulation.MaintenanceTest#sequencerThatWasPausedDeletesNothingByItsOldView'
+
+- mechanism: a removed reference blocks deletion
+  file: ReferenceRestorer
+  guard: 'removals.keySet().stream().findFirst()'
+  replacement: 'Optional.<String>empty()'
+  test: 'simulation.MaintenanceTest#nothingIsDeletedWhileARemovedTagIsNotRestored'
+
+- mechanism: a mistyped setting suspends maintenance
+  file: MaintenanceSettings
+  guard: '!value.matches("(?i)true|false")'
+  replacement: '!value.matches("(?i)true|false") && (value = "true").isEmpty()'
+  violation: 'gc.enabled'
+
+- mechanism: the ledger keeps the watermark's entry
+  file: LedgerTrimmer
+  guard: 'file.epoch() < firstNeededEpoch'
+  replacement: 'true'
+  violation: 'although'
+
+- mechanism: the ledger's floor precedes the deletion
+  file: LedgerTrimmer
+  guard: 'storedFloor < floor'
+  replacement: 'false'
+  violation: 'floor'
+
+- mechanism: the ledger keeps unpublished dead letters
+  file: DeadLetterPlanner
+  guard: 'return <<countUnpublished(committed) == 0>>'
+  replacement: 'true'
+  violation: 'unpublished dead letters'
+
+- mechanism: dead letters continue from the published epoch
+  file: DeadLetterPlanner
+  guard: 'job.getKey(), <<getPublishedEpoch(job.getKey(), job.getValue())>>'
+  replacement: '0'
+  violation: 'published twice'
+
+- mechanism: the dead letters of deleted jobs are published
+  file: TableCommitter
+  guard: 'deadLetters.planner().countUnpublished() == 0'
+  replacement: 'true'
+  violation: 'unpublished dead letters'
+
+- mechanism: a drain waits for its fence
+  file: TableCommitter
+  guard: '&& <<!needsFenceForDrain(view)>>'
+  replacement: 'true'
+  test: 'simulation.MaintenanceTest#deadLettersOfARequestThatLandsAfterItsJobWasDeletedArePublished'
+
+- mechanism: expiry keeps other clients' snapshots
+  file: SnapshotExpiry
+  guard: 'snapshot.origin() != SnapshotInfo.Origin.EXTERNAL'
+  replacement: 'true'
+  violation: 'another client'
+
+- mechanism: expiry keeps referenced snapshots
+  file: SnapshotExpiry
+  guard: 'referencedIds.contains(snapshot.id())'
+  replacement: 'false'
+  violation: 'tag or branch'
+
+- mechanism: expiry keeps the snapshots that a rollback left
+  file: SnapshotExpiry
+  guard: 'isYoungerThan(snapshot, Comparators.max(settings.historyRetention(), settings.maxSnapshotAge()))'
+  replacement: 'false'
+  violation: 'undo a rollback'
+
+- mechanism: expiry keeps the guard's snapshot
+  file: HistoryGuard
+  guard: 'snapshot.id() != tag.snapshotId()'
+  replacement: 'true'
+  violation: 'tag or branch'
+
+- mechanism: expiry leaves no gap without the guard
+  file: HistoryGuard
+  guard: 'ancestors.stream().takeWhile(isExpired)'
+  replacement: 'ancestors.stream().filter(isExpired)'
+  violation: 'leaves a gap'
+
+- mechanism: a guard with rows is replaced
+  file: HistoryGuard
+  guard: 'tagged.origin() != SnapshotInfo.Origin.GUARD'
+  replacement: 'false'
+  violation: 'pins rows'
+
+- mechanism: only references that our commits removed are restored
+  file: ReferenceRestorer
+  guard: 'head.sequenceNumber() > previous.lastSequenceNumber()'
+  replacement: 'true'
+  violation: 'another client dropped'
+
+- mechanism: a rewrite needs all its inputs
+  file: api/Rewrite
+  guard: 'manifests.locations().containsAll(getLocations(task.getInputsList()))'
+  replacement: 'true'
+  violation: 'other rows'
+
+- mechanism: a rewrite needs its lease
+  file: api/Rewrite
+  guard: 'base.lastSequenceNumber() <= task.getMaxBaseSequenceNumber()'
+  replacement: 'true'
+  violation: 'deleted file|in flight'
+
+- mechanism: a rewrite is checked against new deletes
+  file: api/Rewrite
+  guard: 'findUncheckedDeletes(manifests).isEmpty()'
+  replacement: 'true'
+  violation: 'other rows'
+
+- mechanism: a rewrite that conflicts with a delete is dropped
+  file: RewriteScheduler
+  guard: 'if (<<isValid>>)'
+  replacement: 'true'
+  violation: 'other rows'
+
+- mechanism: rewrites share no input
+  file: RewritePlanner
+  guard: 'claimed.contains(manifest.getLocation())'
+  replacement: 'false'
+  violation: 'other rows'
+
+- mechanism: a rewrite keeps the row count
+  file: RewriteScheduler
+  guard: 'inputRowCount == outputRowCount'
+  replacement: 'true'
+  violation: 'other rows'
+
+- mechanism: a retry omits the optional features
+  file: CatalogCapabilities
+  guard: 'Collections.disjoint(features, endedFeatures)'
+  replacement: 'true'
+  violation: 'No progress'
+
+- mechanism: a pause for another client ends
+  file: ExternalCommitWatcher
+  guard: 'context.loop().getElapsed(pause.startNanos()).compareTo(pause.maxDuration()) < 0'
+  replacement: 'true'
+  test: 'simulation.StoreFailureTest#sendsNoCallDuringAPauseForAnotherClientAndResumesAfterIt'

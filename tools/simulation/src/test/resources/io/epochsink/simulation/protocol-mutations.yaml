@@ -1,0 +1,115 @@
+# Mutation.java describes the fields.
+
+- mechanism: PREPARED is conditional on the round
+  file: JobTransitions
+  guard: 'require(Jobs.isInRound(job, round, RoundStatus.ROUND_STATUS_ASSIGNED), "The round has ended");'
+  replacement: ''
+  violation: 'P6|No progress'
+
+- mechanism: PREPARED follows its predecessor
+  file: JobTransitions
+  guard: 'epoch.getCheckpoint().getEpoch() == previous.getEpoch() + 1 && epoch.getPreviousDigest().equals(previous.getDigest())'
+  replacement: 'true'
+  violation: 'P4|P6|P7'
+
+- mechanism: alignment waits for prepared epochs
+  file: Alignment
+  guard: 'decision == null && <<job.getPreparedCount() == 0>>'
+  replacement: 'true'
+  violation: 'P6'
+
+- mechanism: alignment in a new term waits for a read of the table
+  file: Alignment
+  guard: '&& <<Jobs.isVerified(job)>>'
+  replacement: 'true'
+  violation: 'P6'
+
+- mechanism: Align waits for the recorded assignment
+  file: Alignment
+  guard: '<<return new Stay();>> } return new Run('
+  replacement: ''
+  violation: 'P8|Exception'
+
+- mechanism: Saved waits for COMMITTED
+  file: job/EpochPipeline
+  guard: 'Checkpoint committed = <<context.job.getCommitted()>>;'
+  replacement: 'Jobs.getLastPrepared(context.job)'
+  violation: 'P1'
+
+- mechanism: Saved compares the digest
+  file: job/EpochPipeline
+  guard: 'noneMatch(epoch -> <<epoch.endsAt(committed)>>)'
+  replacement: 'epoch.number == committed.getEpoch()'
+  violation: 'P1|P2'
+
+- mechanism: a round id names its owner's process
+  file: JobCoordinator
+  guard: '.setIncarnation(<<job.getOwner().getIncarnation()>>)'
+  replacement: '""'
+  violation: 'P1|P2|P6'
+
+- mechanism: the window bounds unsaved epochs
+  file: job/EpochPipeline
+  guard: 'unsavedEpochs.size() >= getWindow()'
+  replacement: 'false'
+  violation: 'P7'
+
+- mechanism: an epoch needs a report from every member
+  file: PendingEpoch
+  guard: 'reportCount == memberCount'
+  replacement: 'reportCount >= Math.max(1, memberCount - 1)'
+  violation: 'P5'
+
+- mechanism: the watermark decides which epochs are sent
+  file: Comparison
+  guard: 'prepared.subList(index + 1, prepared.size())'
+  replacement: 'prepared'
+  violation: 'P4'
+
+- mechanism: the watermark is compared by digest
+  file: Comparison
+  guard: 'watermark.matches(checkpoint)'
+  replacement: 'watermark.epoch() == checkpoint.getEpoch()'
+  violation: 'P1|P2'
+
+- mechanism: a rollback stops the job
+  file: Comparison
+  guard: 'found.get().isRolledBack()'
+  replacement: 'false'
+  violation: 'P4|No progress'
+
+- mechanism: an epoch with a missing file is discarded
+  file: EpochPlanner
+  guard: 'reconcilers.containsKey(missing.job())'
+  replacement: 'false'
+  violation: 'No progress|time does not advance'
+
+- mechanism: a repeated report is ignored
+  file: RunningRound
+  guard: 'report.getEpoch() > 0 && report.getEpoch() <= group.getReportedEpoch()'
+  replacement: 'report.getEpoch() <= group.getReportedEpoch() && java.util.stream.Stream.ofNullable(pipeline.findIncompleteEpoch()).allMatch(open -> { open.addReports(group, List.of(report)); return true; })'
+  violation: 'P2|P5'
+
+- mechanism: a new job adopts the watermark
+  file: Adoption
+  guard: '.setCheckpoint(<<checkpoint>>)'
+  replacement: 'Checkpoint.getDefaultInstance()'
+  violation: 'P6|No progress|saved under schema'
+
+- mechanism: a schema change discards prepared epochs
+  file: JobReconciler
+  guard: 'if (<<invalidatesStagedEpochs(layout)>>)'
+  replacement: 'false'
+  violation: 'saved under schema'
+
+- mechanism: an adoption waits for its own fence
+  file: Adoption
+  guard: 'context.builtRequests.hasHeadAfter(priorRequestNumber, view)'
+  replacement: 'true'
+  violation: 'P6|stopped'
+
+- mechanism: a rollback needs many loads
+  file: JobReconciler
+  guard: 'unconfirmedRollback.isConfirmed()'
+  replacement: 'true'
+  violation: 'The job stopped'

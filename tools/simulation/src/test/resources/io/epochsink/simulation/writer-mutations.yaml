@@ -1,0 +1,133 @@
+# Mutation.java describes the fields.
+
+- mechanism: a member ignores a repeated Align
+  file: session/WriterSession
+  guard: 'if (<<state == State.MEMBER>> || assignment'
+  replacement: 'false'
+  violation: '.'
+
+- mechanism: an Align must answer the latest Join
+  file: session/WriterSession
+  guard: 'assignment.getJoinSequence() != sequence'
+  replacement: 'false'
+  test: 'writer.MembershipTest'
+
+- mechanism: an Align must not resume at a saved epoch
+  file: session/WriterSession
+  guard: 'align.getResumeEpoch() <= savedEpoch'
+  replacement: 'false'
+  test: 'writer.MembershipTest'
+
+- mechanism: an invalid Align is ignored
+  file: session/WriterSession
+  guard: 'AlignValidator.findValidationError(align, assignment)'
+  replacement: 'Optional.<String>empty()'
+  test: 'writer.RemoteInputTest'
+
+- mechanism: a refusal must concern the current Join or round
+  file: session/WriterSession
+  guard: '!isAffectedBy(refusal)'
+  replacement: 'false'
+  test: 'writer.MembershipTest'
+
+- mechanism: a writer that cannot stage discards its log
+  file: session/WriterSession
+  guard: 'logWorker.discardRecords();'
+  replacement: ''
+  violation: 'No progress'
+
+- mechanism: a group stops when a member gives up its round
+  file: session/WriterSession
+  guard: 'group.stop();'
+  replacement: ''
+  violation: '.'
+
+- mechanism: progress must be of the group's round
+  file: StagingGroup
+  guard: '!progress.getRound().equals(align.getRound())'
+  replacement: 'false'
+  violation: 'P1|P2|Exception'
+
+- mechanism: only saved epochs are announced
+  file: StagingGroup
+  guard: 'unsaved.getFirst().number() <= progress.getSavedEpoch()'
+  replacement: 'true'
+  violation: 'P1|P2'
+
+- mechanism: a stopped group ignores late results
+  file: StagingGroup
+  guard: 'if (<<!isStopped>>)'
+  replacement: 'true'
+  violation: '.'
+
+- mechanism: a group stages one epoch at a time
+  file: StagingGroup
+  guard: '&& <<!isEpochInProgress>>'
+  replacement: 'true'
+  violation: '.'
+
+- mechanism: a shortened epoch reports only what was staged
+  file: StagingGroup
+  guard: 'GroupCutter.hasRecordCounts(epoch, staged.recordCounts())'
+  replacement: 'true'
+  violation: '.'
+
+- mechanism: a replay does not skip records
+  file: SliceOffsets
+  guard: 'startOffset > offsets[index]'
+  replacement: 'false'
+  violation: 'P2'
+
+- mechanism: a replay does not repeat records
+  file: SliceOffsets
+  guard: 'endOffset <= offsets[index]'
+  replacement: 'false'
+  violation: '.'
+
+- mechanism: a replay verifies checksums
+  file: EntryReader
+  guard: 'header.getInt() != FrameBuilder.computeChecksum(extent.header(), body, 0, length)'
+  replacement: 'false'
+  violation: '.'
+
+- mechanism: a log of another job or slice list is discarded
+  file: WriterLog
+  guard: 'key.isPrefixOf(align)'
+  replacement: 'true'
+  test: 'writer.log.WriterLogTest'
+
+- mechanism: an appender is kept only where the replay ends
+  file: WriterLog
+  guard: 'appender.nextOffset == endOffsets.getOffset(index)'
+  replacement: 'true'
+  violation: '.'
+
+- mechanism: the appender of a lost slice is revoked
+  file: WriterLog
+  guard: 'previous.values().forEach(SliceAppender::revoke);'
+  replacement: ''
+  test: 'writer.log.WriterLogTest'
+
+- mechanism: a segment is deleted only when all of it is saved
+  file: WriterLog
+  guard: 'segment.getSize() == end.position()'
+  replacement: 'true'
+  violation: '.'
+
+- mechanism: a full log refuses records
+  file: WriterLog
+  guard: '!capacity.hasSpace(store, appender.logBytes, appenders.size(), length)'
+  replacement: 'false'
+  violation: 'P7'
+
+- mechanism: a busy slice cannot take the whole log
+  file: LogCapacity
+  guard: 'sliceBytes <= reservedBytes / sliceCount'
+  replacement: 'true'
+  test: 'writer.log.WriterLogTest'
+
+- mechanism: offsets only increase
+  file: SliceAppender
+  guard: 'offset < nextOffset'
+  replacement: 'false'
+  test: 'writer.log.WriterLogTest'

@@ -130,9 +130,9 @@ final class TableSequencer {
         }
         // A new term has learned nothing yet. Our requests never expire their base, so they leave two snapshots.
         boolean showsHistory = view.findVersion()
-                .filter(version -> version.snapshots().size() > 1)
+                .filter(version -> version.snapshots().size() > 1 || version.lastSequenceNumber() <= 1)
                 .isPresent();
-        return !showsHistory
+        return !showsHistory && planner.getDeletionBlocker().isEmpty()
                 ? "The catalog does not return earlier snapshots, so the files that it may retain are unknown"
                 : planner.getDeletionBlocker();
     }

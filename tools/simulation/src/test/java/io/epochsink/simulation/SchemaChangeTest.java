@@ -10,7 +10,7 @@ class SchemaChangeTest {
     void recordsAfterAChangeAtAnyPointOfAnEpochAreSavedUnderTheNewSchema() {
         new Scenario.Builder().runEachStep(20, (scenario, step) -> {
             scenario.runSeconds(step * 0.05);
-            scenario.getTable().changeSchema();
+            scenario.getTable().getExternalClient().changeSchema();
             scenario.waitForSavedEpochs(3);
 
             assertThat(scenario.getJob().getLayout().getSchemaJson()).isEqualTo("1");
@@ -20,9 +20,9 @@ class SchemaChangeTest {
     @Test
     void secondChangeAtAnyPointOfTheRecoveryFromTheFirstIsAppliedToo() {
         new Scenario.Builder().runEachStep(30, (scenario, step) -> {
-            scenario.getTable().changeSchema();
+            scenario.getTable().getExternalClient().changeSchema();
             scenario.runSeconds(step * 0.1);
-            scenario.getTable().changeSchema();
+            scenario.getTable().getExternalClient().changeSchema();
             scenario.waitForSavedEpochs(3);
 
             assertThat(scenario.getJob().getLayout().getSchemaJson()).isEqualTo("2");

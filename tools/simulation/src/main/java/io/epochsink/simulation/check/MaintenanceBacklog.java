@@ -34,7 +34,7 @@ final class MaintenanceBacklog {
 
     /** Describes some of the work that remains. */
     Optional<String> findRemainingWork() {
-        if (tables.isRolledBack() || hasDamagedReference() || table.hasLimitation(CatalogLimitation.HIDES_HISTORY)) {
+        if (tables.isRolledBack() || hasDamagedReference() || mayHideHistory()) {
             return Optional.empty();
         }
         return orphans.stream()
@@ -105,5 +105,12 @@ final class MaintenanceBacklog {
                 && table.getState().getSnapshots().values().stream()
                         .flatMap(snapshot -> snapshot.manifests().stream())
                         .anyMatch(manifest -> !tables.objects().hasObject(manifest.getLocation()));
+    }
+
+    /** Without further commits, a table that another client has expired to one snapshot looks the same. */
+    private boolean mayHideHistory() {
+        return table.hasLimitation(CatalogLimitation.HIDES_HISTORY)
+                || (!table.equals(tables.main())
+                        && table.getState().getSnapshots().size() == 1);
     }
 }

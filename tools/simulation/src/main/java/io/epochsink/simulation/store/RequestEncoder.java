@@ -71,7 +71,10 @@ final class RequestEncoder {
             request.expiredSnapshotIds().clear();
         }
         return new BuildResult.Built(
-                request, main == null ? Iterables.getLast(request.snapshots()).id() : main.snapshotId());
+                request,
+                main == null
+                        ? requireNonNull(Iterables.getLast(request.snapshots())).id()
+                        : main.snapshotId());
     }
 
     private Optional<BuildResult> encodeIntent(CommitIntent intent) {
@@ -137,7 +140,7 @@ final class RequestEncoder {
                         .map(entry -> objects.readObject(entry.location(), LedgerRecord.class))
                         .limit(MAX_DEAD_LETTER_EPOCHS)
                         .toList();
-        setWatermark(job.job(), entries.isEmpty() ? last : Iterables.getLast(entries));
+        setWatermark(job.job(), entries.isEmpty() ? last : requireNonNull(Iterables.getLast(entries)));
         return entries.stream().flatMap(entry -> entry.deadLetters().stream()).toList();
     }
 

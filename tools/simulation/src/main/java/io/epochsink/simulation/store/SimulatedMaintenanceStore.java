@@ -1,5 +1,7 @@
 package io.epochsink.simulation.store;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.table.api.MaintenanceStore;
@@ -124,7 +126,8 @@ record SimulatedMaintenanceStore(StoreConnection connection, ObjectStore objects
                     page.size() < PAGE_SIZE
                             ? List.of()
                             : List.of(new FileRange(
-                                    range.prefix(), Iterables.getLast(page).location())));
+                                    range.prefix(),
+                                    requireNonNull(Iterables.getLast(page)).location())));
         });
     }
 

@@ -1,11 +1,10 @@
 package io.epochsink.simulation.store;
 
-import io.epochsink.protocol.v1.TableLayout;
-
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.simulation.runtime.Network;
 import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.simulation.runtime.SimulatedProcess;
@@ -54,7 +53,8 @@ public final class SimulatedWarehouse implements Warehouse {
 
     @Override
     public CompletableFuture<PreparedEpoch> writeEpoch(CompletedEpoch epoch) {
-        return connection.callStore(() -> objects.writeEpoch(SimulatedInlineRows.storeRows(epoch, objects, connection.scheduler())));
+        return connection.callStore(
+                () -> objects.writeEpoch(SimulatedInlineRows.storeRows(epoch, objects, connection.scheduler())));
     }
 
     @Override

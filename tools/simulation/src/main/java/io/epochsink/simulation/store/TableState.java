@@ -130,15 +130,14 @@ public final class TableState implements TableView {
     private TableVersion describeVersion() {
         Optional<Snapshot> head = findSnapshot(MAIN);
         Map<String, Long> epochsOnMain = head.map(Snapshot::lastEpochs).orElse(Map.of());
-        Map<String, Watermark> located = new TreeMap<>(Maps.transformEntries(
-                watermarks,
-                (job, stored) -> new Watermark(
-                        stored.jobUuid(),
-                        stored.epoch(),
-                        stored.digest(),
-                        stored.ledgerLocation(),
-                        epochsOnMain.getOrDefault(job, 0L),
-                        stored.deadLetterCount())));
+        Map<String, Watermark> located = new TreeMap<>(watermarks);
+        located.replaceAll((job, stored) -> new Watermark(
+                stored.jobUuid(),
+                stored.epoch(),
+                stored.digest(),
+                stored.ledgerLocation(),
+                epochsOnMain.getOrDefault(job, 0L),
+                stored.deadLetterCount()));
         return new TableVersion(
                 name,
                 lastSequenceNumber,

@@ -236,14 +236,32 @@
 
 - mechanism: rewrites share no input
   file: RewritePlanner
-  guard: 'claimed.contains(manifest.getLocation())'
+  guard: 'claimed.contains(manifest.info.getLocation())'
   replacement: 'false'
   violation: 'other rows'
 
 - mechanism: a rewrite keeps the row count
   file: RewriteScheduler
-  guard: 'inputRowCount == outputRowCount'
+  guard: 'error.isPresent()'
+  replacement: 'false'
+  violation: 'other rows'
+
+- mechanism: a purge needs its deletes to be in force
+  file: api/Rewrite
+  guard: '|| <<areDeletesInForce(manifests)>>'
   replacement: 'true'
+  violation: 'other rows'
+
+- mechanism: dropped deletes are unused in the base
+  file: api/Rewrite
+  guard: '|| <<areDeletesUnused(manifests)>>'
+  replacement: 'true'
+  violation: 'other rows'
+
+- mechanism: only deletes without effect are dropped
+  file: DeletePolicy
+  guard: 'manifest.findDeleteEffect(info).orElse(true)'
+  replacement: 'false'
   violation: 'other rows'
 
 - mechanism: a retry omits the optional features

@@ -25,7 +25,7 @@ public final class TableSettings {
         drawProperty.accept(MAX_SNAPSHOTS, List.of(1, 3, 10));
         drawProperty.accept(HISTORY_RETENTION, List.of(0, 12_000));
         drawProperty.accept("epochsink.expiry.history-interval-ms", List.of(4_000));
-        drawProperty.accept("epochsink.rewrite.interval-ms", List.of(500, 3_000));
+        drawProperty.accept("epochsink.rewrite.interval-ms", List.of(200, 700, 3_000));
         drawProperty.accept("epochsink.rewrite.lease-commits", List.of(4, 15));
         drawProperty.accept("epochsink.rewrite.chain-snapshots", List.of(true, true, false));
         drawProperty.accept("epochsink.compaction.enabled", List.of(true, true, true, false));

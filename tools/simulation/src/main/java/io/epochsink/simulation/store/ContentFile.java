@@ -1,6 +1,9 @@
 package io.epochsink.simulation.store;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A data file, or a file of position deletes.
@@ -11,5 +14,13 @@ import java.util.List;
 public record ContentFile(String location, List<Long> rowIds, String deletesFrom) {
     ContentFile(String location, List<Long> rowIds) {
         this(location, rowIds, "");
+    }
+
+    /** Returns the rows of {@code dataFiles} that none of {@code deleteFiles} names. */
+    static Stream<Long> applyDeletes(Stream<ContentFile> dataFiles, Stream<ContentFile> deleteFiles) {
+        SetMultimap<String, Long> deletedRowIds = HashMultimap.create();
+        deleteFiles.forEach(delete -> deletedRowIds.putAll(delete.deletesFrom(), delete.rowIds()));
+        return dataFiles.flatMap(
+                file -> file.rowIds().stream().filter(rowId -> !deletedRowIds.containsEntry(file.location(), rowId)));
     }
 }

@@ -3,6 +3,7 @@ package io.epochsink.simulation.store;
 import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.table.api.MaintenanceStore.CommitAttempt;
 import io.epochsink.table.api.SnapshotInfo.Origin;
+import io.epochsink.table.v1.ManifestInfo;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -13,7 +14,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Other engines and operators, who change a table through Iceberg's protocol. An operation without a target does nothing. */
 public final class ExternalClient {
@@ -173,12 +173,15 @@ public final class ExternalClient {
     private void commitFiles(String branch, List<ContentFile> added, Predicate<Manifest> isKept) {
         TableState base = table.getState();
         Optional<Snapshot> parent = base.findSnapshot(branch).or(() -> base.findSnapshot(TableState.MAIN));
-        List<Manifest> manifests = Stream.concat(
-                        Stream.of(objects.putManifest(base.name, null, 0, added)),
-                        parent.stream()
-                                .flatMap(snapshot -> snapshot.manifests().stream())
-                                .filter(isKept))
-                .toList();
+        List<Manifest> manifests =
+                new ArrayList<>(parent.map(Snapshot::manifests).orElse(List.of()));
+        Manifest manifest = objects.putManifest(base.name, null, 0, added);
+        ManifestInfo.Builder info = manifest.info().toBuilder();
+        manifests.stream()
+                .filter(isKept.negate())
+                .forEach(replaced -> info.setMinSequenceNumber(replaced.info().getMinSequenceNumber()));
+        manifests.removeIf(isKept.negate());
+        manifests.add(0, manifest.withInfo(info.build()).withSequenceNumber(base.lastSequenceNumber + 1));
         Snapshot snapshot = new Snapshot(
                 objects.createId(),
                 parent.orElse(null),

@@ -32,4 +32,16 @@ public record Manifest(ManifestInfo info, int level, List<ContentFile> files) {
     public Stream<String> streamLocations() {
         return Stream.concat(Stream.of(getLocation()), files.stream().map(ContentFile::location));
     }
+
+    /** Returns the manifest as a snapshot with {@code sequenceNumber} adds it. */
+    Manifest withSequenceNumber(long sequenceNumber) {
+        return withInfo(info.toBuilder()
+                .setSequenceNumber(sequenceNumber)
+                .setMinSequenceNumber(info.hasMinSequenceNumber() ? info.getMinSequenceNumber() : sequenceNumber)
+                .build());
+    }
+
+    Manifest withInfo(ManifestInfo newInfo) {
+        return new Manifest(newInfo, level, files);
+    }
 }

@@ -176,7 +176,8 @@ public final class ObjectStore {
 
     /** Returns the manifest even if it was deleted, because a request names a manifest without reading it. */
     Manifest getManifest(ManifestInfo info) {
-        return Objects.requireNonNull(manifests.get(info.getLocation()), info.getLocation());
+        return Objects.requireNonNull(manifests.get(info.getLocation()), info.getLocation())
+                .withInfo(info);
     }
 
     ContentFile putContentFile(String table, @Nullable Kind kind, List<Long> rowIds, String deletesFrom) {

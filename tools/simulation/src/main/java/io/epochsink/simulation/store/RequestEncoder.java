@@ -150,7 +150,7 @@ final class RequestEncoder {
         Set<String> removed = new HashSet<>();
         for (Rewrite rewrite : rewrites) {
             if (rewrite.isValidOn(base.getVersion(), index)) {
-                added.add(objects.getManifest(rewrite.result().getLiveFiles()));
+                rewrite.result().getLiveFilesList().forEach(output -> added.add(objects.getManifest(output)));
                 removed.addAll(Rewrite.getLocations(rewrite.task().getInputsList()));
             }
         }
@@ -196,7 +196,8 @@ final class RequestEncoder {
     private Snapshot extendMain(List<Manifest> added, Set<String> removed) {
         Map<String, Long> lastEpochs = new HashMap<>(head == null ? Map.of() : head.lastEpochs());
         request.watermarks().forEach((job, watermark) -> lastEpochs.put(job, watermark.epoch()));
-        List<Manifest> manifests = new ArrayList<>(added);
+        List<Manifest> manifests = new ArrayList<>(
+                Lists.transform(added, manifest -> manifest.withSequenceNumber(getNextSequenceNumber())));
         getHeadManifests().stream()
                 .filter(manifest -> !removed.contains(manifest.getLocation()))
                 .forEach(manifests::add);
@@ -211,7 +212,7 @@ final class RequestEncoder {
         Snapshot snapshot = new Snapshot(
                 objects.createId(),
                 parent,
-                base.lastSequenceNumber + request.snapshots().size() + 1,
+                getNextSequenceNumber(),
                 objects.getTime().toEpochMilli(),
                 origin,
                 objects.createLocation(base.name, "list"),
@@ -221,6 +222,10 @@ final class RequestEncoder {
                 snapshot.manifestList(), base.name, new StoredFile.RequestFile(base.lastSequenceNumber), snapshot);
         request.snapshots().add(snapshot);
         return snapshot;
+    }
+
+    private long getNextSequenceNumber() {
+        return base.lastSequenceNumber + request.snapshots().size() + 1;
     }
 
     private List<Manifest> getHeadManifests() {

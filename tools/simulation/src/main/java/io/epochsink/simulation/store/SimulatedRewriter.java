@@ -1,57 +1,85 @@
 package io.epochsink.simulation.store;
 
+import io.epochsink.table.api.ManifestLevels;
 import io.epochsink.table.api.Rewrite;
 import io.epochsink.table.api.StoredFile;
 import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Stands for a compaction worker: it merges manifests, and the data files from which no known delete file deletes. */
+/** Stands for a compaction worker: it merges manifests and data files, purges deleted rows and drops delete files. */
 record SimulatedRewriter(ObjectStore objects, SimulatedTable table) {
+    /** A file with this many rows counts as final. */
+    private static final int FINAL_ROW_COUNT = 100;
+
     RewriteResult runTask(RewriteTask task) {
         StoredFile.Kind kind = new StoredFile.RequestFile(task.getMaxBaseSequenceNumber());
-        Set<String> deleteTargets = readDeleteTargets(task.getDeleteManifestsList());
-        List<ContentFile> live = new ArrayList<>(readFiles(task.getInputsList()));
-        List<ContentFile> merged = live.stream()
-                .filter(file -> task.getTargetFileBytes() > 0 && !deleteTargets.contains(file.location()))
-                .toList();
+        List<ContentFile> inputs = readFiles(task.getInputsList());
         RewriteResult.Builder result = RewriteResult.newBuilder();
-        if (merged.size() > 1) {
-            merged.forEach(file -> objects.readObject(file.location(), Object.class));
-            // A defective worker loses a row.
-            List<Long> rowIds = merged.stream()
-                    .flatMap(file -> file.rowIds().stream())
-                    .skip(table.drawFault() ? 1 : 0)
+        if (!task.getInputs(0).getHoldsDeleteFiles()) {
+            List<Long> liveRowIds = ContentFile.applyDeletes(
+                            inputs.stream(), readFiles(task.getDeleteManifestsList()).stream())
                     .toList();
-            live.removeIf(file -> !deleteTargets.contains(file.location()));
-            live.add(objects.putContentFile(table.getName(), kind, rowIds, ""));
-            result.setRemovedFiles(objects.putManifest(table.getName(), kind, task.getLevel(), List.of())
-                    .info());
-        } else if (task.getInputsCount() == 1) {
-            return result.build();
+            long deletedCount =
+                    inputs.stream().mapToLong(file -> file.rowIds().size()).sum() - liveRowIds.size();
+            if (task.getKeepsFiles() || (inputs.size() == 1 && !(task.getPurgesDeletedRows() && deletedCount > 0))) {
+                return mergeManifests(task, kind, inputs);
+            }
+            inputs.forEach(file -> objects.readObject(file.location(), Object.class));
+            // A defective worker loses a row.
+            List<Long> rowIds =
+                    liveRowIds.stream().skip(table.drawFault() ? 1 : 0).toList();
+            result.setPurgedRowCount(deletedCount)
+                    .addLiveFiles(writeManifest(
+                            task, kind, List.of(objects.putContentFile(table.getName(), kind, rowIds, ""))));
         }
-        return result.setLiveFiles(objects.putManifest(table.getName(), kind, task.getLevel(), live)
+        return result.setRemovedFiles(objects.putManifest(table.getName(), kind, task.getLevel(), List.of())
                         .info())
                 .build();
     }
 
     boolean verifyRewrite(Rewrite rewrite, List<ManifestInfo> deleteManifests) {
-        Set<String> deleteTargets = readDeleteTargets(deleteManifests);
-        return objects.getManifest(rewrite.result().getLiveFiles())
-                        .streamLocations()
-                        .allMatch(objects::hasObject)
-                && rewrite.task().getInputsList().stream()
-                        .map(objects::getManifest)
-                        .flatMap(Manifest::streamLocations)
-                        .noneMatch(deleteTargets::contains);
+        Set<String> deleteTargets = readFiles(deleteManifests).stream()
+                .map(ContentFile::deletesFrom)
+                .collect(Collectors.toSet());
+        return streamLocations(rewrite.result().getLiveFilesList()).allMatch(objects::hasObject)
+                && streamLocations(rewrite.task().getInputsList()).noneMatch(deleteTargets::contains);
     }
 
-    private Set<String> readDeleteTargets(List<ManifestInfo> deleteManifests) {
-        return readFiles(deleteManifests).stream().map(ContentFile::deletesFrom).collect(Collectors.toSet());
+    private RewriteResult mergeManifests(RewriteTask task, StoredFile.Kind kind, List<ContentFile> files) {
+        ManifestInfo first = task.getInputs(0);
+        if (task.getInputsCount() == 1
+                && first.getAddedFileCount() == 0
+                && objects.getManifest(first).level() > ManifestLevels.MERGED) {
+            return RewriteResult.getDefaultInstance();
+        }
+        ManifestInfo.Builder output = writeManifest(task, kind, files);
+        output.setExistingFileCount(output.getAddedFileCount())
+                .setExistingRowCount(output.getAddedRowCount())
+                .clearAddedFileCount()
+                .clearAddedRowCount();
+        return RewriteResult.newBuilder().addLiveFiles(output).build();
+    }
+
+    private ManifestInfo.Builder writeManifest(RewriteTask task, StoredFile.Kind kind, List<ContentFile> files) {
+        boolean isOpen = task.getLevel() != ManifestLevels.MERGED
+                && files.get(0).rowIds().size() < FINAL_ROW_COUNT;
+        return objects
+                .putManifest(table.getName(), kind, isOpen ? ManifestLevels.OPEN : task.getLevel(), files)
+                .info()
+                .toBuilder()
+                .setMinSequenceNumber(task.getInputsList().stream()
+                        .mapToLong(ManifestInfo::getMinSequenceNumber)
+                        .min()
+                        .orElseThrow());
+    }
+
+    private Stream<String> streamLocations(List<ManifestInfo> manifests) {
+        return manifests.stream().map(objects::getManifest).flatMap(Manifest::streamLocations);
     }
 
     private List<ContentFile> readFiles(List<ManifestInfo> manifests) {

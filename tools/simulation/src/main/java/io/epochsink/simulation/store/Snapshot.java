@@ -1,7 +1,5 @@
 package io.epochsink.simulation.store;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
 import io.epochsink.table.api.SnapshotInfo.Origin;
 import java.util.List;
 import java.util.Map;
@@ -27,11 +25,7 @@ public record Snapshot(
 
     /** Returns the rows that a scan reads, in increasing order. */
     public long[] scanRowIds() {
-        SetMultimap<String, Long> deletedRowIds = HashMultimap.create();
-        streamFiles(true).forEach(delete -> deletedRowIds.putAll(delete.deletesFrom(), delete.rowIds()));
-        return streamFiles(false)
-                .flatMap(file ->
-                        file.rowIds().stream().filter(rowId -> !deletedRowIds.containsEntry(file.location(), rowId)))
+        return ContentFile.applyDeletes(streamFiles(false), streamFiles(true))
                 .mapToLong(Long::longValue)
                 .sorted()
                 .toArray();

@@ -119,8 +119,8 @@ public record SimulatedStager(
         }
 
         private void uploadFiles() {
-TableLayout layout = request.align().getLayout();
-List<StagedFile> files = new ArrayList<>();
+            TableLayout layout = request.align().getLayout();
+            List<StagedFile> files = new ArrayList<>();
             List<InlineRows> inlineRows = new ArrayList<>();
             long remainingInlineBytes = request.limits().maxInlineBytes();
             for (List<ObjectStore.Row> rows : rowsByPartition.values()) {
@@ -131,18 +131,28 @@ List<StagedFile> files = new ArrayList<>();
                     inlineRows.add(encoded);
                     continue;
                 }
-files.add(addFile(layout.getDataLocation(), rows));
-}
-StagedEpoch staged = new StagedEpoch(files, deadLetters.isEmpty() ? List.of() : List.of(addFile(layout.getDeadLetterDataLocation(), deadLetters)), Map.of(), recordCounts,
-deadLetters.stream().collect(Collectors.groupingBy(ObjectStore.Row::slice, Collectors.counting())), inlineRows);
-if (rowsByLocation.isEmpty()) { result.complete(staged); return; }
-onEncoded.accept(staged);
-if (scheduler.drawChance(DISCARD_PROBABILITY)) {
-scheduler.countBranch("drafted files replaced by others");
-rowsByLocation.clear();
-uploadFiles();
-return;
-}
+                files.add(addFile(layout.getDataLocation(), rows));
+            }
+            StagedEpoch staged = new StagedEpoch(
+                    files,
+                    deadLetters.isEmpty()
+                            ? List.of()
+                            : List.of(addFile(layout.getDeadLetterDataLocation(), deadLetters)),
+                    Map.of(),
+                    recordCounts,
+                    deadLetters.stream().collect(Collectors.groupingBy(ObjectStore.Row::slice, Collectors.counting())),
+                    inlineRows);
+            if (rowsByLocation.isEmpty()) {
+                result.complete(staged);
+                return;
+            }
+            onEncoded.accept(staged);
+            if (scheduler.drawChance(DISCARD_PROBABILITY)) {
+                scheduler.countBranch("drafted files replaced by others");
+                rowsByLocation.clear();
+                uploadFiles();
+                return;
+            }
             network.openChannel(machine, Network.STORE).send(() -> {
                 rowsByLocation.forEach(objects::putFile);
                 network.openChannel(Network.STORE, machine).send(() -> result.complete(staged));

@@ -1,5 +1,6 @@
 package io.epochsink.parquet;
 
+import io.epochsink.storage.LittleEndian;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -69,10 +70,7 @@ final class ValueStatistics {
         int lowestOffset = -1;
         int highestOffset = -1;
         for (int offset = 0; offset < length; offset += width) {
-            long key = readInt(values, offset);
-            if (width == Long.BYTES) {
-                key = (key & 0xFFFF_FFFFL) | (long) readInt(values, offset + Integer.BYTES) << Integer.SIZE;
-            }
+            long key = width == Long.BYTES ? LittleEndian.getLong(values, offset) : LittleEndian.getInt(values, offset);
             if (isFloatingPoint) {
                 if ((key & magnitudeMask) > infinityBits) {
                     nanCount++;
@@ -108,14 +106,16 @@ final class ValueStatistics {
         int end = 0;
         while (end < length) {
             int start = width == 0 ? end + Integer.BYTES : end;
-            end = start + (width == 0 ? readInt(values, end) : width);
-            if (count == 0 || compareRanges(values, start, end, lowestStart, lowestEnd) < 0) {
-                lowestStart = start;
-                lowestEnd = end;
-            }
-            if (count == 0 || compareRanges(values, start, end, highestStart, highestEnd) > 0) {
+            end = start + (width == 0 ? LittleEndian.getInt(values, end) : width);
+            // Increasing values, such as ids and times, need only the first comparison.
+            int order = count == 0 ? 1 : compareRanges(values, start, end, highestStart, highestEnd);
+            if (order > 0) {
                 highestStart = start;
                 highestEnd = end;
+            }
+            if (count == 0 || (order < 0 && compareRanges(values, start, end, lowestStart, lowestEnd) < 0)) {
+                lowestStart = start;
+                lowestEnd = end;
             }
             count++;
         }
@@ -127,13 +127,27 @@ final class ValueStatistics {
         return count;
     }
 
-    /** Most values differ within a few bytes, where this loop is faster than {@link Arrays#compareUnsigned}. */
+    /** Compares eight bytes at a time. For short values, that is faster than {@link Arrays#compareUnsigned}. */
     private int compareRanges(byte[] values, int leftStart, int leftEnd, int rightStart, int rightEnd) {
         if (column.physicalType() == PhysicalType.SIGNED_FIXED && values[leftStart] != values[rightStart]) {
             return values[leftStart] - values[rightStart];
         }
         int commonLength = Math.min(leftEnd - leftStart, rightEnd - rightStart);
-        for (int index = 0; index < commonLength; index++) {
+        int index = 0;
+        int lastWordIndex = values.length - Long.BYTES - Math.max(leftStart, rightStart);
+        for (; index < commonLength && index <= lastWordIndex; index += Long.BYTES) {
+            long left = LittleEndian.getLong(values, leftStart + index);
+            long right = LittleEndian.getLong(values, rightStart + index);
+            if (left != right) {
+                // Shifts out the bytes past the common length.
+                int shift = Byte.SIZE * Math.max(0, index + Long.BYTES - commonLength);
+                int order = Long.compareUnsigned(Long.reverseBytes(left) >>> shift, Long.reverseBytes(right) >>> shift);
+                if (order != 0) {
+                    return order;
+                }
+            }
+        }
+        for (; index < commonLength; index++) {
             int difference = (values[leftStart + index] & 0xFF) - (values[rightStart + index] & 0xFF);
             if (difference != 0) {
                 return difference;
@@ -149,12 +163,5 @@ final class ValueStatistics {
         if (maximum == null || column.physicalType().compareValues(highest, maximum) > 0) {
             maximum = highest;
         }
-    }
-
-    private static int readInt(byte[] bytes, int offset) {
-        return (bytes[offset] & 0xFF)
-                | (bytes[offset + 1] & 0xFF) << 8
-                | (bytes[offset + 2] & 0xFF) << 16
-                | bytes[offset + 3] << 24;
     }
 }

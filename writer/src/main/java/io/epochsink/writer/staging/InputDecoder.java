@@ -40,6 +40,7 @@ final class InputDecoder {
     private final EventTimeTracker eventTimes;
     private final Map<RecordEncoding, RecordDecoder> decoders = new EnumMap<>(RecordEncoding.class);
     private final Map<Integer, SliceProgress> progressBySlice = new HashMap<>();
+    private List<@Nullable Object> partition;
     private SliceProgress progress = new SliceProgress();
     private int progressSlice = -1;
     private boolean holdsLargeRecordLock;
@@ -50,6 +51,7 @@ final class InputDecoder {
         this.largeRecordLock = largeRecordLock;
         batch = new PartitionedBatch(plan.parquetLayout(), plan.sizeBounds(), draft, draft::tryReserveDataFile);
         row = new RowBuilder(plan.root(), batch.getColumns(), this::acquireLargeRecordLock);
+        partition = plan.partitioner().createNullPartition();
         deadLetters = new DeadLetterWriter(request, draft);
         eventTimes = new EventTimeTracker(Instant.now(), plan.hasEventTimeZone());
     }
@@ -99,10 +101,9 @@ final class InputDecoder {
 
     private boolean tryAddRow(RecordCursor cursor) {
         ByteBuffer payload = cursor.getPayload();
-        List<@Nullable Object> partition;
         try {
             decodeRow(cursor.getEncoding(), payload);
-            partition = plan.partitioner().computePartition(row);
+            partition = plan.partitioner().computePartition(row, partition);
         } catch (InvalidValueException e) {
             batch.getColumns().rollBackRow();
             ByteBuffer rawBytes = payload.remaining() > RecordLimits.MAX_RECORD_BYTES

@@ -26,13 +26,11 @@ final class PartitionedBatch {
 
     private static final class OpenBlock {
         final int index;
-        final List<@Nullable Object> partition;
         final FileDraft file;
         long sizeBytes;
 
-        OpenBlock(int index, List<@Nullable Object> partition, FileDraft file) {
+        OpenBlock(int index, FileDraft file) {
             this.index = index;
-            this.partition = partition;
             this.file = file;
         }
     }
@@ -45,6 +43,7 @@ final class PartitionedBatch {
     private final List<OpenBlock> blocks = new ArrayList<>();
     private final Map<List<@Nullable Object>, OpenBlock> blocksByPartition = new HashMap<>();
     private @Nullable OpenBlock lastBlock;
+    private List<@Nullable Object> lastPartition = List.of();
     private int rowCount;
     private long sizeBytes;
     private long unusedReservedBytes;
@@ -62,8 +61,9 @@ final class PartitionedBatch {
     }
 
     /** Commits the row that was written to {@link #getColumns}, or rolls it back and returns false at a limit. */
+    @SuppressWarnings("ReferenceEquality") // The same instance only saves the lookup.
     boolean tryCommitRow(List<@Nullable Object> partition, long rowBytes) {
-        OpenBlock block = lastBlock != null && lastBlock.partition.equals(partition)
+        OpenBlock block = lastBlock != null && partition == lastPartition
                 ? lastBlock
                 : blocksByPartition.get(partition);
         // A row exists decoded and encoded. The first rows of a block can also be copied to the footer, as bounds.
@@ -80,6 +80,7 @@ final class PartitionedBatch {
         }
         columns.commitRow(block.index);
         lastBlock = block;
+        lastPartition = partition;
         block.sizeBytes += rowBytes;
         sizeBytes += rowBytes;
         rowCount++;
@@ -106,7 +107,7 @@ final class PartitionedBatch {
         if (file == null) {
             return null;
         }
-        OpenBlock block = new OpenBlock(blocks.size(), partition, file);
+        OpenBlock block = new OpenBlock(blocks.size(), file);
         blocks.add(block);
         blocksByPartition.put(partition, block);
         return block;

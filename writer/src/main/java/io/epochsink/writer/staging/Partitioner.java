@@ -1,5 +1,6 @@
 package io.epochsink.writer.staging;
 
+import java.util.Objects;
 import com.google.protobuf.ByteString;
 import io.epochsink.protocol.v1.PartitionValue;
 import io.epochsink.writer.record.Field;
@@ -69,17 +70,24 @@ final class Partitioner {
                 : function.apply(value);
     }
 
-    /** Returns the row's partition tuple, which can be used as a hash key. */
-    List<@Nullable Object> computePartition(RowBuilder row) throws InvalidValueException {
-        @Nullable Object[] tuple = new Object[transforms.length];
-        for (int index = 0; index < tuple.length; index++) {
+    /** Returns the row's partition tuple, which can be used as a hash key. An equal one is returned as {@code previous}. */
+    List<@Nullable Object> computePartition(RowBuilder row, List<@Nullable Object> previous) throws InvalidValueException {
+        List<@Nullable Object> tuple = previous;
+        for (int index = 0; index < transforms.length; index++) {
             BoundTransform transform = transforms[index];
             Object value = transform == null ? null : row.getValue(transform.source());
-            if (transform != null && value != null) {
-                tuple[index] = applyTransform(transform, value);
+            Object result = transform == null || value == null ? null : applyTransform(transform, value);
+            if (!Objects.equals(result, tuple.get(index))) {
+                tuple = new ArrayList<>(tuple);
+                tuple.set(index, result);
             }
         }
-        return Arrays.asList(tuple);
+        return tuple;
+    }
+
+    /** Returns the tuple of a row whose values are all null. */
+    List<@Nullable Object> createNullPartition() {
+        return Arrays.asList(new Object[transforms.length]);
     }
 
     List<PartitionValue> serializePartition(List<@Nullable Object> tuple) {

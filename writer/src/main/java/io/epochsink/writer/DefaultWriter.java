@@ -120,6 +120,6 @@ final class DefaultWriter implements Writer {
     }
 
     void syncLog() {
-        log.sync();
+        log.syncBacklog();
     }
 }

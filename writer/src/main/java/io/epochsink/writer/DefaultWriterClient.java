@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 /** Builds the writers of one client, syncs their logs, and closes them. */
 final class DefaultWriterClient implements WriterClient {
     private static final Logger LOG = LoggerFactory.getLogger(DefaultWriterClient.class);
-    // Most segments of a busy writer are saved and deleted within this time, and so never reach the disk.
+    // Records that are saved within this time are never synced.
     private static final Duration SYNC_INTERVAL = Duration.ofSeconds(5);
     // Bounds the wait for a blocked disk or listener.
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);

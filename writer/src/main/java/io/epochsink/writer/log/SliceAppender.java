@@ -21,6 +21,8 @@ public final class SliceAppender {
     long fingerprint;
 
     long logBytes;
+    /** {@link #nextOffset} at the previous call of {@link WriterLog#syncBacklog}. */
+    long previousSyncOffset;
 
     @Nullable
     OffsetRun run;

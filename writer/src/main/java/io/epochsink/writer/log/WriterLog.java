@@ -162,13 +162,27 @@ public final class WriterLog {
                 .thenApply(ignored -> futures.stream().allMatch(CompletableFuture::join));
     }
 
+    /** Syncs the log if a record from before the previous call is still unsaved. Others are cheap to read again. */
+    public void syncBacklog() {
+        boolean hasBacklog = false;
+        synchronized (this) {
+            for (SliceAppender appender : appenders.values()) {
+                hasBacklog |= appender.getSavedOffset() < appender.previousSyncOffset;
+                appender.previousSyncOffset = appender.nextOffset;
+            }
+            if (isWaitingForSharedMemory) {
+                signalFreedSpace();
+            }
+        }
+        if (hasBacklog) {
+            sync();
+        }
+    }
+
     /** Makes all appended records durable. No commit waits for this: it only saves a re-read after a power loss. */
     public void sync() {
         synchronized (this) {
             store.flushFrame();
-            if (isWaitingForSharedMemory) {
-                signalFreedSpace();
-            }
         }
         try {
             disk.sync();

@@ -110,7 +110,7 @@ final class JsonReader {
     boolean trySkipBytes(byte[] expected) {
         peekByte();
         int expectedEnd = position + expected.length;
-        if (expectedEnd > end || !Arrays.equals(bytes, position, expectedEnd, expected, 0, expected.length)) {
+        if (expectedEnd > end || !startsWith(expected)) {
             return false;
         }
         position = expectedEnd;
@@ -148,6 +148,16 @@ final class JsonReader {
             skipValue(readToken());
         }
         setText(bytes, start, position);
+    }
+
+    /** For the length of a key, two overlapping words cost less than a call of {@link Arrays#equals}. */
+    private boolean startsWith(byte[] expected) {
+        int lastWord = expected.length - Long.BYTES;
+        if (lastWord < 0 || lastWord > Long.BYTES) {
+            return Arrays.equals(bytes, position, position + expected.length, expected, 0, expected.length);
+        }
+        return LittleEndian.getLong(bytes, position) == LittleEndian.getLong(expected, 0)
+                && LittleEndian.getLong(bytes, position + lastWord) == LittleEndian.getLong(expected, lastWord);
     }
 
     private int peekByte() {

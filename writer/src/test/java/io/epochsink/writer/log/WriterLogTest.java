@@ -187,6 +187,21 @@ class WriterLogTest {
     }
 
     @Test
+    void onlyRecordsThatStayUnsavedForAnIntervalAreSynced() throws IOException {
+        Rewind rewind = fixture.rewind(Map.of(0, 0L));
+        for (int interval = 1; interval <= 3; interval++) {
+            fixture.log.markSaved(cutAll(rewind));
+            appendUntil(rewind.appenders().get(0), interval);
+            fixture.log.syncBacklog();
+        }
+        assertThat(disk.syncCount).isZero();
+
+        fixture.log.syncBacklog();
+        assertThat(disk.syncCount).isOne();
+        assertThat(readRecords(cutAll(new LogFixture(disk, MAX_BYTES).rewind(Map.of(0, 2L))))).isEqualTo(listRecords(0, 2, 3));
+    }
+
+    @Test
     void recordLargerThanTheLogIsAdmittedAlone() throws IOException {
         Rewind rewind = fixture.rewind(Map.of(0, 0L));
         SliceAppender appender = rewind.appenders().get(0);

@@ -60,7 +60,7 @@ public final class StagingBenchmark {
             optional(8, "latitude", Types.DoubleType.get()),
             optional(9, "longitude", Types.DoubleType.get()),
             optional(10, "sequence", Types.LongType.get()));
-    private static final Align ALIGN = StagingFixture.createAlign(
+    static final Align ALIGN = StagingFixture.createAlign(
             SCHEMA,
             PartitionSpec.builderFor(SCHEMA).hour("event_time").build(),
             Maps.fromProperties(System.getProperties()));
@@ -197,7 +197,7 @@ public final class StagingBenchmark {
         }
     }
 
-    private static StagingRequest createRequest(RecordEncoding encoding, int rowCount, int memberIndex) {
+    static StagingRequest createRequest(RecordEncoding encoding, int rowCount, int memberIndex) {
         Random random = new Random(memberIndex);
         RowEncoder encoder = RowEncoder.create(ALIGN.getLayout());
         List<ListCursor.Entry> records = new ArrayList<>();

@@ -48,8 +48,9 @@ class ArchitectureTest {
             coordinator.raft    | coordinator.state
             coordinator.server  | coordinator table compaction storage monitoring sources.options
             writer              | storage parquet
-            writer.staging      | storage parquet
-            writer.log          | writer.staging
+            writer.record       | storage parquet
+            writer.staging      | writer.record storage parquet
+            writer.log          | writer.record writer.staging
             writer.session      | writer.log writer.staging
             writer.transport    | writer.session
             sources             | writer storage monitoring

@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
 /** Builds the writers of one client, syncs their logs, and closes them. */
 final class DefaultWriterClient implements WriterClient {
     private static final Logger LOG = LoggerFactory.getLogger(DefaultWriterClient.class);
-    // Records that are saved within this time are never synced.
-    private static final Duration SYNC_INTERVAL = Duration.ofSeconds(5);
+    // A record that is saved within this time causes no sync. Any other is synced within twice this time.
+    private static final Duration SYNC_INTERVAL = Duration.ofMillis(2_500);
     // Bounds the wait for a blocked disk or listener.
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
 

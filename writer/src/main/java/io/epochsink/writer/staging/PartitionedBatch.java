@@ -63,9 +63,8 @@ final class PartitionedBatch {
     /** Commits the row that was written to {@link #getColumns}, or rolls it back and returns false at a limit. */
     @SuppressWarnings("ReferenceEquality") // The same instance only saves the lookup.
     boolean tryCommitRow(List<@Nullable Object> partition, long rowBytes) {
-        OpenBlock block = lastBlock != null && partition == lastPartition
-                ? lastBlock
-                : blocksByPartition.get(partition);
+        OpenBlock block =
+                lastBlock != null && partition == lastPartition ? lastBlock : blocksByPartition.get(partition);
         // A row exists decoded and encoded. The first rows of a block can also be copied to the footer, as bounds.
         long neededBytes = rowBytes * (block == null || block.sizeBytes < bounds.statisticsBytes() ? 3 : 2);
         neededBytes = Math.min(neededBytes, 2 * rowBytes + bounds.statisticsBytes());

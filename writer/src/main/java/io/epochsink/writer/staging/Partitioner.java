@@ -1,6 +1,5 @@
 package io.epochsink.writer.staging;
 
-import java.util.Objects;
 import com.google.protobuf.ByteString;
 import io.epochsink.protocol.v1.PartitionValue;
 import io.epochsink.writer.record.Field;
@@ -13,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.apache.iceberg.PartitionField;
@@ -71,7 +71,8 @@ final class Partitioner {
     }
 
     /** Returns the row's partition tuple, which can be used as a hash key. An equal one is returned as {@code previous}. */
-    List<@Nullable Object> computePartition(RowBuilder row, List<@Nullable Object> previous) throws InvalidValueException {
+    List<@Nullable Object> computePartition(RowBuilder row, List<@Nullable Object> previous)
+            throws InvalidValueException {
         List<@Nullable Object> tuple = previous;
         for (int index = 0; index < transforms.length; index++) {
             BoundTransform transform = transforms[index];

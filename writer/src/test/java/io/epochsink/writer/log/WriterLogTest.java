@@ -198,7 +198,8 @@ class WriterLogTest {
 
         fixture.log.syncBacklog();
         assertThat(disk.syncCount).isOne();
-        assertThat(readRecords(cutAll(new LogFixture(disk, MAX_BYTES).rewind(Map.of(0, 2L))))).isEqualTo(listRecords(0, 2, 3));
+        assertThat(readRecords(cutAll(new LogFixture(disk, MAX_BYTES).rewind(Map.of(0, 2L)))))
+                .isEqualTo(listRecords(0, 2, 3));
     }
 
     @Test

@@ -22,10 +22,13 @@ public final class CloseLatencyBenchmark {
     public static void main(String[] arguments) throws InterruptedException {
         int rowsPerInput = Integer.parseInt(arguments[1]) / INPUT_COUNT;
         List<StagingInput> inputs = IntStream.range(0, INPUT_COUNT)
-                .mapToObj(index -> StagingBenchmark.createRequest(RecordEncoding.JSON, rowsPerInput, index).inputs().get(0))
+                .mapToObj(index -> StagingBenchmark.createRequest(RecordEncoding.JSON, rowsPerInput, index)
+                        .inputs()
+                        .get(0))
                 .toList();
         StagingRequest request = new StagingRequest(StagingBenchmark.ALIGN, 0, 1, inputs, StagingFixture.LIMITS);
-        StagingPlan plan = StagingPlan.compilePlan(request.align().getSpec(), request.align().getLayout());
+        StagingPlan plan = StagingPlan.compilePlan(
+                request.align().getSpec(), request.align().getLayout());
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         long[] latencyNanos = new long[MEASURED_EPOCH_COUNT];
         long startCpuNanos = 0;

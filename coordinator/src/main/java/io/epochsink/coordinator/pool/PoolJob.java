@@ -69,6 +69,10 @@ final class PoolJob {
                 : next.getSpec().getWriterCount();
     }
 
+    JobState getState() {
+        return state;
+    }
+
     int getWriterCount() {
         return writerCount;
     }

@@ -30,6 +30,7 @@ final class PoolProcess {
     private Map<String, JobShare> shares = Map.of();
     private double measuredCores;
     private boolean overloaded;
+    private boolean warmUpSent;
     private long overloadedSinceNanos;
     private @Nullable Map<String, Integer> sentCounts;
 
@@ -88,7 +89,7 @@ final class PoolProcess {
      * Sends the plan if it has changed, or if {@code repeat} is set and the process runs something else. Writers of
      * {@code startingJobs} are stopped only once their replacements are standbys, so that a move takes one round.
      */
-    void sendPlacement(long rank, Set<String> startingJobs, boolean repeat) {
+    void sendPlacement(long rank, Collection<PoolJob> jobs, Set<String> startingJobs, boolean repeat) {
         Map<String, Integer> counts = new TreeMap<>(plannedCounts);
         Map<String, Integer> runningCounts = Maps.transformValues(shares, JobShare::getWriterCount);
         runningCounts.forEach((job, count) -> {
@@ -96,10 +97,19 @@ final class PoolProcess {
                 counts.merge(job, count, Math::max);
             }
         });
-        if (!counts.equals(sentCounts) || (repeat && !counts.equals(runningCounts))) {
+        PoolPlacement.Builder placement = PoolPlacement.newBuilder();
+        if (repeat && !warmUpSent) {
+            jobs.stream()
+                    .map(PoolJob::getState)
+                    .filter(job -> job.getAdopted() && stream.canWriteJob(job.getSpec().getName()))
+                    .findFirst()
+                    .ifPresent(job -> placement.setWarmUpSpec(job.getSpec()).setWarmUpLayout(job.getLayout()));
+            warmUpSent = placement.hasWarmUpSpec();
+        }
+        if (placement.hasWarmUpSpec() || !counts.equals(sentCounts) || (repeat && !counts.equals(runningCounts))) {
             sentCounts = counts;
             stream.send(CoordinatorMessage.newBuilder()
-                    .setPoolPlacement(PoolPlacement.newBuilder().setRank(rank).putAllWriterCounts(counts))
+                    .setPoolPlacement(placement.setRank(rank).putAllWriterCounts(counts))
                     .build());
         }
     }

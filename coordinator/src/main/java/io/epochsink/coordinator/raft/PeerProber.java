@@ -36,6 +36,7 @@ final class PeerProber {
     private final Set<String> attemptedIds = new HashSet<>();
 
     private long startNanos;
+    private long tickCount;
 
     PeerProber(
             EventLoop loop,
@@ -79,7 +80,10 @@ final class PeerProber {
         }
     }
 
-    /** Sends a probe to each peer that has none pending. Listeners do not probe each other. */
+    /**
+     * Sends a probe to each peer that has none pending; to one that is answering, only at every second call. Listeners do
+     * not probe each other.
+     */
     void sendProbes(PeerStatus status) {
         Membership membership = status.getMembership();
         connections.addAddresses(membership);
@@ -94,8 +98,9 @@ final class PeerProber {
         }
         peerIds.remove(config.nodeId());
         outages.keySet().retainAll(peerIds);
+        boolean probesAll = tickCount++ % 2 == 0 || !status.getGateOpen();
         for (String peerId : peerIds) {
-            if (pendingIds.add(peerId)) {
+            if ((probesAll || outages.containsKey(peerId)) && pendingIds.add(peerId)) {
                 long sentNanos = loop.getNanoTime();
                 loop.whenComplete(
                         connections.probe(peerId, status, config.timeouts().getLeaderlessTimeout()),

@@ -66,6 +66,8 @@ final class PeerProtocol {
                 .orElseGet(InsecureChannelCredentials::create);
         return NettyChannelBuilder.forAddress(parsed.getHostString(), parsed.getPort(), credentials)
                 .directExecutor()
+                // A fixed window, because an adaptive one adds a ping to each probe.
+                .flowControlWindow(NettyChannelBuilder.DEFAULT_FLOW_CONTROL_WINDOW)
                 .disableRetry()
                 .disableServiceConfigLookUp()
                 .proxyDetector(target -> null)

@@ -57,13 +57,15 @@ final class RatisSettings {
         return parameters;
     }
 
+    /** Sets the election timeout of a server that has not yet had a leader. Ratis reads it for each timer. */
+    static void setFirstElectionTimeout(RaftProperties properties, Duration minimum, Duration maximum) {
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toTimeDuration(minimum));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toTimeDuration(maximum));
+    }
+
     private static void setTimeouts(RaftProperties properties, ClusterTimeouts timeouts) {
         RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toTimeDuration(timeouts.electionTimeout()));
         RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toTimeDuration(timeouts.getMaxElectionTimeout()));
-        // Elections can be paused only after the server has started, so the first one must not come before that.
-        TimeDuration firstElectionTimeout = toTimeDuration(timeouts.getLeaderlessTimeout());
-        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, firstElectionTimeout);
-        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, firstElectionTimeout);
         // By default a former leader is no candidate for 10 s, even if it has the only electable log.
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
                 properties, toTimeDuration(timeouts.getMaxElectionTimeout()));

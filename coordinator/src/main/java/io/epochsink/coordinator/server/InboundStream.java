@@ -1,5 +1,6 @@
 package io.epochsink.coordinator.server;
 
+import java.time.Duration;
 import com.google.protobuf.CodedInputStream;
 import io.epochsink.coordinator.node.NodeStream;
 import io.epochsink.protocol.Limits;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class InboundStream extends ServerCall.Listener<byte[]> {
     static final int CHUNK_BYTES = 64 << 10;
 
+    /** Below the writers' shortest handshake timeout, so that they learn the cause. */
+    private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(4);
+
     private final NodeHost host;
     private final OutboundStream outbound;
     private final int maxJoinRate;
@@ -31,7 +35,7 @@ final class InboundStream extends ServerCall.Listener<byte[]> {
     private final Executor largeBatchExecutor;
     private final Semaphore largeBatchBytes;
     private final Runnable requestNextBatch;
-    /** Used on the loop only, where the task that sets it runs first. */
+    /** Used on the loop only, and set before the first batch is requested. */
     private @Nullable NodeStream stream;
 
     InboundStream(
@@ -50,10 +54,15 @@ final class InboundStream extends ServerCall.Listener<byte[]> {
         joinBucket = new TokenBucket(maxJoinRate, ServerLimits.BURST_DURATION, System.nanoTime());
     }
 
+    /** A node that is catching up holds the stream, so that the writer is not in its backoff when the node is ready. */
     void start() {
-        host.execute(node -> {
-            stream = node.openStream(outbound);
-            requestNextBatch.run();
+        host.executeAfterClusterState(CATCH_UP_TIMEOUT, node -> {
+            if (!host.hasClusterState()) {
+                outbound.close("the node has not caught up with the cluster");
+            } else if (!outbound.isClosed()) {
+                stream = node.openStream(outbound);
+                requestNextBatch.run();
+            }
         });
     }
 
@@ -169,6 +178,10 @@ final class InboundStream extends ServerCall.Listener<byte[]> {
     }
 
     private void closeNodeStream() {
-        host.execute(node -> Objects.requireNonNull(stream).onClose());
+        host.execute(node -> {
+if (stream != null) {
+stream.onClose();
+}
+});
     }
 }

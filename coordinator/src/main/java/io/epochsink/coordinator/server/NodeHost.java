@@ -1,5 +1,8 @@
 package io.epochsink.coordinator.server;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
+import java.util.List;
 import io.epochsink.coordinator.node.CoordinatorNode;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.runtime.EventLoop;
@@ -24,6 +27,9 @@ final class NodeHost implements AutoCloseable {
     private final ThreadEventLoop loop = new ThreadEventLoop("coordinator", this::onTaskFailure);
     /** The newest state that the node has not seen, so that a busy loop queues one state and not all. */
     private final AtomicReference<@Nullable ClusterState> pendingState = new AtomicReference<>();
+
+    /** The tasks that wait for the first state. Used on the loop only. */
+    private final Set<Consumer<CoordinatorNode>> waitingTasks = new LinkedHashSet<>();
 
     private volatile @Nullable CoordinatorNode node;
     private volatile boolean hasClusterState;
@@ -53,6 +59,18 @@ final class NodeHost implements AutoCloseable {
 
     void execute(Consumer<CoordinatorNode> task) {
         loop.execute(() -> task.accept(getNode()));
+    }
+
+    /** Runs {@code task} on the loop once the node has seen a state, or after {@code timeout}. */
+    void executeAfterClusterState(Duration timeout, Consumer<CoordinatorNode> task) {
+        loop.execute(() -> {
+            waitingTasks.add(task);
+            if (hasClusterState) {
+                runWaitingTask(task);
+            } else {
+                loop.schedule(timeout, () -> runWaitingTask(task));
+            }
+        });
     }
 
     /** Runs {@code task} on the loop. The future never completes if the host is closed first. */
@@ -93,6 +111,13 @@ final class NodeHost implements AutoCloseable {
         if (state != null) {
             hasClusterState = true;
             getNode().onClusterState(state);
+            List.copyOf(waitingTasks).forEach(this::runWaitingTask);
+        }
+    }
+
+    private void runWaitingTask(Consumer<CoordinatorNode> task) {
+        if (waitingTasks.remove(task)) {
+            task.accept(getNode());
         }
     }
 

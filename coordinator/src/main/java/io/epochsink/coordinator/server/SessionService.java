@@ -54,11 +54,6 @@ final class SessionService implements AutoCloseable {
     }
 
     private ServerCall.Listener<byte[]> startCall(ServerCall<byte[], CoordinatorBatch> call) {
-        if (!host.hasClusterState()) {
-            call.close(
-                    Status.UNAVAILABLE.withDescription("the node has not caught up with the cluster"), new Metadata());
-            return new ServerCall.Listener<>() {};
-        }
         OutboundStream outbound = new OutboundStream(call, Authorizer.getPeer(call), rejections);
         InboundStream inbound =
                 new InboundStream(host, outbound, limits, largeBatchExecutor, largeBatchBytes, () -> call.request(1));

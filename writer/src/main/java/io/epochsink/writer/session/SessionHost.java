@@ -1,5 +1,7 @@
 package io.epochsink.writer.session;
 
+import io.epochsink.protocol.v1.Align;
+import io.epochsink.protocol.v1.PoolPlacement;
 import io.epochsink.protocol.v1.CoordinatorMessage;
 import io.epochsink.protocol.v1.Hello;
 import io.epochsink.runtime.GuardedEventLoop;
@@ -119,6 +121,13 @@ public final class SessionHost {
         addresses.forEach(this::ensureConnection);
     }
 
+    private void acceptPlacement(NodeConnection sender, PoolPlacement placement) {
+        poolLink.onPlacement(sender, placement);
+        if (placement.hasWarmUpSpec()) {
+            context.stager().warmUp(Align.newBuilder().setSpec(placement.getWarmUpSpec()).setLayout(placement.getWarmUpLayout()).build());
+        }
+    }
+
     private boolean isOpen(String address) {
         NodeConnection connection = connections.get(address);
         return connection != null && connection.isOpen();
@@ -130,7 +139,7 @@ public final class SessionHost {
             acceptDirectory(connection, message.getDirectory().getAddressesList());
             poolLink.onDirectory(connection, message.getDirectory());
         } else if (message.hasPoolPlacement()) {
-            poolLink.onPlacement(connection, message.getPoolPlacement());
+            acceptPlacement(connection, message.getPoolPlacement());
         } else if (message.hasRefusal() && message.getJob().isEmpty()) {
             routers.values().forEach(each -> each.notifyRefusal(message.getRefusal()));
         } else if (router != null) {

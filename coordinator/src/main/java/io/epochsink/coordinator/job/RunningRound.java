@@ -35,6 +35,7 @@ final class RunningRound implements Phase {
     private final JobContext context;
     private final RoundId round;
     private final long alignedNanos;
+    private final StandbyArrivals arrivals;
     private final Map<String, Member> membersByWriterId = new LinkedHashMap<>();
     private final Map<String, MemberGroup> groupsByWriterId = new HashMap<>();
     private final List<MemberGroup> groups = new ArrayList<>();
@@ -46,6 +47,7 @@ final class RunningRound implements Phase {
         this.round = round;
         alignedJob = context.job;
         alignedNanos = context.loop.getNanoTime();
+        arrivals = new StandbyArrivals(context);
         checkState(
                 alignedJob.getMembersList().equals(Lists.transform(sessions, session -> session.writerId)),
                 "The members of round %s differ from those that the replicated log has recorded",
@@ -67,6 +69,7 @@ final class RunningRound implements Phase {
     @Override
     public void onJoin(WriterSession session) {
         dropMember(session, "lost its alignment");
+        arrivals.recordJoin(session.writerId);
         Duration exclusion = context.exclusions.getRemainingTime(session.writerId);
         context.refuseJoin(
                 session,
@@ -251,7 +254,7 @@ final class RunningRound implements Phase {
             return false;
         }
         long nowNanos = context.loop.getNanoTime();
-        return context.sessions.listWithRole(Role.STANDBY).stream()
+        return arrivals.pollCompletion() && context.sessions.listWithRole(Role.STANDBY).stream()
                 .anyMatch(session -> session.waiting
                         && context.alarm.checkTimeout(nowNanos, context.exclusions.getRemainingTime(session.writerId)));
     }

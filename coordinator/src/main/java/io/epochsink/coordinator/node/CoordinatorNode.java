@@ -1,5 +1,8 @@
 package io.epochsink.coordinator.node;
 
+import java.util.Queue;
+import java.util.Collection;
+import com.google.common.collect.EvictingQueue;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochsink.coordinator.job.JobCoordinator;
@@ -38,6 +41,8 @@ import java.util.function.Consumer;
  * hold only prepared epochs on a pinned base.
  */
 public final class CoordinatorNode {
+    private static final int MAX_TIMED_OUT_PROCESS_COUNT = 2_000;
+
     private final String nodeId;
     private final String incarnation;
     private final NodeEnvironment environment;
@@ -45,6 +50,7 @@ public final class CoordinatorNode {
     private final StoreProbe storeProbe;
     private final ReportMemory reportMemory;
     private final TermSupervisor<Pools> pools;
+    private final Queue<String> timedOutProcessIds = EvictingQueue.create(MAX_TIMED_OUT_PROCESS_COUNT);
     private final Set<NodeStream> streams = new LinkedHashSet<>();
     private final SortedMap<String, TermSupervisor<JobCoordinator>> coordinators = new TreeMap<>();
     private final SortedMap<String, TermSupervisor<TableCommitter>> committers = new TreeMap<>();
@@ -168,6 +174,11 @@ public final class CoordinatorNode {
 
     String getNodeId() {
         return nodeId;
+    }
+
+    /** Returns the processes whose latest stream timed out. One that connects again was only late. */
+    Collection<String> getTimedOutProcessIds() {
+        return timedOutProcessIds;
     }
 
     Routing getRouting() {

@@ -28,8 +28,6 @@ public final class NodeStream implements WriterStream, PoolStream {
     private static final int MAX_DESCRIPTION_LENGTH = 200;
     private static final int MAX_BATCH_BYTES = Limits.MAX_MESSAGE_BYTES / 4;
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
-    /** A process that is starting may open its stream well before it can send on it. */
-    private static final int HANDSHAKE_TIMEOUT_FACTOR = 4;
 
     private final CoordinatorNode node;
     private final NodeEnvironment environment;
@@ -40,7 +38,7 @@ public final class NodeStream implements WriterStream, PoolStream {
     private String processId = "";
     private String description = "(before Hello)";
     private boolean closed;
-    private int silentTickCount;
+    private final SilenceDetector silence = new SilenceDetector();
     private boolean sentSinceTick;
 
     NodeStream(CoordinatorNode node, NodeEnvironment environment, WriterConnection connection) {
@@ -51,7 +49,7 @@ public final class NodeStream implements WriterStream, PoolStream {
 
     /** Takes the next batch from the writer process. */
     public void onBatch(WriterBatch batch) {
-        silentTickCount = 0;
+        silence.recordBatch();
         try {
             for (WriterMessage message : batch.getMessagesList()) {
                 if (!closed) {
@@ -110,14 +108,11 @@ public final class NodeStream implements WriterStream, PoolStream {
         return watchedJobs.contains(job);
     }
 
-    /**
-     * Called once per heartbeat interval. Silence is counted in ticks, not in time, so that a node that was itself
-     * paused or overloaded does not take that for the silence of its writers.
-     */
+    /** Called once per heartbeat interval. */
     void onTick() {
-        silentTickCount++;
-        if (silentTickCount
-                > NodeSettings.HEARTBEATS_PER_TIMEOUT * (isHandshakeComplete() ? 1 : HANDSHAKE_TIMEOUT_FACTOR)) {
+        silence.recordTick();
+if (silence.hasTimedOut(isHandshakeComplete())) {
+node.getTimedOutProcessIds().add(processId);
             LOG.info("Process {} has been silent for the session timeout", description);
             environment.observer().onSessionTimeout();
             close("Nothing arrived within the session timeout of "
@@ -209,6 +204,9 @@ public final class NodeStream implements WriterStream, PoolStream {
                             .formatted(hello.getProtocolVersion(), Limits.PROTOCOL_VERSION));
         } else {
             processId = hello.getProcessId();
+if (node.getTimedOutProcessIds().remove(processId)) {
+silence.extendTimeout();
+}
             // It appears in log lines.
             description = CharMatcher.javaIsoControl()
                     .removeFrom(Ascii.truncate(hello.getDescription(), MAX_DESCRIPTION_LENGTH, "..."));

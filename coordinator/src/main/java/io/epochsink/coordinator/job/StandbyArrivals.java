@@ -1,0 +1,37 @@
+package io.epochsink.coordinator.job;
+
+import io.epochsink.protocol.Limits;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+/** Delays the admission of standbys while more are arriving, so that processes that return together share one round. */
+final class StandbyArrivals {
+    private static final Duration QUIET_PERIOD = Duration.ofMillis(1_500);
+    private static final Duration MAX_DELAY = Duration.ofSeconds(6);
+
+    private final JobContext context;
+    private final Set<String> writerIds = new HashSet<>();
+    private long firstArrivalNanos;
+    private long lastArrivalNanos;
+
+    StandbyArrivals(JobContext context) {
+        this.context = context;
+    }
+
+    void recordJoin(String writerId) {
+        if (writerIds.size() < Limits.MAX_SESSIONS_PER_JOB && writerIds.add(writerId)) {
+            lastArrivalNanos = context.loop.getNanoTime();
+            if (writerIds.size() == 1) {
+                firstArrivalNanos = lastArrivalNanos;
+            }
+        }
+    }
+
+    /** Returns whether the job has all its writers or no more are arriving, and otherwise wakes the job when that changes. */
+    boolean pollCompletion() {
+        return writerIds.isEmpty()
+                || context.sessions.getAll().size() >= context.job.getSpec().getWriterCount()
+                || context.alarm.checkTimeout(lastArrivalNanos, QUIET_PERIOD)
+                || context.alarm.checkTimeout(firstArrivalNanos, MAX_DELAY);
+    }
+}

@@ -64,6 +64,14 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
         return new IcebergWarehouse(catalogProperties, selectExecutor);
     }
 
+    /** Connects to the catalog in the background. If that fails, the first call tries again and reports the cause. */
+    public void startConnecting() {
+        var unused = calls.submitCall(() -> {
+            catalog.connect();
+            return null;
+        });
+    }
+
     @Override
     public CompletableFuture<Void> probeTable(String table) {
         return calls.submitCall(() -> {

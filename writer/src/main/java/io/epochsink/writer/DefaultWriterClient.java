@@ -93,6 +93,11 @@ final class DefaultWriterClient implements WriterClient {
     }
 
     @Override
+    public boolean warmUp() {
+        return WriterWarmUp.runEpochs(environment);
+    }
+
+    @Override
     public boolean close(Duration timeout) {
         synchronized (this) {
             if (isClosed) {

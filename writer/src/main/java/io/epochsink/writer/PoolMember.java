@@ -7,7 +7,6 @@ import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.JobShare;
 import io.epochsink.protocol.v1.PoolOffer;
 import io.epochsink.runtime.Alarm;
-import io.epochsink.runtime.EventLoop;
 import io.epochsink.runtime.GuardedEventLoop;
 import io.epochsink.writer.log.LogDisk;
 import io.epochsink.writer.session.PoolLink;
@@ -66,7 +65,7 @@ final class PoolMember implements PoolLink.Member {
     }
 
     private final WriterEnvironment environment;
-    private final EventLoop loop;
+    private final GuardedEventLoop loop;
     private final Alarm alarm;
     private final PoolLink link;
     private final PoolHost.Identity identity;
@@ -131,7 +130,7 @@ final class PoolMember implements PoolLink.Member {
         if (!writerCounts.equals(placedCounts)) {
             LOG.info("Pool {} places the writers {} on this process", identity.pool(), writerCounts);
             placedCounts = writerCounts;
-            alarm.wakeNow();
+            loop.runGuarded(alarm::wakeNow);
         }
     }
 

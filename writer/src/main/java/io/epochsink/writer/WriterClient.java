@@ -1,5 +1,6 @@
 package io.epochsink.writer;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -45,6 +46,15 @@ public interface WriterClient extends AutoCloseable {
      * @throws IllegalStateException if the client already has a writer or a pool
      */
     void joinPool(PoolHost.Identity identity, PoolHost host);
+
+    /**
+     * Runs the write path on private records in a temporary directory, so that the first epoch after an assignment is
+     * quick. It blocks, and suits a process that is waiting for its first assignment.
+     *
+     * @return whether it succeeded; a failure has no other effect
+     */
+    @CanIgnoreReturnValue
+    boolean warmUp();
 
     /**
      * Closes all writers as {@link Writer#close} does, waits for them, and releases the client's resources. It must not

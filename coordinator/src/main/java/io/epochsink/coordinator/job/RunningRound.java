@@ -254,9 +254,11 @@ final class RunningRound implements Phase {
             return false;
         }
         long nowNanos = context.loop.getNanoTime();
-        return arrivals.pollCompletion() && context.sessions.listWithRole(Role.STANDBY).stream()
-                .anyMatch(session -> session.waiting
-                        && context.alarm.checkTimeout(nowNanos, context.exclusions.getRemainingTime(session.writerId)));
+        return arrivals.pollCompletion()
+                && context.sessions.listWithRole(Role.STANDBY).stream()
+                        .anyMatch(session -> session.waiting
+                                && context.alarm.checkTimeout(
+                                        nowNanos, context.exclusions.getRemainingTime(session.writerId)));
     }
 
     private List<MemberGroup> listMissingGroups(PendingEpoch epoch) {

@@ -4,6 +4,7 @@ import io.epochsink.protocol.Limits;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+
 /** Delays the admission of standbys while more are arriving, so that processes that return together share one round. */
 final class StandbyArrivals {
     private static final Duration QUIET_PERIOD = Duration.ofMillis(1_500);

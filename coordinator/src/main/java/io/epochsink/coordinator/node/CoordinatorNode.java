@@ -1,10 +1,8 @@
 package io.epochsink.coordinator.node;
 
-import java.util.Queue;
-import java.util.Collection;
-import com.google.common.collect.EvictingQueue;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.EvictingQueue;
 import io.epochsink.coordinator.job.JobCoordinator;
 import io.epochsink.coordinator.job.JobStatusReader;
 import io.epochsink.coordinator.job.ReportMemory;
@@ -25,9 +23,11 @@ import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.protocol.v1.WriterMessage;
 import io.epochsink.runtime.Alarm;
 import io.epochsink.runtime.EventLoop;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;

@@ -111,8 +111,8 @@ public final class NodeStream implements WriterStream, PoolStream {
     /** Called once per heartbeat interval. */
     void onTick() {
         silence.recordTick();
-if (silence.hasTimedOut(isHandshakeComplete())) {
-node.getTimedOutProcessIds().add(processId);
+        if (silence.hasTimedOut(isHandshakeComplete())) {
+            node.getTimedOutProcessIds().add(processId);
             LOG.info("Process {} has been silent for the session timeout", description);
             environment.observer().onSessionTimeout();
             close("Nothing arrived within the session timeout of "
@@ -204,9 +204,9 @@ node.getTimedOutProcessIds().add(processId);
                             .formatted(hello.getProtocolVersion(), Limits.PROTOCOL_VERSION));
         } else {
             processId = hello.getProcessId();
-if (node.getTimedOutProcessIds().remove(processId)) {
-silence.extendTimeout();
-}
+            if (node.getTimedOutProcessIds().remove(processId)) {
+                silence.extendTimeout();
+            }
             // It appears in log lines.
             description = CharMatcher.javaIsoControl()
                     .removeFrom(Ascii.truncate(hello.getDescription(), MAX_DESCRIPTION_LENGTH, "..."));

@@ -38,6 +38,7 @@ final class SilenceDetector {
 
     boolean hasTimedOut(boolean isHandshakeComplete) {
         int factor = remainingExtensionTickCount > 0 ? EXTENDED_TIMEOUT_FACTOR : 1;
-        return silentTickCount > NodeSettings.HEARTBEATS_PER_TIMEOUT * (isHandshakeComplete ? factor : HANDSHAKE_TIMEOUT_FACTOR);
+        return silentTickCount
+                > NodeSettings.HEARTBEATS_PER_TIMEOUT * (isHandshakeComplete ? factor : HANDSHAKE_TIMEOUT_FACTOR);
     }
 }

@@ -173,7 +173,8 @@ final class Pool {
                 .collect(Collectors.toSet());
         processes
                 .values()
-                .forEach(process -> process.sendPlacement(rank, jobs.values(), startingJobs, lastSampleNanos == lastPassNanos));
+                .forEach(process ->
+                        process.sendPlacement(rank, jobs.values(), startingJobs, lastSampleNanos == lastPassNanos));
         jobs.values().stream()
                 .filter(job -> job.needsRescale() && !startingJobs.contains(job.name))
                 .forEach(this::proposeRescale);

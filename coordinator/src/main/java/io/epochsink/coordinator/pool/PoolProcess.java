@@ -101,7 +101,8 @@ final class PoolProcess {
         if (repeat && !warmUpSent) {
             jobs.stream()
                     .map(PoolJob::getState)
-                    .filter(job -> job.getAdopted() && stream.canWriteJob(job.getSpec().getName()))
+                    .filter(job ->
+                            job.getAdopted() && stream.canWriteJob(job.getSpec().getName()))
                     .findFirst()
                     .ifPresent(job -> placement.setWarmUpSpec(job.getSpec()).setWarmUpLayout(job.getLayout()));
             warmUpSent = placement.hasWarmUpSpec();

@@ -74,7 +74,8 @@ final class RatisMember implements AutoCloseable {
         Thread.setDefaultUncaughtExceptionHandler(handler);
         // Elections can be paused only after the server has started, so the first one must not come before that.
         ClusterTimeouts timeouts = config.timeouts();
-        RatisSettings.setFirstElectionTimeout(properties, timeouts.getLeaderlessTimeout(), timeouts.getLeaderlessTimeout());
+        RatisSettings.setFirstElectionTimeout(
+                properties, timeouts.getLeaderlessTimeout(), timeouts.getLeaderlessTimeout());
         RaftServer server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(config.nodeId()))
                 .setGroup(RaftGroup.valueOf(GROUP_ID, toPeers(config.peers(), RaftPeerRole.FOLLOWER)))
@@ -91,7 +92,8 @@ final class RatisMember implements AutoCloseable {
                     && !member.division.getInfo().isListener()) {
                 throw new IOException("an election started before the vote gate could pause it");
             }
-            RatisSettings.setFirstElectionTimeout(properties, timeouts.electionTimeout(), timeouts.getMaxElectionTimeout());
+            RatisSettings.setFirstElectionTimeout(
+                    properties, timeouts.electionTimeout(), timeouts.getMaxElectionTimeout());
             return member;
         } catch (IOException | RuntimeException error) {
             server.close();

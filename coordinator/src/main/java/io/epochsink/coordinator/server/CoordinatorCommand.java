@@ -37,6 +37,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
         IcebergWarehouse warehouse = IcebergWarehouse.open(catalog.loadProperties(), compaction::startDispatcher);
         CoordinatorServer server = CoordinatorServer.start(config, warehouse, compaction);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server), "shutdown"));
+        warehouse.startConnecting();
         Thread warmUp = new Thread(WarmUp::runEpochs, "warm-up");
         warmUp.setDaemon(true);
         warmUp.start();

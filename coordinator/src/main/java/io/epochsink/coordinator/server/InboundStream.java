@@ -1,6 +1,5 @@
 package io.epochsink.coordinator.server;
 
-import java.time.Duration;
 import com.google.protobuf.CodedInputStream;
 import io.epochsink.coordinator.node.NodeStream;
 import io.epochsink.protocol.Limits;
@@ -9,6 +8,7 @@ import io.epochsink.protocol.v1.WriterMessage;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -179,9 +179,9 @@ final class InboundStream extends ServerCall.Listener<byte[]> {
 
     private void closeNodeStream() {
         host.execute(node -> {
-if (stream != null) {
-stream.onClose();
-}
-});
+            if (stream != null) {
+                stream.onClose();
+            }
+        });
     }
 }

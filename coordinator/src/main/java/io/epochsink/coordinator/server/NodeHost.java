@@ -1,8 +1,5 @@
 package io.epochsink.coordinator.server;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
-import java.util.List;
 import io.epochsink.coordinator.node.CoordinatorNode;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.runtime.EventLoop;
@@ -10,7 +7,10 @@ import io.epochsink.runtime.Futures;
 import io.epochsink.runtime.ThreadEventLoop;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;

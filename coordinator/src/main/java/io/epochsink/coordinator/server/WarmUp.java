@@ -36,6 +36,7 @@ import io.epochsink.protocol.v1.WriterBatch;
 import io.epochsink.protocol.v1.WriterMessage;
 import io.epochsink.runtime.Futures;
 import io.epochsink.runtime.ThreadEventLoop;
+import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.IcebergWarehouse;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -60,11 +61,12 @@ import org.slf4j.LoggerFactory;
 final class WarmUp implements WriterConnection {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     private static final String NAME = "warm-up";
-    private static final int WRITER_COUNT = 100;
+    private static final int WRITER_COUNT = 20;
     private static final int EPOCH_COUNT = 10;
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     private final ThreadEventLoop loop;
+    private final ObjectStorage storage;
     private final CoordinatorNode node;
     private final CompletableFuture<Void> done = new CompletableFuture<>();
     private final List<WriterAssignment> assignments = new ArrayList<>();
@@ -72,7 +74,8 @@ final class WarmUp implements WriterConnection {
     private @Nullable NodeStream stream;
     private long reportedEpoch;
 
-    private WarmUp(ThreadEventLoop loop, IcebergWarehouse warehouse) {
+    private WarmUp(ThreadEventLoop loop, IcebergWarehouse warehouse, ObjectStorage storage) {
+        this.storage = storage;
         this.loop = loop;
         node = new CoordinatorNode(
                 NAME,
@@ -99,8 +102,9 @@ final class WarmUp implements WriterConnection {
         Map<String, String> catalog =
                 Map.of("catalog-impl", "org.apache.iceberg.inmemory.InMemoryCatalog", "warehouse", "file:" + directory);
         try (IcebergWarehouse warehouse = IcebergWarehouse.open(catalog);
+                ObjectStorage storage = ObjectStorage.create(catalog);
                 ThreadEventLoop loop = new ThreadEventLoop(NAME)) {
-            WarmUp warmUp = new WarmUp(loop, warehouse);
+            WarmUp warmUp = new WarmUp(loop, warehouse, storage);
             loop.execute(warmUp::startJob);
             boolean saved = Futures.awaitSuccess(warmUp.done, TIMEOUT);
             return Futures.awaitSuccess(CompletableFuture.runAsync(warmUp.node::close, loop), TIMEOUT) && saved;
@@ -197,6 +201,14 @@ final class WarmUp implements WriterConnection {
     }
 
     private Report.Builder createReport(RoundId round, WriterAssignment assignment) {
+        String fileName = new StagedFileNames(round, reportedEpoch, assignment.getMemberIndex()).createName(0);
+        if (reportedEpoch == 1) {
+            // The coordinator checks that a process's first file exists.
+            JobState job = state.getJobsOrThrow(NAME);
+            storage.putObject(
+                    StagedFileNames.getStagingLocation(job.getLayout().getDataLocation(), job.getUuid()) + fileName,
+                    new byte[1]);
+        }
         ByteString bound = ByteString.copyFrom(new byte[Long.BYTES]);
         return Report.newBuilder()
                 .setWriterId(assignment.getWriterId())
@@ -208,7 +220,7 @@ final class WarmUp implements WriterConnection {
                         .setEndOffset(reportedEpoch)
                         .setRecordCount(1))
                 .addFiles(StagedFile.newBuilder()
-                        .setName(new StagedFileNames(round, reportedEpoch, assignment.getMemberIndex()).createName(0))
+                        .setName(fileName)
                         .setSizeBytes(1)
                         .setRowCount(1)
                         .addColumns(ColumnStatistics.newBuilder()

@@ -44,6 +44,9 @@ import picocli.CommandLine.Spec;
 public final class WriterCommand implements Callable<Integer> {
     private static final Logger LOG = LoggerFactory.getLogger(WriterCommand.class);
 
+    /** Connecting and joining come first. */
+    private static final Duration WARM_UP_DELAY = Duration.ofMillis(1_200);
+
     @Option(
             names = "--coordinators",
             required = true,
@@ -146,6 +149,8 @@ public final class WriterCommand implements Callable<Integer> {
         try (MonitoringServer unused = httpAddress.isEmpty()
                 ? null
                 : MonitoringServer.start(httpAddress.get(), transportSecurity, new WriterMonitor(host.getWriters()))) {
+            Thread.sleep(WARM_UP_DELAY.toMillis());
+            host.warmUpIfUnassigned();
             new CountDownLatch(1).await();
         }
         return 0;

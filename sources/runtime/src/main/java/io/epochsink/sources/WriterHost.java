@@ -36,6 +36,13 @@ final class WriterHost implements PoolHost {
         }
     }
 
+    /** Uses the time in which the process waits for coordinators, a round or a placement. */
+    void warmUpIfUnassigned() {
+        if (writers.stream().allMatch(writer -> writer.getStatistics().roundCount() == 0)) {
+            client.warmUp();
+        }
+    }
+
     void joinPool(Identity identity) {
         client.joinPool(identity, this);
     }

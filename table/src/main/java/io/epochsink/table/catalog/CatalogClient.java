@@ -81,6 +81,11 @@ public final class CatalogClient implements AutoCloseable {
                 Secrets.redactText(uri));
     }
 
+    /** Connects now instead of at the first call. */
+    public void connect() {
+        var unused = getConnection();
+    }
+
     /** Returns the table, which is {@code previous} if the catalog says that it has not changed. */
     public Optional<CatalogTable> loadTable(TableIdentifier table, @Nullable CatalogTable previous) {
         CatalogConnection catalog = getConnection();

@@ -1,11 +1,13 @@
 package io.epochsink.simulation;
 
-import java.util.List;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
-import io.epochsink.protocol.v1.RoundId;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.protocol.v1.RoundId;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Recovery must not cause further rounds. */
 class RecoveryTest {
     private final Scenario.Builder cluster = new Scenario.Builder();
@@ -35,7 +37,8 @@ class RecoveryTest {
         cluster.run(scenario -> {
             WriterMachine machine = scenario.world.writers.get(0);
             pauseProcess(scenario, machine, firstPauseSeconds);
-            scenario.waitUntil(() -> scenario.getJob().getMembersCount() == 6 && scenario.getStatus().getPhase().equals("running"));
+            scenario.waitUntil(() -> scenario.getJob().getMembersCount() == 6
+                    && scenario.getStatus().getPhase().equals("running"));
             RoundId round = scenario.getJob().getRound();
 
             for (int index = 0; index < 5; index++) {
@@ -46,7 +49,10 @@ class RecoveryTest {
             scenario.runSeconds(20);
             machine.kill(false);
             scenario.runSeconds(2);
-            assertThat(scenario.getJob().getRound()).as("after the extension has ended").isNotEqualTo(round);
+            assertThat(scenario.getJob().getRound())
+                    .as("after the extension has ended")
+                    .isNotEqualTo(round);
+            machine.startIfStopped();
         });
     }
 

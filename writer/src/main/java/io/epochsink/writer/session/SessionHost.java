@@ -1,9 +1,9 @@
 package io.epochsink.writer.session;
 
 import io.epochsink.protocol.v1.Align;
-import io.epochsink.protocol.v1.PoolPlacement;
 import io.epochsink.protocol.v1.CoordinatorMessage;
 import io.epochsink.protocol.v1.Hello;
+import io.epochsink.protocol.v1.PoolPlacement;
 import io.epochsink.runtime.GuardedEventLoop;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -124,7 +124,11 @@ public final class SessionHost {
     private void acceptPlacement(NodeConnection sender, PoolPlacement placement) {
         poolLink.onPlacement(sender, placement);
         if (placement.hasWarmUpSpec()) {
-            context.stager().warmUp(Align.newBuilder().setSpec(placement.getWarmUpSpec()).setLayout(placement.getWarmUpLayout()).build());
+            context.stager()
+                    .warmUp(Align.newBuilder()
+                            .setSpec(placement.getWarmUpSpec())
+                            .setLayout(placement.getWarmUpLayout())
+                            .build());
         }
     }
 

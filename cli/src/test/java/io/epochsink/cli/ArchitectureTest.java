@@ -51,7 +51,7 @@ class ArchitectureTest {
             writer.record       | storage parquet
             writer.staging      | writer.record storage parquet
             writer.log          | writer.record writer.staging
-            writer.session      | writer.log writer.staging
+            writer.session      | writer.log writer.staging writer.record
             writer.transport    | writer.session
             sources             | writer storage monitoring
             sources.options     | ''

@@ -222,7 +222,7 @@ class DeletionSafetyTest extends SequencedTableTest {
         enableMaintenance(
                 fixture.loadTable(),
                 "epochsink.orphan-removal.grace-period-ms",
-                Long.toString(gracePeriod.toMillis()),
+                Long.toString(gracePeriod.toMillis()), "write.metadata.previous-versions-max", "1",
                 "epochsink.compaction.enabled",
                 "false",
                 "epochsink.manifest-merge.enabled",

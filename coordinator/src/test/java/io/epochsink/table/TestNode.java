@@ -1,5 +1,7 @@
 package io.epochsink.table;
 
+import io.epochsink.protocol.v1.CoordinatorRecord;
+import io.epochsink.protocol.v1.SchemaRequest;
 import io.epochsink.coordinator.node.CoordinatorNode;
 import io.epochsink.coordinator.node.NodeEnvironment;
 import io.epochsink.coordinator.node.NodeObserver;
@@ -100,7 +102,12 @@ final class TestNode implements AutoCloseable {
                         == job.getCheckpoint().getEpoch());
     }
 
-    void deleteJob(TestJob job) {
+    void requestSchema(TestJob job, String schemaJson) {
+SchemaRequest.Builder request = SchemaRequest.newBuilder().setExpectedSchemaJson(job.getState().getLayout().getSchemaJson()).setRequestedSchemaJson(schemaJson);
+appendRecord(ClusterTransitions.newRecord().setCoordinatorRecord(CoordinatorRecord.newBuilder().setJob(job.getName()).setRound(job.getState().getRound()).setRequestSchema(request)).build()).join();
+}
+
+void deleteJob(TestJob job) {
         appendRecord(ClusterTransitions.newRecord()
                         .setAlterJob(AlterJob.newBuilder()
                                 .setJob(job.getName())

@@ -12,7 +12,10 @@ public final class Limits {
     /** All slices of a job. One record of the replicated log must hold them, with their offsets and the table's layout. */
     public static final int MAX_SLICE_LIST_BYTES = 3_000_000;
 
-    public static final int MAX_WRITERS_PER_JOB = 10_000;
+    /** The JSON of a requested schema. One record of the replicated log holds it, and the current one. */
+public static final int MAX_SCHEMA_BYTES = 1_000_000;
+
+public static final int MAX_WRITERS_PER_JOB = 10_000;
     /** Members and standbys together. */
     public static final int MAX_SESSIONS_PER_JOB = 2 * MAX_WRITERS_PER_JOB;
 

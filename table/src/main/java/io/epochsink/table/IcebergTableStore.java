@@ -1,5 +1,8 @@
 package io.epochsink.table;
 
+import io.epochsink.table.api.InvalidJobException;
+import java.util.Map;
+import io.epochsink.table.definition.SchemaEvolution;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import io.epochsink.protocol.v1.Checkpoint;
@@ -138,7 +141,11 @@ final class IcebergTableStore implements TableStore {
                 EpochAppender.appendEpochs(request, verifiedJobs);
             } else if (intent instanceof CommitIntent.Fence fence) {
                 EpochAppender.appendFence(request, fence.newJobUuids());
-            } else if (intent instanceof CommitIntent.DeadLetters letters) {
+            } else if (intent instanceof CommitIntent.SchemaUpdate update) {
+try { request.setSchema(SchemaEvolution.evolveSchema(client.getName(), request.getBase().getMetadata(), update.schemaJson())); }
+catch (InvalidJobException e) { return new BuildResult.Uncommittable(update.job(), String.valueOf(e.getMessage())); }
+EpochAppender.appendFence(request, Map.of());
+} else if (intent instanceof CommitIntent.DeadLetters letters) {
                 deadLetters.appendDeadLetters(request, letters.jobs());
             } else if (intent instanceof CommitIntent.Rewrites rewrites) {
                 RewriteFiles.appendRewrites(request, rewrites.rewrites());

@@ -1,5 +1,6 @@
 package io.epochsink.coordinator.state;
 
+import io.epochsink.protocol.v1.SchemaRequest;
 import static io.epochsink.coordinator.state.RejectedRecordException.require;
 
 import com.google.common.collect.Iterables;
@@ -54,7 +55,8 @@ final class JobTransitions {
             case ASSIGN_ROUND -> assignRound(job, record.getRound(), record.getAssignRound());
             case PREPARE_EPOCH -> prepareEpoch(job, record.getRound(), record.getPrepareEpoch());
             case APPEND_SLICES -> appendSlices(job, record.getAppendSlices().getSlicesList());
-            case FAIL_JOB -> {
+            case REQUEST_SCHEMA -> requestSchema(job, record.getRequestSchema());
+case FAIL_JOB -> {
                 // A repeated record must not stop a job that was resumed in the meantime.
                 require(record.getRound().getNumber() >= job.getRound().getNumber(), "The round has ended");
                 yield fail(job, record.getFailJob());
@@ -128,7 +130,12 @@ final class JobTransitions {
         return newSlices.isEmpty() ? job : endRound(job).addAllSlices(newSlices).build();
     }
 
-    private static JobState commitEpoch(JobState job, CommitEpoch commit) {
+    private static JobState requestSchema(JobState job, SchemaRequest request) throws RejectedRecordException {
+require(Jobs.isRunnable(job) && job.getLayout().getSchemaJson().equals(request.getExpectedSchemaJson()), "The job is stopped, or its schema has changed");
+return endRound(job).setRequestedSchemaJson(request.getRequestedSchemaJson()).build();
+}
+
+private static JobState commitEpoch(JobState job, CommitEpoch commit) {
         List<PreparedEpoch> prepared = job.getPreparedList();
         for (int index = 0; index < prepared.size(); index++) {
             Checkpoint checkpoint = prepared.get(index).getCheckpoint();
@@ -156,6 +163,7 @@ final class JobTransitions {
                 .setCommitted(adoption.getCheckpoint())
                 .clearPrepared()
                 .setLayout(adoption.getLayout());
+if (!adoption.getLayout().getSchemaJson().equals(job.getLayout().getSchemaJson())) { next.clearRequestedSchemaJson(); }
         // Slices discovered since the watermark keep their start offsets, which the source may no longer have.
         int sliceCount = adoption.getSlicesCount();
         if (sliceCount > job.getSlicesCount()
@@ -175,7 +183,7 @@ final class JobTransitions {
         return Jobs.isFailed(job)
                 ? job
                 : endRound(job)
-                        .setFailure(reason.isEmpty() ? "No reason was given" : reason)
+                        .clearRequestedSchemaJson().setFailure(reason.isEmpty() ? "No reason was given" : reason)
                         .build();
     }
 

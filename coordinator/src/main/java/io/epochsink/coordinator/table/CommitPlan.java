@@ -15,7 +15,8 @@ final class CommitPlan {
     private final List<JobUpdate> updates = new ArrayList<>();
     private final List<CommitIntent.JobEpochs> epochs = new ArrayList<>();
     private final SortedMap<String, String> newJobUuids = new TreeMap<>();
-    private boolean fenceRequired;
+    private final List<CommitIntent> schemaUpdates = new ArrayList<>();
+private boolean fenceRequired;
     private String rollback = "";
 
     void addUpdate(JobUpdate update) {
@@ -26,7 +27,9 @@ final class CommitPlan {
         epochs.add(jobEpochs);
     }
 
-    void requireFence() {
+    void addSchemaUpdate(CommitIntent.SchemaUpdate update) { schemaUpdates.add(update); }
+
+void requireFence() {
         fenceRequired = true;
     }
 
@@ -53,6 +56,9 @@ final class CommitPlan {
 
     /** Epochs move the branch as well as an empty snapshot does, but only a fence creates watermarks. */
     Optional<CommitIntent> findIntent() {
+if (!schemaUpdates.isEmpty()) {
+// The others lapse with the old schema, and their writers ask again for what is still missing.
+return Optional.of(schemaUpdates.get(0)); }
         if (!newJobUuids.isEmpty() || (fenceRequired && epochs.isEmpty())) {
             return Optional.of(new CommitIntent.Fence(newJobUuids));
         }

@@ -1,5 +1,6 @@
 package io.epochsink.coordinator.job;
 
+import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.Transition;
@@ -195,7 +196,15 @@ final class TestJob implements Warehouse {
         loop.runDueTasks();
     }
 
-    /** Makes the job one that discovers its slices. */
+    void changeJob(Consumer<JobState.Builder> change) {
+JobState.Builder job = getJob().toBuilder();
+change.accept(job);
+state = state.toBuilder().putJobs("job", job.build()).build();
+coordinator.onJobState(getJob(), false);
+loop.runDueTasks();
+}
+
+/** Makes the job one that discovers its slices. */
     void clearFixedSliceCount() {
         JobState.Builder job = getJob().toBuilder();
         job.getSpecBuilder().clearFixedSliceCount();

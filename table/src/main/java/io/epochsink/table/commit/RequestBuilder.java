@@ -29,6 +29,7 @@ import java.util.UUID;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.HistoryEntry;
 import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.SnapshotRef;
@@ -44,6 +45,8 @@ import org.jspecify.annotations.Nullable;
  * properties are never undone by it.
  */
 public final class RequestBuilder {
+private static final int LAST_ADDED_SCHEMA_ID = -1;
+
 
     private final LoadedTable base;
     private final ManifestLists manifestLists;
@@ -55,7 +58,8 @@ public final class RequestBuilder {
     private final Map<String, JobWatermark> watermarks = new TreeMap<>();
     private final Map<String, SnapshotRef> otherReferences = new TreeMap<>();
     private List<Long> expiredSnapshotIds = List.of();
-    private @Nullable Snapshot head;
+    private @Nullable Schema newSchema;
+private @Nullable Snapshot head;
     private List<ManifestInfo> headManifests;
     private long dataSequenceNumber;
     private boolean requiresBaseSchema;
@@ -134,7 +138,10 @@ public final class RequestBuilder {
         watermarks.put(job, watermark);
     }
 
-    public void expireSnapshots(List<Long> snapshotIds) {
+    /** {@code schema} evolves that of the base, with field ids after the base's last. */
+public void setSchema(Schema schema) { newSchema = schema; requiresBaseSchema = true; }
+
+public void expireSnapshots(List<Long> snapshotIds) {
         expiredSnapshotIds = snapshotIds;
     }
 
@@ -187,7 +194,12 @@ public final class RequestBuilder {
             requirements.add(new UpdateRequirement.AssertCurrentSchemaID(
                     base.getMetadata().currentSchemaId()));
         }
-        snapshots.keySet().forEach(snapshot -> updates.add(new MetadataUpdate.AddSnapshot(snapshot)));
+        if (newSchema != null) {
+requirements.add(new UpdateRequirement.AssertLastAssignedFieldId(base.getMetadata().lastColumnId()));
+updates.add(new MetadataUpdate.AddSchema(newSchema));
+updates.add(new MetadataUpdate.SetCurrentSchema(LAST_ADDED_SCHEMA_ID));
+}
+snapshots.keySet().forEach(snapshot -> updates.add(new MetadataUpdate.AddSnapshot(snapshot)));
         otherReferences.forEach((name, reference) -> {
             updates.add(createReferenceUpdate(name, reference));
             requirements.add(createReferenceAssertion(name));

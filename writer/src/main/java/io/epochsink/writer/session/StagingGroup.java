@@ -1,5 +1,6 @@
 package io.epochsink.writer.session;
 
+import io.epochsink.writer.record.SchemaChangeException;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochsink.protocol.Limits;
@@ -361,7 +362,9 @@ final class StagingGroup {
         List<GroupMember> failed = members;
         if (error instanceof GroupCutter.UnreadableLogException unreadable) {
             failed = List.of(members.get(unreadable.indexInGroup));
-        } else if (error instanceof BadRecordException badRecord) {
+        } else if (error instanceof SchemaChangeException) {
+failed = members.subList(0, 1);
+} else if (error instanceof BadRecordException badRecord) {
             failed = members.stream()
                     .filter(member -> member.assignment.getSlicesList().contains(badRecord.getSlice()))
                     .toList();

@@ -1,5 +1,7 @@
 package io.epochsink.writer.session;
 
+import io.epochsink.protocol.v1.RequestSchema;
+import io.epochsink.writer.record.SchemaChangeException;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ascii;
@@ -405,7 +407,10 @@ public final class WriterSession {
         public void onFailure(Throwable error) {
             if (error instanceof BadRecordException badRecord) {
                 failJobOnBadRecord(badRecord);
-            } else {
+            } else if (error instanceof SchemaChangeException change) {
+// The log is kept, and the round that follows the request stages it again.
+send(WriterMessage.newBuilder().setRequestSchema(RequestSchema.newBuilder().setWriterId(writerId).setRound(round).setSchemaJson(change.getSchemaJson())));
+} else {
                 LOG.error("Writer {} of job {} cannot stage; it reads its source again", writerId, jobName, error);
                 rejoinWithEmptyLog();
             }

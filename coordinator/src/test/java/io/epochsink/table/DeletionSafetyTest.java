@@ -222,11 +222,18 @@ class DeletionSafetyTest extends SequencedTableTest {
         enableMaintenance(
                 fixture.loadTable(),
                 "epochsink.orphan-removal.grace-period-ms",
-                Long.toString(gracePeriod.toMillis()), "write.metadata.previous-versions-max", "1",
+                Long.toString(gracePeriod.toMillis()),
+                "write.metadata.previous-versions-max",
+                "1",
                 "epochsink.compaction.enabled",
                 "false",
                 "epochsink.manifest-merge.enabled",
                 "false");
+        // Otherwise the catalog itself deletes the backup's metadata file.
+        fixture.loadTable()
+                .updateProperties()
+                .remove("write.metadata.delete-after-commit.enabled")
+                .commit();
         TableMetadata backup = getMetadata(fixture.loadTable());
         committer.commitEpochs(job, 9);
         node = new TestNode(fixture, TestNode.createState(job));

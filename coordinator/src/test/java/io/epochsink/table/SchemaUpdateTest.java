@@ -1,16 +1,17 @@
 package io.epochsink.table;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import io.epochsink.tablesim.api.Fault;
-import io.epochsink.protocol.v1.JobState;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.apache.iceberg.SchemaParser;
-import io.epochsink.tablesim.api.Target;
-import org.junit.jupiter.api.Test;
-import org.apache.iceberg.types.Types;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.tablesim.api.Fault;
+import io.epochsink.tablesim.api.Target;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SchemaUpdateTest extends SequencedTableTest {
     @Test
@@ -58,7 +59,10 @@ class SchemaUpdateTest extends SequencedTableTest {
             """)
     void invalidRequestStopsTheJobAndChangesNothing(String name, String type, String expectedReason) {
         restartNode(() -> {
-            fixture.loadTable().updateSchema().addColumn("note", Types.StringType.get()).commit();
+            fixture.loadTable()
+                    .updateSchema()
+                    .addColumn("note", Types.StringType.get())
+                    .commit();
             fixture.loadTable().updateSchema().deleteColumn("note").commit();
         });
 
@@ -66,7 +70,8 @@ class SchemaUpdateTest extends SequencedTableTest {
         waitUntilRequestEnds();
 
         assertThat(getJobState().getFailure()).contains(expectedReason);
-        assertThat(SchemaParser.toJson(fixture.loadTable().schema())).isEqualTo(job.getState().getLayout().getSchemaJson());
+        assertThat(SchemaParser.toJson(fixture.loadTable().schema()))
+                .isEqualTo(job.getState().getLayout().getSchemaJson());
     }
 
     private static String createSchemaJson(String name, Type type) {
@@ -74,7 +79,9 @@ class SchemaUpdateTest extends SequencedTableTest {
     }
 
     private void waitUntilRequestEnds() {
-        TableFixture.waitUntil("the request has ended", () -> getJobState().getRequestedSchemaJson().isEmpty());
+        TableFixture.waitUntil(
+                "the request has ended",
+                () -> getJobState().getRequestedSchemaJson().isEmpty());
     }
 
     private JobState getJobState() {

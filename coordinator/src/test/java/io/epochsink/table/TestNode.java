@@ -1,7 +1,5 @@
 package io.epochsink.table;
 
-import io.epochsink.protocol.v1.CoordinatorRecord;
-import io.epochsink.protocol.v1.SchemaRequest;
 import io.epochsink.coordinator.node.CoordinatorNode;
 import io.epochsink.coordinator.node.NodeEnvironment;
 import io.epochsink.coordinator.node.NodeObserver;
@@ -10,10 +8,12 @@ import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.protocol.v1.AlterJob;
 import io.epochsink.protocol.v1.ApplyResult;
 import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.CoordinatorRecord;
 import io.epochsink.protocol.v1.LogRecord;
 import io.epochsink.protocol.v1.NodeState;
 import io.epochsink.protocol.v1.Ownership;
 import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.protocol.v1.SchemaRequest;
 import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.protocol.v1.TaskStatus;
 import io.epochsink.runtime.ThreadEventLoop;
@@ -103,11 +103,19 @@ final class TestNode implements AutoCloseable {
     }
 
     void requestSchema(TestJob job, String schemaJson) {
-SchemaRequest.Builder request = SchemaRequest.newBuilder().setExpectedSchemaJson(job.getState().getLayout().getSchemaJson()).setRequestedSchemaJson(schemaJson);
-appendRecord(ClusterTransitions.newRecord().setCoordinatorRecord(CoordinatorRecord.newBuilder().setJob(job.getName()).setRound(job.getState().getRound()).setRequestSchema(request)).build()).join();
-}
+        SchemaRequest.Builder request = SchemaRequest.newBuilder()
+                .setExpectedSchemaJson(job.getState().getLayout().getSchemaJson())
+                .setRequestedSchemaJson(schemaJson);
+        appendRecord(ClusterTransitions.newRecord()
+                        .setCoordinatorRecord(CoordinatorRecord.newBuilder()
+                                .setJob(job.getName())
+                                .setRound(job.getState().getRound())
+                                .setRequestSchema(request))
+                        .build())
+                .join();
+    }
 
-void deleteJob(TestJob job) {
+    void deleteJob(TestJob job) {
         appendRecord(ClusterTransitions.newRecord()
                         .setAlterJob(AlterJob.newBuilder()
                                 .setJob(job.getName())

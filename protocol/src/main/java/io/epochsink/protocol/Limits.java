@@ -13,9 +13,9 @@ public final class Limits {
     public static final int MAX_SLICE_LIST_BYTES = 3_000_000;
 
     /** The JSON of a requested schema. One record of the replicated log holds it, and the current one. */
-public static final int MAX_SCHEMA_BYTES = 1_000_000;
+    public static final int MAX_SCHEMA_BYTES = 1_000_000;
 
-public static final int MAX_WRITERS_PER_JOB = 10_000;
+    public static final int MAX_WRITERS_PER_JOB = 10_000;
     /** Members and standbys together. */
     public static final int MAX_SESSIONS_PER_JOB = 2 * MAX_WRITERS_PER_JOB;
 

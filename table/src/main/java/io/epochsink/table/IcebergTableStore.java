@@ -1,8 +1,5 @@
 package io.epochsink.table;
 
-import io.epochsink.table.api.InvalidJobException;
-import java.util.Map;
-import io.epochsink.table.definition.SchemaEvolution;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import io.epochsink.protocol.v1.Checkpoint;
@@ -12,6 +9,7 @@ import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CommitIntent.JobEpochs;
 import io.epochsink.table.api.CommitRequest;
+import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.MaintenanceStore;
 import io.epochsink.table.api.TableStore;
@@ -26,6 +24,7 @@ import io.epochsink.table.commit.PinnedRequest;
 import io.epochsink.table.commit.RequestBuilder;
 import io.epochsink.table.commit.TableClient;
 import io.epochsink.table.deadletter.DeadLetterAppender;
+import io.epochsink.table.definition.SchemaEvolution;
 import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.ledger.PositionReader;
 import io.epochsink.table.maintenance.MetadataFiles;
@@ -33,6 +32,7 @@ import io.epochsink.table.maintenance.RewriteFiles;
 import io.epochsink.table.maintenance.SharedResources;
 import io.epochsink.table.metadata.DamagedFileException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -142,10 +142,14 @@ final class IcebergTableStore implements TableStore {
             } else if (intent instanceof CommitIntent.Fence fence) {
                 EpochAppender.appendFence(request, fence.newJobUuids());
             } else if (intent instanceof CommitIntent.SchemaUpdate update) {
-try { request.setSchema(SchemaEvolution.evolveSchema(client.getName(), request.getBase().getMetadata(), update.schemaJson())); }
-catch (InvalidJobException e) { return new BuildResult.Uncommittable(update.job(), String.valueOf(e.getMessage())); }
-EpochAppender.appendFence(request, Map.of());
-} else if (intent instanceof CommitIntent.DeadLetters letters) {
+                try {
+                    request.setSchema(SchemaEvolution.evolveSchema(
+                            client.getName(), request.getBase().getMetadata(), update.schemaJson()));
+                } catch (InvalidJobException e) {
+                    return new BuildResult.Uncommittable(update.job(), String.valueOf(e.getMessage()));
+                }
+                EpochAppender.appendFence(request, Map.of());
+            } else if (intent instanceof CommitIntent.DeadLetters letters) {
                 deadLetters.appendDeadLetters(request, letters.jobs());
             } else if (intent instanceof CommitIntent.Rewrites rewrites) {
                 RewriteFiles.appendRewrites(request, rewrites.rewrites());

@@ -1,8 +1,5 @@
 package io.epochsink.coordinator.job;
 
-import io.epochsink.protocol.v1.UnknownFieldPolicy;
-import io.epochsink.protocol.v1.RequestSchema;
-import io.epochsink.protocol.v1.SchemaRequest;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import io.epochsink.coordinator.job.WriterSession.Role;
@@ -21,9 +18,12 @@ import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.RecordsWaiting;
 import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.Report;
+import io.epochsink.protocol.v1.RequestSchema;
 import io.epochsink.protocol.v1.RoundId;
+import io.epochsink.protocol.v1.SchemaRequest;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.StagingStatus;
+import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import io.epochsink.protocol.v1.WriterMessage;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -59,8 +59,8 @@ public final class JobCoordinator {
 
     private @Nullable FailureRequest requestedFailure;
 
-/** A member's request that the replicated state lacks. */
-private @Nullable SchemaRequest schemaRequest;
+    /** A member's request that the replicated state lacks. */
+    private @Nullable SchemaRequest schemaRequest;
 
     public JobCoordinator(JobEnvironment environment, String clusterUuid, JobState job) {
         context = new JobContext(environment, job, this::advance, this::removeRefusedSessions);
@@ -104,7 +104,7 @@ private @Nullable SchemaRequest schemaRequest;
             case LEAVE -> onLeave(stream, message.getLeave());
             case ADD_SLICES -> onAddSlices(stream, message.getAddSlices());
             case REQUEST_SCHEMA -> onRequestSchema(stream, message.getRequestSchema());
-case FAIL_JOB -> onFailJob(stream, message.getFailJob());
+            case FAIL_JOB -> onFailJob(stream, message.getFailJob());
             default -> refuseMessage(stream, "A job coordinator does not take " + message.getBodyCase());
         }
     }
@@ -236,18 +236,26 @@ case FAIL_JOB -> onFailJob(stream, message.getFailJob());
     }
 
     private void onRequestSchema(WriterStream stream, RequestSchema message) {
-int sizeBytes = message.getSchemaJsonBytes().size();
-if (context.job.getSpec().getUnknownFieldPolicy() != UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN) {
-refuseMessage(stream, "RequestSchema needs a job with on_unknown_field: add_column");
-} else if (sizeBytes == 0 || sizeBytes > Limits.MAX_SCHEMA_BYTES) {
-refuseMessage(stream, "RequestSchema has a schema_json of %d bytes, expected 1 to %d".formatted(sizeBytes, Limits.MAX_SCHEMA_BYTES));
-} else if (findMember(stream, message.getWriterId(), message.getRound()) != null && schemaRequest == null && phase instanceof RunningRound running) {
-schemaRequest = SchemaRequest.newBuilder().setExpectedSchemaJson(running.alignedJob.getLayout().getSchemaJson()).setRequestedSchemaJson(message.getSchemaJson()).build();
-context.alarm.wakeNow();
-}
-}
+        int sizeBytes = message.getSchemaJsonBytes().size();
+        if (context.job.getSpec().getUnknownFieldPolicy() != UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN) {
+            refuseMessage(stream, "RequestSchema needs a job with on_unknown_field: add_column");
+        } else if (sizeBytes == 0 || sizeBytes > Limits.MAX_SCHEMA_BYTES) {
+            refuseMessage(
+                    stream,
+                    "RequestSchema has a schema_json of %d bytes, expected 1 to %d"
+                            .formatted(sizeBytes, Limits.MAX_SCHEMA_BYTES));
+        } else if (findMember(stream, message.getWriterId(), message.getRound()) != null
+                && schemaRequest == null
+                && phase instanceof RunningRound running) {
+            schemaRequest = SchemaRequest.newBuilder()
+                    .setExpectedSchemaJson(running.alignedJob.getLayout().getSchemaJson())
+                    .setRequestedSchemaJson(message.getSchemaJson())
+                    .build();
+            context.alarm.wakeNow();
+        }
+    }
 
-/** Returns the sender's session if it is a member of the running round; refuses the message otherwise. */
+    /** Returns the sender's session if it is a member of the running round; refuses the message otherwise. */
     private @Nullable WriterSession findMember(WriterStream stream, String writerId, RoundId messageRound) {
         WriterSession session = context.sessions.findOnStream(writerId, stream);
         if (session != null && isMember(session, messageRound)) {
@@ -322,17 +330,22 @@ context.alarm.wakeNow();
     }
 
     /** Returns whether a request waits for its record or for the committer. No round is useful until then. */
-private boolean proposeSchemaRequest() {
-boolean isRecorded = !context.job.getRequestedSchemaJson().isEmpty();
-if (schemaRequest == null || isRecorded || !Jobs.isRunnable(context.job) || !schemaRequest.getExpectedSchemaJson().equals(context.job.getLayout().getSchemaJson())) {
-schemaRequest = null;
-return isRecorded;
-}
-context.propose(round, CoordinatorRecord.newBuilder().setRequestSchema(schemaRequest));
-return true;
-}
+    private boolean proposeSchemaRequest() {
+        boolean isRecorded = !context.job.getRequestedSchemaJson().isEmpty();
+        if (schemaRequest == null
+                || isRecorded
+                || !Jobs.isRunnable(context.job)
+                || !schemaRequest
+                        .getExpectedSchemaJson()
+                        .equals(context.job.getLayout().getSchemaJson())) {
+            schemaRequest = null;
+            return isRecorded;
+        }
+        context.propose(round, CoordinatorRecord.newBuilder().setRequestSchema(schemaRequest));
+        return true;
+    }
 
-private void openRound(String reason) {
+    private void openRound(String reason) {
         endRunningRound();
         long number = Math.max(round.getNumber(), context.job.getRound().getNumber()) + 1;
         round = round.toBuilder().setNumber(number).build();

@@ -20,7 +20,9 @@ final class JobDetailsMerger {
     static JobDetails mergeDetails(ClusterState state, JobState job, List<LocalStatus> reports) {
         TableStatus committer = findCommitterStatus(state, job.getSpec().getTable(), reports);
         JobStatus.Builder status = findJobStatus(job, reports);
-        boolean needsCommitter = !job.getAdopted() || !job.getRequestedSchemaJson().isEmpty() || status.getPreparedEpoch() > status.getSavedEpoch();
+        boolean needsCommitter = !job.getAdopted()
+                || !job.getRequestedSchemaJson().isEmpty()
+                || status.getPreparedEpoch() > status.getSavedEpoch();
         if (needsCommitter && !Jobs.isFailed(job) && !committer.getBlockedBy().isEmpty()) {
             status.setBlockedBy(
                     committer.getBlockedBy() + (status.getBlockedBy().isEmpty() ? "" : ". " + status.getBlockedBy()));

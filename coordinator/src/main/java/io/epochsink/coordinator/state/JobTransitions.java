@@ -1,6 +1,5 @@
 package io.epochsink.coordinator.state;
 
-import io.epochsink.protocol.v1.SchemaRequest;
 import static io.epochsink.coordinator.state.RejectedRecordException.require;
 
 import com.google.common.collect.Iterables;
@@ -18,6 +17,7 @@ import io.epochsink.protocol.v1.Ownership;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.RoundStatus;
+import io.epochsink.protocol.v1.SchemaRequest;
 import io.epochsink.protocol.v1.Slice;
 import java.util.HashSet;
 import java.util.List;
@@ -56,7 +56,7 @@ final class JobTransitions {
             case PREPARE_EPOCH -> prepareEpoch(job, record.getRound(), record.getPrepareEpoch());
             case APPEND_SLICES -> appendSlices(job, record.getAppendSlices().getSlicesList());
             case REQUEST_SCHEMA -> requestSchema(job, record.getRequestSchema());
-case FAIL_JOB -> {
+            case FAIL_JOB -> {
                 // A repeated record must not stop a job that was resumed in the meantime.
                 require(record.getRound().getNumber() >= job.getRound().getNumber(), "The round has ended");
                 yield fail(job, record.getFailJob());
@@ -131,11 +131,15 @@ case FAIL_JOB -> {
     }
 
     private static JobState requestSchema(JobState job, SchemaRequest request) throws RejectedRecordException {
-require(Jobs.isRunnable(job) && job.getLayout().getSchemaJson().equals(request.getExpectedSchemaJson()), "The job is stopped, or its schema has changed");
-return endRound(job).setRequestedSchemaJson(request.getRequestedSchemaJson()).build();
-}
+        require(
+                Jobs.isRunnable(job) && job.getLayout().getSchemaJson().equals(request.getExpectedSchemaJson()),
+                "The job is stopped, or its schema has changed");
+        return endRound(job)
+                .setRequestedSchemaJson(request.getRequestedSchemaJson())
+                .build();
+    }
 
-private static JobState commitEpoch(JobState job, CommitEpoch commit) {
+    private static JobState commitEpoch(JobState job, CommitEpoch commit) {
         List<PreparedEpoch> prepared = job.getPreparedList();
         for (int index = 0; index < prepared.size(); index++) {
             Checkpoint checkpoint = prepared.get(index).getCheckpoint();
@@ -163,7 +167,9 @@ private static JobState commitEpoch(JobState job, CommitEpoch commit) {
                 .setCommitted(adoption.getCheckpoint())
                 .clearPrepared()
                 .setLayout(adoption.getLayout());
-if (!adoption.getLayout().getSchemaJson().equals(job.getLayout().getSchemaJson())) { next.clearRequestedSchemaJson(); }
+        if (!adoption.getLayout().getSchemaJson().equals(job.getLayout().getSchemaJson())) {
+            next.clearRequestedSchemaJson();
+        }
         // Slices discovered since the watermark keep their start offsets, which the source may no longer have.
         int sliceCount = adoption.getSlicesCount();
         if (sliceCount > job.getSlicesCount()
@@ -183,7 +189,8 @@ if (!adoption.getLayout().getSchemaJson().equals(job.getLayout().getSchemaJson()
         return Jobs.isFailed(job)
                 ? job
                 : endRound(job)
-                        .clearRequestedSchemaJson().setFailure(reason.isEmpty() ? "No reason was given" : reason)
+                        .clearRequestedSchemaJson()
+                        .setFailure(reason.isEmpty() ? "No reason was given" : reason)
                         .build();
     }
 

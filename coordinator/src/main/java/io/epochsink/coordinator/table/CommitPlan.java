@@ -16,7 +16,7 @@ final class CommitPlan {
     private final List<CommitIntent.JobEpochs> epochs = new ArrayList<>();
     private final SortedMap<String, String> newJobUuids = new TreeMap<>();
     private final List<CommitIntent> schemaUpdates = new ArrayList<>();
-private boolean fenceRequired;
+    private boolean fenceRequired;
     private String rollback = "";
 
     void addUpdate(JobUpdate update) {
@@ -27,9 +27,11 @@ private boolean fenceRequired;
         epochs.add(jobEpochs);
     }
 
-    void addSchemaUpdate(CommitIntent.SchemaUpdate update) { schemaUpdates.add(update); }
+    void addSchemaUpdate(CommitIntent.SchemaUpdate update) {
+        schemaUpdates.add(update);
+    }
 
-void requireFence() {
+    void requireFence() {
         fenceRequired = true;
     }
 
@@ -56,9 +58,10 @@ void requireFence() {
 
     /** Epochs move the branch as well as an empty snapshot does, but only a fence creates watermarks. */
     Optional<CommitIntent> findIntent() {
-if (!schemaUpdates.isEmpty()) {
-// The others lapse with the old schema, and their writers ask again for what is still missing.
-return Optional.of(schemaUpdates.get(0)); }
+        if (!schemaUpdates.isEmpty()) {
+            // The others lapse with the old schema, and their writers ask again for what is still missing.
+            return Optional.of(schemaUpdates.get(0));
+        }
         if (!newJobUuids.isEmpty() || (fenceRequired && epochs.isEmpty())) {
             return Optional.of(new CommitIntent.Fence(newJobUuids));
         }

@@ -174,8 +174,10 @@ final class JobReconciler {
                     ChangeLayout.newBuilder().setExpected(job.getLayout()).setLayout(layout);
             addUpdate(plan, JobUpdate.newBuilder().setChangeLayout(change));
         }
-        if (!job.getRequestedSchemaJson().isEmpty()) { plan.addSchemaUpdate(new CommitIntent.SchemaUpdate(getName(), job.getRequestedSchemaJson())); }
-if (!remaining.isEmpty()) {
+        if (!job.getRequestedSchemaJson().isEmpty()) {
+            plan.addSchemaUpdate(new CommitIntent.SchemaUpdate(getName(), job.getRequestedSchemaJson()));
+        }
+        if (!remaining.isEmpty()) {
             int epochCount = Math.min(remaining.size(), job.getSpec().getMaxSnapshotsPerRequest());
             plan.addEpochs(new CommitIntent.JobEpochs(getName(), job.getUuid(), remaining.subList(0, epochCount)));
         }

@@ -1,14 +1,16 @@
 package io.epochsink.coordinator.job;
 
-import io.epochsink.protocol.v1.UnknownFieldPolicy;
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.epochsink.protocol.v1.Refusal;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.RequestSchema;
 import io.epochsink.protocol.v1.RoundStatus;
-import org.junit.jupiter.api.Test;
+import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import io.epochsink.protocol.v1.WriterMessage;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
 class SchemaRequestTest {
     private final TestJob job = new TestJob();
 
@@ -17,12 +19,15 @@ class SchemaRequestTest {
         requestSchema(job.first, "first");
 
         assertThat(job.getJob().getRequestedSchemaJson()).isEmpty();
-        assertThat(job.first.listRefusals()).extracting(Refusal::getReason).containsExactly("RequestSchema needs a job with on_unknown_field: add_column");
+        assertThat(job.first.listRefusals())
+                .extracting(Refusal::getReason)
+                .containsExactly("RequestSchema needs a job with on_unknown_field: add_column");
     }
 
     @Test
     void firstRequestIsRecordedAndNoRoundOpensUntilTheCommitterHasAnswered() {
-        job.changeJob(state -> state.getSpecBuilder().setUnknownFieldPolicy(UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN));
+        job.changeJob(state ->
+                state.getSpecBuilder().setUnknownFieldPolicy(UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN));
         long roundNumber = job.getJob().getRound().getNumber();
 
         requestSchema(job.first, "first");
@@ -32,7 +37,8 @@ class SchemaRequestTest {
         assertThat(job.getJob().getRequestedSchemaJson()).isEqualTo("first");
         assertThat(job.getJob().getRound().getNumber()).isEqualTo(roundNumber);
 
-        job.changeJob(state -> state.clearRequestedSchemaJson().getLayoutBuilder().setSchemaJson("first"));
+        job.changeJob(
+                state -> state.clearRequestedSchemaJson().getLayoutBuilder().setSchemaJson("first"));
         job.first.sendJoin(2);
         job.second.sendJoin(2);
 
@@ -44,7 +50,10 @@ class SchemaRequestTest {
     private static void requestSchema(TestJob.WriterProcess writer, String schemaJson) {
         Report.Builder report = writer.createReport();
         writer.sendMessage(WriterMessage.newBuilder()
-                .setRequestSchema(RequestSchema.newBuilder().setWriterId(report.getWriterId()).setRound(report.getRound()).setSchemaJson(schemaJson))
+                .setRequestSchema(RequestSchema.newBuilder()
+                        .setWriterId(report.getWriterId())
+                        .setRound(report.getRound())
+                        .setSchemaJson(schemaJson))
                 .build());
     }
 }

@@ -1,6 +1,5 @@
 package io.epochsink.coordinator.job;
 
-import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.Transition;
@@ -32,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** A job of four slices whose writers "a" and "b" are aligned, with epoch 1 closed. Nothing commits its epochs. */
@@ -197,14 +197,14 @@ final class TestJob implements Warehouse {
     }
 
     void changeJob(Consumer<JobState.Builder> change) {
-JobState.Builder job = getJob().toBuilder();
-change.accept(job);
-state = state.toBuilder().putJobs("job", job.build()).build();
-coordinator.onJobState(getJob(), false);
-loop.runDueTasks();
-}
+        JobState.Builder job = getJob().toBuilder();
+        change.accept(job);
+        state = state.toBuilder().putJobs("job", job.build()).build();
+        coordinator.onJobState(getJob(), false);
+        loop.runDueTasks();
+    }
 
-/** Makes the job one that discovers its slices. */
+    /** Makes the job one that discovers its slices. */
     void clearFixedSliceCount() {
         JobState.Builder job = getJob().toBuilder();
         job.getSpecBuilder().clearFixedSliceCount();

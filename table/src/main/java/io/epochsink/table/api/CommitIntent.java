@@ -43,9 +43,9 @@ public sealed interface CommitIntent {
     record Fence(Map<String, String> newJobUuids) implements CommitIntent {}
 
     /** An empty snapshot, and the union by name of the base's schema and {@code schemaJson}, which {@code job} needs. */
-record SchemaUpdate(String job, String schemaJson) implements CommitIntent {}
+    record SchemaUpdate(String job, String schemaJson) implements CommitIntent {}
 
-/**
+    /**
      * One snapshot of a dead-letter table. For each job it adds the oldest unpublished dead letters, which the store
      * finds in the ledger, and moves the job's watermark in that table to the last epoch that it covers.
      */

@@ -45,8 +45,7 @@ import org.jspecify.annotations.Nullable;
  * properties are never undone by it.
  */
 public final class RequestBuilder {
-private static final int LAST_ADDED_SCHEMA_ID = -1;
-
+    private static final int LAST_ADDED_SCHEMA_ID = -1;
 
     private final LoadedTable base;
     private final ManifestLists manifestLists;
@@ -59,7 +58,7 @@ private static final int LAST_ADDED_SCHEMA_ID = -1;
     private final Map<String, SnapshotRef> otherReferences = new TreeMap<>();
     private List<Long> expiredSnapshotIds = List.of();
     private @Nullable Schema newSchema;
-private @Nullable Snapshot head;
+    private @Nullable Snapshot head;
     private List<ManifestInfo> headManifests;
     private long dataSequenceNumber;
     private boolean requiresBaseSchema;
@@ -139,9 +138,12 @@ private @Nullable Snapshot head;
     }
 
     /** {@code schema} evolves that of the base, with field ids after the base's last. */
-public void setSchema(Schema schema) { newSchema = schema; requiresBaseSchema = true; }
+    public void setSchema(Schema schema) {
+        newSchema = schema;
+        requiresBaseSchema = true;
+    }
 
-public void expireSnapshots(List<Long> snapshotIds) {
+    public void expireSnapshots(List<Long> snapshotIds) {
         expiredSnapshotIds = snapshotIds;
     }
 
@@ -195,11 +197,12 @@ public void expireSnapshots(List<Long> snapshotIds) {
                     base.getMetadata().currentSchemaId()));
         }
         if (newSchema != null) {
-requirements.add(new UpdateRequirement.AssertLastAssignedFieldId(base.getMetadata().lastColumnId()));
-updates.add(new MetadataUpdate.AddSchema(newSchema));
-updates.add(new MetadataUpdate.SetCurrentSchema(LAST_ADDED_SCHEMA_ID));
-}
-snapshots.keySet().forEach(snapshot -> updates.add(new MetadataUpdate.AddSnapshot(snapshot)));
+            requirements.add(new UpdateRequirement.AssertLastAssignedFieldId(
+                    base.getMetadata().lastColumnId()));
+            updates.add(new MetadataUpdate.AddSchema(newSchema));
+            updates.add(new MetadataUpdate.SetCurrentSchema(LAST_ADDED_SCHEMA_ID));
+        }
+        snapshots.keySet().forEach(snapshot -> updates.add(new MetadataUpdate.AddSnapshot(snapshot)));
         otherReferences.forEach((name, reference) -> {
             updates.add(createReferenceUpdate(name, reference));
             requirements.add(createReferenceAssertion(name));

@@ -1,18 +1,19 @@
 package io.epochsink.table.definition;
 
-import org.apache.iceberg.BaseTable;
-import java.util.stream.Collectors;
-import java.util.HashSet;
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.epochsink.table.api.InvalidJobException;
+import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
-import org.apache.iceberg.SchemaParser;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Types;
-import static com.google.common.base.Preconditions.checkArgument;
-import org.apache.iceberg.Schema;
-import org.apache.iceberg.StaticTableOperations;
 
 /** Computes the schema that a table gets when a writer asks for new columns or wider types. */
 public final class SchemaEvolution {
@@ -39,7 +40,8 @@ public final class SchemaEvolution {
             return evolved;
         } catch (RuntimeException e) {
             // Iceberg reports an invalid schema with several kinds of exception, and nothing here performs I/O.
-            throw new InvalidJobException("Cannot change the schema of table %s as a writer requests: %s".formatted(table, e.getMessage()));
+            throw new InvalidJobException(
+                    "Cannot change the schema of table %s as a writer requests: %s".formatted(table, e.getMessage()));
         }
     }
 
@@ -54,12 +56,21 @@ public final class SchemaEvolution {
         evolved.idToName().forEach((id, name) -> {
             Types.NestedField existing = current.findField(id);
             if (existing != null) {
-                checkArgument(existing.isRequired() == evolved.findField(id).isRequired(), "column '%s' would become optional", name);
+                checkArgument(
+                        existing.isRequired() == evolved.findField(id).isRequired(),
+                        "column '%s' would become optional",
+                        name);
                 return;
             }
-            checkArgument(fieldCount <= MAX_FIELD_COUNT, "the table would have %s fields, and the limit is %s", fieldCount, MAX_FIELD_COUNT);
-            checkArgument(usedNames.add(name.toLowerCase(Locale.ROOT)),
-                    "the table has or once had a column named '%s', in some letter case; add or rename the column yourself", name);
+            checkArgument(
+                    fieldCount <= MAX_FIELD_COUNT,
+                    "the table would have %s fields, and the limit is %s",
+                    fieldCount,
+                    MAX_FIELD_COUNT);
+            checkArgument(
+                    usedNames.add(name.toLowerCase(Locale.ROOT)),
+                    "the table has or once had a column named '%s', in some letter case; add or rename the column yourself",
+                    name);
         });
     }
 }

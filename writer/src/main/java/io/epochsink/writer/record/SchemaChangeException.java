@@ -1,7 +1,7 @@
 package io.epochsink.writer.record;
 
-import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
 
 /**
  * Thrown by a decoder for a record that fits the table only after a schema change. The writer asks for that change, and

@@ -1,6 +1,5 @@
 package io.epochsink.writer.session;
 
-import io.epochsink.writer.record.SchemaChangeException;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochsink.protocol.Limits;
@@ -15,6 +14,7 @@ import io.epochsink.runtime.EventLoop;
 import io.epochsink.writer.log.LogEpoch;
 import io.epochsink.writer.log.Rewind;
 import io.epochsink.writer.log.SliceAppender;
+import io.epochsink.writer.record.SchemaChangeException;
 import io.epochsink.writer.staging.BadRecordException;
 import io.epochsink.writer.staging.StagedEpoch;
 import io.epochsink.writer.staging.StagingInput;
@@ -363,8 +363,8 @@ final class StagingGroup {
         if (error instanceof GroupCutter.UnreadableLogException unreadable) {
             failed = List.of(members.get(unreadable.indexInGroup));
         } else if (error instanceof SchemaChangeException) {
-failed = members.subList(0, 1);
-} else if (error instanceof BadRecordException badRecord) {
+            failed = members.subList(0, 1);
+        } else if (error instanceof BadRecordException badRecord) {
             failed = members.stream()
                     .filter(member -> member.assignment.getSlicesList().contains(badRecord.getSlice()))
                     .toList();

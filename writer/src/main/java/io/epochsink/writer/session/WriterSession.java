@@ -1,7 +1,5 @@
 package io.epochsink.writer.session;
 
-import io.epochsink.protocol.v1.RequestSchema;
-import io.epochsink.writer.record.SchemaChangeException;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ascii;
@@ -14,6 +12,7 @@ import io.epochsink.protocol.v1.Leave;
 import io.epochsink.protocol.v1.Refusal;
 import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.Report;
+import io.epochsink.protocol.v1.RequestSchema;
 import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.WriterAssignment;
@@ -22,6 +21,7 @@ import io.epochsink.runtime.EventLoop;
 import io.epochsink.writer.log.LogEpoch;
 import io.epochsink.writer.log.Rewind;
 import io.epochsink.writer.log.WriterLog;
+import io.epochsink.writer.record.SchemaChangeException;
 import io.epochsink.writer.staging.BadRecordException;
 import java.time.Duration;
 import java.time.Instant;
@@ -408,9 +408,13 @@ public final class WriterSession {
             if (error instanceof BadRecordException badRecord) {
                 failJobOnBadRecord(badRecord);
             } else if (error instanceof SchemaChangeException change) {
-// The log is kept, and the round that follows the request stages it again.
-send(WriterMessage.newBuilder().setRequestSchema(RequestSchema.newBuilder().setWriterId(writerId).setRound(round).setSchemaJson(change.getSchemaJson())));
-} else {
+                // The log is kept, and the round that follows the request stages it again.
+                send(WriterMessage.newBuilder()
+                        .setRequestSchema(RequestSchema.newBuilder()
+                                .setWriterId(writerId)
+                                .setRound(round)
+                                .setSchemaJson(change.getSchemaJson())));
+            } else {
                 LOG.error("Writer {} of job {} cannot stage; it reads its source again", writerId, jobName, error);
                 rejoinWithEmptyLog();
             }

@@ -117,11 +117,11 @@ public final class BenchRun {
                 "resource-sampler",
                 () -> ResourceSampler.measureUsage(
                         this::listProcesses, plan.getMeasureStartMicros(), plan.getLoadEndMicros()));
+        var progress = new JobProgress(bench.getAdmin(), access, plan.createJobLoads());
         CompletableFuture<StorageUsage> storageUsage = Threads.startCall(
                 "storage-sampler",
                 () -> StorageUsage.measureUsage(
-                        bench.getSimulator(), plan.getMeasureStartMicros(), plan.getLoadEndMicros()));
-        var progress = new JobProgress(bench.getAdmin(), access, plan.createJobLoads());
+                        bench.getSimulator(), plan.getMeasureStartMicros(), plan.getLoadEndMicros()).withInlineBytesPerSecond(progress.measureInlineBytesPerSecond(plan)));
         progress.printUntilLoadEnd(plan, progressInterval);
         producers.join();
         faults.join();

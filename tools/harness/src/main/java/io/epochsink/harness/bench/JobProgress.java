@@ -1,5 +1,6 @@
 package io.epochsink.harness.bench;
 
+import io.epochsink.protocol.v1.EpochTimeline;
 import io.epochsink.admin.AdminClient;
 import io.epochsink.admin.AdminException;
 import io.epochsink.harness.check.ReadingCheck.HealthyStatus;
@@ -98,6 +99,27 @@ public final class JobProgress {
         boolean drained = WallClock.waitUntil(
                 timeout, POLL_INTERVAL, () -> findUnfinishedJobs().isEmpty() && hasAllDeadLetters());
         return drained ? List.of() : findUnfinishedJobs();
+    }
+
+    /** Returns the rate of inline rows over the epochs that status still lists, or 0 if no coordinator answers. */
+    public double measureInlineBytesPerSecond(RunPlan plan) {
+        try {
+            return eventCountsByJob.keySet().stream().mapToDouble(job -> measureInlineBytesPerSecond(plan, job)).sum();
+        } catch (AdminException e) {
+            return 0;
+        }
+    }
+
+    private double measureInlineBytesPerSecond(RunPlan plan, String job) {
+        List<EpochTimeline> epochs = admin.getJob(job).getStatus().getRecentEpochsList().stream()
+                .filter(epoch -> epoch.getScheduledCloseUnixMs() * 1_000 >= plan.getMeasureStartMicros()
+                        && epoch.getScheduledCloseUnixMs() * 1_000 <= plan.getLoadEndMicros())
+                .toList();
+        if (epochs.size() < 2) {
+            return 0;
+        }
+        long elapsedMillis = epochs.get(epochs.size() - 1).getScheduledCloseUnixMs() - epochs.get(0).getScheduledCloseUnixMs();
+        return epochs.stream().skip(1).mapToLong(EpochTimeline::getInlineBytes).sum() * 1e3 / Math.max(1, elapsedMillis);
     }
 
     /** Returns the healthy statuses among all that this object has read. */

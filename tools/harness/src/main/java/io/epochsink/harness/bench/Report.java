@@ -43,7 +43,7 @@ public record Report(
         double putRequestsPerSecond,
         double getRequestsPerSecond,
         double putBytesPerSecond,
-        double requestCostPerDay,
+        double requestCostPerDay, double inlineBytesPerSecond, double transferCostPerDay,
         double totalCpuCores,
         Map<String, Double> cpuCores,
         Map<String, Long> rssBytes,
@@ -91,11 +91,11 @@ public record Report(
                 "storage",
                 String.format(
                         Locale.ROOT,
-                        "%.1f PUT/s  %.1f GET/s  %.2f MB/s uploaded  $%.2f per day",
+                        "%.1f PUT/s  %.1f GET/s  %.2f MB/s uploaded  $%.2f per day;  %.2f MB/s inline  $%.2f per day",
                         putRequestsPerSecond,
                         getRequestsPerSecond,
                         putBytesPerSecond / 1e6,
-                        requestCostPerDay));
+                        requestCostPerDay, inlineBytesPerSecond / 1e6, transferCostPerDay));
         addLine(
                 lines,
                 "cpu cores",

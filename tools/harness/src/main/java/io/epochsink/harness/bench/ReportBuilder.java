@@ -119,7 +119,7 @@ public final class ReportBuilder {
                 recording.storageUsage().putRequestsPerSecond(),
                 recording.storageUsage().getRequestsPerSecond(),
                 recording.storageUsage().putBytesPerSecond(),
-                recording.storageUsage().computeCostPerDay(),
+                recording.storageUsage().computeCostPerDay(), recording.storageUsage().inlineBytesPerSecond(), recording.storageUsage().computeTransferCostPerDay(),
                 Stream.of("writer", "coordinator", "compactor")
                         .mapToDouble(role -> recording.usage().cpuCores().getOrDefault(role, 0.0))
                         .sum(),

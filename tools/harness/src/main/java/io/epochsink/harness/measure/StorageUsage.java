@@ -14,15 +14,17 @@ import org.slf4j.LoggerFactory;
  * The storage requests of the system under test, in the measured part of a run.
  *
  * @param getRequestsPerSecond GET and HEAD requests
+ * @param inlineBytesPerSecond the rows that writers sent to coordinators instead of storing them
  */
 public record StorageUsage(
         double putRequestsPerSecond,
         double listRequestsPerSecond,
         double getRequestsPerSecond,
-        double putBytesPerSecond) {
+        double putBytesPerSecond, double inlineBytesPerSecond) {
     private static final Logger LOG = LoggerFactory.getLogger(StorageUsage.class);
     private static final long SAMPLE_INTERVAL_MICROS = 1_000_000;
     private static final double DOLLARS_PER_PUT_OR_LIST = 0.005 / 1_000;
+    private static final double DOLLARS_PER_BYTE_BETWEEN_ZONES = 0.02 / 1e9;
     private static final double DOLLARS_PER_GET = 0.0004 / 1_000;
 
     /** Blocks until {@code endMicros}. The counters are read every second, because a restart resets them. */
@@ -48,7 +50,16 @@ public record StorageUsage(
                 sumIncreases(samples, "put_requests") / seconds,
                 sumIncreases(samples, "list_requests") / seconds,
                 (sumIncreases(samples, "get_requests") + sumIncreases(samples, "head_requests")) / seconds,
-                sumIncreases(samples, "put_bytes") / seconds);
+                sumIncreases(samples, "put_bytes") / seconds, 0);
+    }
+
+    public StorageUsage withInlineBytesPerSecond(double bytesPerSecond) {
+        return new StorageUsage(putRequestsPerSecond, listRequestsPerSecond, getRequestsPerSecond, putBytesPerSecond, bytesPerSecond);
+    }
+
+    /** Returns the dollars that the inline rows cost, if writers and coordinators are spread evenly over three zones. */
+    public double computeTransferCostPerDay() {
+        return Duration.ofDays(1).toSeconds() * inlineBytesPerSecond * 2 / 3 * DOLLARS_PER_BYTE_BETWEEN_ZONES;
     }
 
     /** Returns the dollars that these requests cost at the list prices of S3 Standard. */

@@ -172,6 +172,20 @@ class EpochTest {
         assertThat(restarted.stagedRecords).extracting(StagedRecord::offset).containsExactly(2L, 3L, 4L);
     }
 
+    @Test
+    void logIsSyncedOnlyOnceItsRecordsStopBeingSaved() {
+        SliceWriter slice = fixture.completeRound(1, 1, Map.of(0, 0L)).get(0);
+        for (int epoch = 1; epoch <= 20; epoch++) {
+            appendRecords(slice, 1, 10);
+            fixture.sendProgress(1, epoch, epoch - 1);
+            fixture.loop.advance(Duration.ofSeconds(1));
+        }
+        assertThat(fixture.disk.syncCount).isZero();
+
+        fixture.loop.advance(Duration.ofSeconds(10));
+        assertThat(fixture.disk.syncCount).isPositive();
+    }
+
     /** RisingWave issue 17005. */
     @Test
     void crashesFasterThanABacklogDrainsStillRaiseTheSavedEpochAndShrinkTheLog() {

@@ -1,5 +1,7 @@
 package io.epochsink.writer.log;
 
+import com.google.common.collect.Iterables;
+import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochsink.protocol.v1.SliceRange;
@@ -29,6 +31,8 @@ public final class EpochCutter {
     private final LogDisk disk;
     private final List<SliceAppender> appenders;
     private ReplayPoint nextStart;
+    /** The extents of the one epoch that holds a copy of its last frame. */
+    private List<Extent> extentsWithCopy = List.of();
 
     EpochCutter(WriterLog log, SegmentStore store, LogDisk disk, List<SliceAppender> appenders, SliceOffsets offsets) {
         this.log = log;
@@ -51,8 +55,9 @@ public final class EpochCutter {
         SliceOffsets nextOffsets = nextStart.offsets().copy();
         BitSet idleIndexes = new BitSet();
         synchronized (log) {
-            store.flushForCut();
+            Extent lastFrame = store.flushForCut();
             extents = store.getExtents(nextStart);
+            substituteLastFrame(extents, lastFrame);
             statistics = log.getStatistics();
             for (int index = 0; index < appenders.size(); index++) {
                 nextOffsets.setOffset(index, appenders.get(index).nextOffset);
@@ -78,6 +83,26 @@ public final class EpochCutter {
     public long getPendingBytes() {
         synchronized (log) {
             return store.getBytesAfter(nextStart);
+        }
+    }
+
+    /**
+     * Lets the epoch read its last frame from memory. That frame is all of a small epoch, for which the scan and the
+     * encoder would otherwise make twelve system calls. The previous epoch loses its copy, which bounds the memory.
+     */
+    private void substituteLastFrame(List<Extent> extents, @Nullable Extent lastFrame) {
+        if (!extentsWithCopy.isEmpty()) {
+            Extent copy = extentsWithCopy.get(extentsWithCopy.size() - 1);
+            extentsWithCopy.set(extentsWithCopy.size() - 1, copy.toFileExtent(copy.end()));
+            extentsWithCopy = List.of();
+        }
+        if (lastFrame != null) {
+            Extent stored = extents.remove(extents.size() - 1);
+            if (stored.start() < lastFrame.start()) {
+                extents.add(stored.toFileExtent(lastFrame.start()));
+            }
+            extents.add(lastFrame);
+            extentsWithCopy = extents;
         }
     }
 

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param start the position of the first frame in the segment
  * @param end the position after the last frame
- * @param content the frames, if they could not be written to the segment's file
+ * @param content the frames, if they are in memory
  */
 record Extent(
         long segmentId,
@@ -19,5 +19,10 @@ record Extent(
 
     long getSize() {
         return end - start;
+    }
+
+    /** Returns the frames before {@code newEnd}, to be read from the segment's file. */
+    Extent toFileExtent(long newEnd) {
+        return new Extent(segmentId, header, start, newEnd, null);
     }
 }

@@ -45,7 +45,8 @@ public final class FileLogDisk implements LogDisk {
     public synchronized void append(String name, byte[] bytes, int start, int length) throws IOException {
         if (output == null || !outputName.equals(name)) {
             close();
-            Files.createDirectories(directory);
+            // For an existing directory, createDirectories throws and catches an exception.
+            if (!Files.isDirectory(directory)) { Files.createDirectories(directory); }
             output = new FileOutputStream(getFile(name), true);
             outputName = name;
             hasUnsyncedFileName.set(true);

@@ -1,5 +1,6 @@
 package io.epochsink.writer.log;
 
+import static com.google.common.base.Preconditions.checkState;
 import io.epochsink.writer.record.RecordLimits;
 import io.epochsink.writer.staging.RecordEncoding;
 import java.nio.ByteBuffer;
@@ -88,6 +89,12 @@ final class FrameBuilder {
         int bodyLength = size - HEADER_BYTES;
         ByteBuffer.wrap(bytes).putInt(bodyLength).putInt(computeChecksum(header, bytes, HEADER_BYTES, bodyLength));
         return bytes;
+    }
+
+    /** Copies the frame that was just finished and cleared. It must not have been full, so that its buffer is retained. */
+    ByteBuffer copyLastFrame(int frameBytes) {
+        checkState(size == HEADER_BYTES && frameBytes < targetBytes, "The buffer does not hold a frame of %s bytes", frameBytes);
+        return ByteBuffer.wrap(Arrays.copyOf(bytes, frameBytes));
     }
 
     void clear() {

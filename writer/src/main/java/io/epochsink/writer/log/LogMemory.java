@@ -20,9 +20,9 @@ public final class LogMemory {
         logCount.addAndGet(count);
     }
 
-    /** Returns whether a frame has reached a log's share. Its buffer can have twice its size. */
+    /** Returns whether a frame has reached a log's share. Its buffer can have twice its size, and a cut copies it. */
     boolean isFrameFull(int frameBytes) {
-        return 2L * frameBytes * logCount.get() >= halfBytes;
+        return 3L * frameBytes * logCount.get() >= halfBytes;
     }
 
     void addUnwrittenBytes(long byteCount) {

@@ -142,12 +142,20 @@ final class SegmentStore {
         }
     }
 
-    /** Writes the current frame for the cut of an epoch, and seals the active segment unless it is small. */
-    void flushForCut() {
+    /**
+     * Writes the current frame for the cut of an epoch, and seals the active segment unless it is small. Returns a copy of
+     * that frame, or null if there was none or the disk refused it.
+     */
+    @Nullable Extent flushForCut() {
+        Segment segment = active;
+        int size = frame.getSize();
         flushFrame();
         if (active != null && active.getSize() >= SEAL_AT_CUT_BYTES) {
             active = null;
         }
+        return segment == null || size == 0 || isDiskFailing
+                ? null
+                : new Extent(segment.id, segment.header, segment.getSize() - size, segment.getSize(), frame.copyLastFrame(size));
     }
 
     /** Returns all written frames after {@code start}. */

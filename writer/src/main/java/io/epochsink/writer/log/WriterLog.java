@@ -1,5 +1,6 @@
 package io.epochsink.writer.log;
 
+import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Longs;
@@ -125,7 +126,10 @@ public final class WriterLog {
     public synchronized void markSaved(LogEpoch epoch) {
         ReplayPoint end = epoch.end;
         for (int index = 0; index < epoch.appenders.size(); index++) {
-            epoch.appenders.get(index).markSaved(end.offsets().getOffset(index));
+            SliceAppender appender = epoch.appenders.get(index);
+            long savedOffset = end.offsets().getOffset(index);
+            checkState(savedOffset <= appender.nextOffset, "Offset %s is saved, but the log ends at offset %s", savedOffset, appender.nextOffset);
+            appender.markSaved(savedOffset);
         }
         if (store.deleteSegments(segment -> segment.id < end.segmentId()
                         || (segment.id == end.segmentId() && segment.getSize() == end.position()))

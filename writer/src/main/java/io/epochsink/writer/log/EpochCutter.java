@@ -1,7 +1,5 @@
 package io.epochsink.writer.log;
 
-import com.google.common.collect.Iterables;
-import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochsink.protocol.v1.SliceRange;
@@ -15,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Divides the replay of one round into consecutive epochs. It is used by one thread at a time. */
 public final class EpochCutter {

@@ -46,7 +46,9 @@ public final class FileLogDisk implements LogDisk {
         if (output == null || !outputName.equals(name)) {
             close();
             // For an existing directory, createDirectories throws and catches an exception.
-            if (!Files.isDirectory(directory)) { Files.createDirectories(directory); }
+            if (!Files.isDirectory(directory)) {
+                Files.createDirectories(directory);
+            }
             output = new FileOutputStream(getFile(name), true);
             outputName = name;
             hasUnsyncedFileName.set(true);

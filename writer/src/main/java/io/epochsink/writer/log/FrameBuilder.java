@@ -1,6 +1,7 @@
 package io.epochsink.writer.log;
 
 import static com.google.common.base.Preconditions.checkState;
+
 import io.epochsink.writer.record.RecordLimits;
 import io.epochsink.writer.staging.RecordEncoding;
 import java.nio.ByteBuffer;
@@ -93,7 +94,10 @@ final class FrameBuilder {
 
     /** Copies the frame that was just finished and cleared. It must not have been full, so that its buffer is retained. */
     ByteBuffer copyLastFrame(int frameBytes) {
-        checkState(size == HEADER_BYTES && frameBytes < targetBytes, "The buffer does not hold a frame of %s bytes", frameBytes);
+        checkState(
+                size == HEADER_BYTES && frameBytes < targetBytes,
+                "The buffer does not hold a frame of %s bytes",
+                frameBytes);
         return ByteBuffer.wrap(Arrays.copyOf(bytes, frameBytes));
     }
 

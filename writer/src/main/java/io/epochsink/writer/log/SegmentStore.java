@@ -146,7 +146,8 @@ final class SegmentStore {
      * Writes the current frame for the cut of an epoch, and seals the active segment unless it is small. Returns a copy of
      * that frame, or null if there was none or the disk refused it.
      */
-    @Nullable Extent flushForCut() {
+    @Nullable
+    Extent flushForCut() {
         Segment segment = active;
         int size = frame.getSize();
         flushFrame();
@@ -155,7 +156,12 @@ final class SegmentStore {
         }
         return segment == null || size == 0 || isDiskFailing
                 ? null
-                : new Extent(segment.id, segment.header, segment.getSize() - size, segment.getSize(), frame.copyLastFrame(size));
+                : new Extent(
+                        segment.id,
+                        segment.header,
+                        segment.getSize() - size,
+                        segment.getSize(),
+                        frame.copyLastFrame(size));
     }
 
     /** Returns all written frames after {@code start}. */

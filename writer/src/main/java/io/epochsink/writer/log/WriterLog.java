@@ -1,7 +1,7 @@
 package io.epochsink.writer.log;
 
-import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.Longs;
 import io.epochsink.protocol.v1.Align;
@@ -128,7 +128,11 @@ public final class WriterLog {
         for (int index = 0; index < epoch.appenders.size(); index++) {
             SliceAppender appender = epoch.appenders.get(index);
             long savedOffset = end.offsets().getOffset(index);
-            checkState(savedOffset <= appender.nextOffset, "Offset %s is saved, but the log ends at offset %s", savedOffset, appender.nextOffset);
+            checkState(
+                    savedOffset <= appender.nextOffset,
+                    "Offset %s is saved, but the log ends at offset %s",
+                    savedOffset,
+                    appender.nextOffset);
             appender.markSaved(savedOffset);
         }
         if (store.deleteSegments(segment -> segment.id < end.segmentId()

@@ -82,7 +82,7 @@ public final class BenchRun {
                 var plan = new RunPlan(
                         scenario, Instant.now().plus(scenario.startDelay()).toEpochMilli());
                 Recording recording = new BenchRun(bench, plan, access).recordRun(progressInterval);
-                return new ReportBuilder(plan, recording).buildReport(Duration.ZERO);
+                return new ReportBuilder(plan, recording).checkLedger(access).buildReport(Duration.ZERO);
             }
         }
     }
@@ -121,7 +121,8 @@ public final class BenchRun {
         CompletableFuture<StorageUsage> storageUsage = Threads.startCall(
                 "storage-sampler",
                 () -> StorageUsage.measureUsage(
-                        bench.getSimulator(), plan.getMeasureStartMicros(), plan.getLoadEndMicros()).withInlineBytesPerSecond(progress.measureInlineBytesPerSecond(plan)));
+                                bench.getSimulator(), plan.getMeasureStartMicros(), plan.getLoadEndMicros())
+                        .withInlineBytesPerSecond(progress.measureInlineBytesPerSecond(plan)));
         progress.printUntilLoadEnd(plan, progressInterval);
         producers.join();
         faults.join();

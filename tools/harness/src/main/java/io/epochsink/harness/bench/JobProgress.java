@@ -1,6 +1,5 @@
 package io.epochsink.harness.bench;
 
-import io.epochsink.protocol.v1.EpochTimeline;
 import io.epochsink.admin.AdminClient;
 import io.epochsink.admin.AdminException;
 import io.epochsink.harness.check.ReadingCheck.HealthyStatus;
@@ -10,6 +9,7 @@ import io.epochsink.harness.load.JobLoad;
 import io.epochsink.harness.load.RunPlan;
 import io.epochsink.harness.reader.TableAccess;
 import io.epochsink.harness.util.WallClock;
+import io.epochsink.protocol.v1.EpochTimeline;
 import io.epochsink.protocol.v1.JobDetails;
 import io.epochsink.protocol.v1.JobStatus;
 import io.epochsink.storage.DeadLetterTable;
@@ -104,7 +104,9 @@ public final class JobProgress {
     /** Returns the rate of inline rows over the epochs that status still lists, or 0 if no coordinator answers. */
     public double measureInlineBytesPerSecond(RunPlan plan) {
         try {
-            return eventCountsByJob.keySet().stream().mapToDouble(job -> measureInlineBytesPerSecond(plan, job)).sum();
+            return eventCountsByJob.keySet().stream()
+                    .mapToDouble(job -> measureInlineBytesPerSecond(plan, job))
+                    .sum();
         } catch (AdminException e) {
             return 0;
         }
@@ -118,8 +120,11 @@ public final class JobProgress {
         if (epochs.size() < 2) {
             return 0;
         }
-        long elapsedMillis = epochs.get(epochs.size() - 1).getScheduledCloseUnixMs() - epochs.get(0).getScheduledCloseUnixMs();
-        return epochs.stream().skip(1).mapToLong(EpochTimeline::getInlineBytes).sum() * 1e3 / Math.max(1, elapsedMillis);
+        long elapsedMillis = epochs.get(epochs.size() - 1).getScheduledCloseUnixMs()
+                - epochs.get(0).getScheduledCloseUnixMs();
+        return epochs.stream().skip(1).mapToLong(EpochTimeline::getInlineBytes).sum()
+                * 1e3
+                / Math.max(1, elapsedMillis);
     }
 
     /** Returns the healthy statuses among all that this object has read. */

@@ -43,7 +43,9 @@ public record Report(
         double putRequestsPerSecond,
         double getRequestsPerSecond,
         double putBytesPerSecond,
-        double requestCostPerDay, double inlineBytesPerSecond, double transferCostPerDay,
+        double requestCostPerDay,
+        double inlineBytesPerSecond,
+        double transferCostPerDay,
         double totalCpuCores,
         Map<String, Double> cpuCores,
         Map<String, Long> rssBytes,
@@ -95,7 +97,9 @@ public record Report(
                         putRequestsPerSecond,
                         getRequestsPerSecond,
                         putBytesPerSecond / 1e6,
-                        requestCostPerDay, inlineBytesPerSecond / 1e6, transferCostPerDay));
+                        requestCostPerDay,
+                        inlineBytesPerSecond / 1e6,
+                        transferCostPerDay));
         addLine(
                 lines,
                 "cpu cores",

@@ -1,6 +1,7 @@
 package io.epochsink.harness.bench;
 
 import io.epochsink.harness.check.Checker;
+import io.epochsink.harness.check.LedgerOwnerCheck;
 import io.epochsink.harness.check.ReadingCheck;
 import io.epochsink.harness.check.Violation;
 import io.epochsink.harness.history.CommitCall;
@@ -18,6 +19,7 @@ import io.epochsink.harness.measure.GcLogs;
 import io.epochsink.harness.measure.Percentiles;
 import io.epochsink.harness.measure.RunTimes;
 import io.epochsink.harness.reader.SnapshotRecorder.RecordedSnapshot;
+import io.epochsink.harness.reader.TableAccess;
 import io.epochsink.harness.scenario.Scenario;
 import io.epochsink.harness.util.WallClock;
 import io.epochsink.tablesim.api.Latency;
@@ -41,6 +43,7 @@ public final class ReportBuilder {
     private final Recording recording;
     private final RunHistory history;
     private final Figures figures;
+    private List<Violation> ledgerViolations = List.of();
 
     public ReportBuilder(RunPlan plan, Recording recording) {
         this(plan, recording, file -> 0);
@@ -69,10 +72,17 @@ public final class ReportBuilder {
                         recording.endMicros()));
     }
 
+    /** Also checks the ledger, which needs the run's storage to be up. */
+    public ReportBuilder checkLedger(TableAccess access) {
+        ledgerViolations = LedgerOwnerCheck.checkOwners(history, access::findObject);
+        return this;
+    }
+
     public Report buildReport(Duration maxClockSkew) {
         List<Violation> violations = new ArrayList<>(Checker.checkHistory(
                 history, new Checker.Limits(maxClockSkew, scenario.cluster().maxLogBytes(), recording.endMicros())));
         violations.addAll(ReadingCheck.checkStatuses(history, recording.healthyStatuses()));
+        violations.addAll(ledgerViolations);
         violations.addAll(recording.violations());
         Map<String, RecordedSnapshot> lastSnapshots = new TreeMap<>();
         recording.snapshots().forEach(snapshot -> lastSnapshots.put(snapshot.table(), snapshot));
@@ -119,7 +129,9 @@ public final class ReportBuilder {
                 recording.storageUsage().putRequestsPerSecond(),
                 recording.storageUsage().getRequestsPerSecond(),
                 recording.storageUsage().putBytesPerSecond(),
-                recording.storageUsage().computeCostPerDay(), recording.storageUsage().inlineBytesPerSecond(), recording.storageUsage().computeTransferCostPerDay(),
+                recording.storageUsage().computeCostPerDay(),
+                recording.storageUsage().inlineBytesPerSecond(),
+                recording.storageUsage().computeTransferCostPerDay(),
                 Stream.of("writer", "coordinator", "compactor")
                         .mapToDouble(role -> recording.usage().cpuCores().getOrDefault(role, 0.0))
                         .sum(),

@@ -20,7 +20,8 @@ public record StorageUsage(
         double putRequestsPerSecond,
         double listRequestsPerSecond,
         double getRequestsPerSecond,
-        double putBytesPerSecond, double inlineBytesPerSecond) {
+        double putBytesPerSecond,
+        double inlineBytesPerSecond) {
     private static final Logger LOG = LoggerFactory.getLogger(StorageUsage.class);
     private static final long SAMPLE_INTERVAL_MICROS = 1_000_000;
     private static final double DOLLARS_PER_PUT_OR_LIST = 0.005 / 1_000;
@@ -50,11 +51,13 @@ public record StorageUsage(
                 sumIncreases(samples, "put_requests") / seconds,
                 sumIncreases(samples, "list_requests") / seconds,
                 (sumIncreases(samples, "get_requests") + sumIncreases(samples, "head_requests")) / seconds,
-                sumIncreases(samples, "put_bytes") / seconds, 0);
+                sumIncreases(samples, "put_bytes") / seconds,
+                0);
     }
 
     public StorageUsage withInlineBytesPerSecond(double bytesPerSecond) {
-        return new StorageUsage(putRequestsPerSecond, listRequestsPerSecond, getRequestsPerSecond, putBytesPerSecond, bytesPerSecond);
+        return new StorageUsage(
+                putRequestsPerSecond, listRequestsPerSecond, getRequestsPerSecond, putBytesPerSecond, bytesPerSecond);
     }
 
     /** Returns the dollars that the inline rows cost, if writers and coordinators are spread evenly over three zones. */

@@ -81,7 +81,8 @@ public final class RecordCommand implements Callable<Integer> {
             });
             CompletableFuture<StorageUsage> storageUsage = Threads.startCall(
                     "storage-sampler",
-                    () -> StorageUsage.measureUsage(simulator, plan.getMeasureStartMicros(), plan.getLoadEndMicros()).withInlineBytesPerSecond(progress.measureInlineBytesPerSecond(plan)));
+                    () -> StorageUsage.measureUsage(simulator, plan.getMeasureStartMicros(), plan.getLoadEndMicros())
+                            .withInlineBytesPerSecond(progress.measureInlineBytesPerSecond(plan)));
             List<SnapshotRecorder> recorders = plan.getTables().stream()
                     .map(table -> new SnapshotRecorder(access, table))
                     .toList();

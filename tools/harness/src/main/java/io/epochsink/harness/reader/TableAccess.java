@@ -22,6 +22,7 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
+import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.exceptions.RESTException;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.rest.RESTCatalog;
@@ -75,6 +76,14 @@ public final class TableAccess implements AutoCloseable {
 
     FileIO getFileIo() {
         return fileIo;
+    }
+
+    public Optional<byte[]> findObject(String location) {
+        try {
+            return Optional.of(readObject(location));
+        } catch (NotFoundException e) {
+            return Optional.empty();
+        }
     }
 
     byte[] readObject(String location) {

@@ -25,6 +25,7 @@
     <module>compaction</module>
     <module>writer</module>
     <module>sources/model</module>
+    <module>sources/schema</module>
     <module>sources/runtime</module>
     <module>coordinator</module>
     <module>admin</module>
@@ -158,6 +159,11 @@
       <dependency>
         <groupId>io.epochsink</groupId>
         <artifactId>epochsink-source-model</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochsink</groupId>
+        <artifactId>epochsink-source-schema</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -22,7 +22,7 @@
     </dependency>
     <dependency>
       <groupId>io.epochsink</groupId>
-      <artifactId>epochsink-source-model</artifactId>
+      <artifactId>epochsink-source-schema</artifactId>
     </dependency>
     <dependency>
       <groupId>io.epochsink</groupId>

@@ -2,11 +2,13 @@ package io.epochsink.admin;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.epochsink.protocol.security.TransportSecurity;
 import io.epochsink.protocol.v1.AddNodeRequest;
 import io.epochsink.protocol.v1.AdminGrpc.AdminBlockingStub;
 import io.epochsink.protocol.v1.AlterJob;
 import io.epochsink.protocol.v1.ClusterStatus;
+import io.epochsink.protocol.v1.Column;
 import io.epochsink.protocol.v1.DrainNode;
 import io.epochsink.protocol.v1.GetClusterRequest;
 import io.epochsink.protocol.v1.GetJobRequest;
@@ -16,14 +18,20 @@ import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobStatus;
 import io.epochsink.protocol.v1.ListJobsRequest;
 import io.epochsink.protocol.v1.RemoveNodeRequest;
+import io.epochsink.protocol.v1.ReplaceSpec;
 import io.epochsink.protocol.v1.SourceTimeEdit;
 import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.sources.options.GeneratorOptions;
+import io.epochsink.sources.options.KafkaOptions;
 import io.epochsink.sources.options.SourceSpecs;
+import io.epochsink.sources.schema.InitialColumns;
+import io.epochsink.sources.schema.SchemaException;
+import io.epochsink.table.definition.TableDefinition;
 import io.grpc.Status;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -71,6 +79,12 @@ public final class AdminClient implements AutoCloseable {
     /** Submits a job file. An existing generator keeps its default start time, so that a resubmission is equal. */
     @CanIgnoreReturnValue
     public JobDetails submitJob(JobFile file) {
+        return submitJob(file, Map.of());
+    }
+
+    /** {@code kafkaProperties} hold the credentials of the registry from whose schema a missing table is created. */
+    @CanIgnoreReturnValue
+    public JobDetails submitJob(JobFile file, Map<String, String> kafkaProperties) {
         JobSpec spec = file.buildSpec(Instant.now());
         for (JobDetails existing : listJobs()) {
             if (existing.getSpec().getName().equals(spec.getName())
@@ -78,7 +92,18 @@ public final class AdminClient implements AutoCloseable {
                 return submitJob(file.buildSpec(generator.startTime()));
             }
         }
-        return submitJob(spec);
+        try {
+            return submitJob(spec);
+        } catch (AdminException error) {
+            // The registry is asked only now, so that a job for an existing table does not need it.
+            if (String.valueOf(error.getMessage()).contains(TableDefinition.NO_COLUMNS_REASON)
+                    && SourceSpecs.parseOptions(spec.getSource()) instanceof KafkaOptions kafka) {
+                return submitJob(spec.toBuilder()
+                        .addAllInitialColumns(deriveColumns(kafka, kafkaProperties))
+                        .build());
+            }
+            throw error;
+        }
     }
 
     /** Creates the job, unless it exists with this definition, and waits until it has been adopted from its table. */
@@ -106,6 +131,34 @@ public final class AdminClient implements AutoCloseable {
             }
             Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
         }
+    }
+
+    /**
+     * Replaces a job's definition after its last prepared epoch, or changes nothing.
+     *
+     * @return the names of the {@link JobSpec} fields that differ
+     */
+    public List<String> updateJob(JobFile file, boolean isDryRun) {
+        JobSpec current = getJob(file.buildSpec(Instant.EPOCH).getName()).getSpec();
+        JobSpec spec = file.buildSpec(
+                SourceSpecs.parseOptions(current.getSource()) instanceof GeneratorOptions generator
+                        ? generator.startTime()
+                        : Instant.now());
+        ReplaceSpec.Builder change =
+                ReplaceSpec.newBuilder().setExpected(current).setSpec(spec).setDryRun(isDryRun);
+        if (spec.getAutoscale() && current.getAutoscale()) {
+            change.getSpecBuilder().setWriterCount(Math.max(spec.getWriterCount(), current.getWriterCount()));
+        }
+        AlterJob request = AlterJob.newBuilder()
+                .setJob(spec.getName())
+                .setReplaceSpec(change)
+                .build();
+        caller.call(timeout, SLOW_ATTEMPT_TIMEOUT, stub -> stub.alterJob(request));
+        return JobSpec.getDescriptor().getFields().stream()
+                .filter(field ->
+                        !current.getField(field).equals(change.getSpec().getField(field)))
+                .map(FieldDescriptor::getName)
+                .toList();
     }
 
     public JobDetails getJob(String job) {
@@ -204,6 +257,16 @@ public final class AdminClient implements AutoCloseable {
     private void editSourceTime(String job, String table, SourceTimeEdit.Builder edit) {
         SourceTimeEdit request = edit.setJob(job).setTable(table).build();
         caller.call(timeout, SLOW_ATTEMPT_TIMEOUT, stub -> stub.editSourceTime(request));
+    }
+
+    private static List<Column> deriveColumns(KafkaOptions source, Map<String, String> kafkaProperties) {
+        try {
+            return InitialColumns.deriveColumns(source, kafkaProperties);
+        } catch (SchemaException error) {
+            throw new AdminException(
+                    Status.Code.FAILED_PRECONDITION,
+                    "cannot create the table from the source's schema: " + error.getMessage());
+        }
     }
 
     private void alterJob(AlterJob.Builder request) {

@@ -3,10 +3,16 @@ package io.epochsink.admin;
 import io.epochsink.monitoring.StatusJson;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobStatus;
+import io.epochsink.storage.PropertiesFiles;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -22,11 +28,23 @@ public final class JobCommand {
     private CommandSpec command;
 
     @Command(name = "submit", description = "Create a job, and its table if that is missing. Repeating it is harmless.")
-    void submitJob(@Parameters(paramLabel = "FILE") Path file, @Mixin ConnectionOptions connection) {
+    void submitJob(
+            @Parameters(paramLabel = "FILE") Path file,
+            @Option(
+                            names = "--kafka-properties",
+                            paramLabel = "FILE",
+                            description = "Holds the schema registry's credentials, to create the table from a schema.")
+                    @Nullable
+                    Path kafkaPropertiesFile,
+            @Mixin ConnectionOptions connection)
+            throws IOException {
+        Map<String, String> kafkaProperties = kafkaPropertiesFile == null
+                ? Map.of()
+                : PropertiesFiles.readProperties("--kafka-properties", kafkaPropertiesFile);
         JobFile jobFile = JobFile.read(file);
         int writerCountInFile = jobFile.buildSpec(Instant.now()).getWriterCount();
         try (AdminClient client = connection.openForChange()) {
-            JobStatus job = client.submitJob(jobFile).getStatus();
+            JobStatus job = client.submitJob(jobFile, kafkaProperties).getStatus();
             getOut().printf(
                             "Job %s writes to %s, after epoch %d.%n",
                             job.getName(), job.getTable(), job.getSavedEpoch());
@@ -34,6 +52,31 @@ public final class JobCommand {
                 getOut().printf(
                                 "It keeps its %d writers. To change that, run: epochsink job rescale %s --writers %d%n",
                                 job.getTargetWriterCount(), job.getName(), writerCountInFile);
+            }
+        }
+    }
+
+    @Command(name = "update", description = "Change a job at an epoch boundary. A refused update changes nothing.")
+    void updateJob(
+            @Parameters(paramLabel = "FILE") Path file,
+            @Option(names = "--dry-run", description = "Only check the change, and list it.") boolean isDryRun,
+            @Mixin ConnectionOptions connection) {
+        JobFile jobFile = JobFile.read(file);
+        String job = jobFile.buildSpec(Instant.EPOCH).getName();
+        try (AdminClient client = connection.openForChange()) {
+            List<String> changes = client.updateJob(jobFile, isDryRun);
+            if (changes.isEmpty()) {
+                getOut().printf("Job %s already has this definition.%n", job);
+                return;
+            }
+            getOut().printf(
+                            "Job %s %s new values of: %s.%n",
+                            job, isDryRun ? "would get" : "has", String.join(", ", changes));
+            if (!Collections.disjoint(changes, List.of("columns", "partition_by", "table_properties"))) {
+                getOut().println("columns, partition_by and table_properties do not alter an existing table.");
+            }
+            if (!isDryRun && !client.getJob(job).getFailure().isEmpty()) {
+                getOut().printf("It has failed earlier. To continue, run: epochsink job resume %s%n", job);
             }
         }
     }

@@ -11,7 +11,10 @@ import io.epochsink.sources.events.EventModel;
 import io.epochsink.sources.options.ApplicationOptions;
 import io.epochsink.sources.options.Durations;
 import io.epochsink.sources.options.GeneratorOptions;
+import io.epochsink.sources.options.KafkaOptions;
 import io.epochsink.sources.options.SourceSpecs;
+import io.epochsink.sources.schema.InitialColumns;
+import io.epochsink.sources.schema.SchemaException;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.definition.TableDefinition;
 import java.io.ByteArrayInputStream;
@@ -196,6 +199,14 @@ public final class JobFile {
             spec.setSource(SourceSpecs.resolveSpec(section, baseDirectory, defaultStartTime));
         } catch (IllegalArgumentException error) {
             throw source.locateError(String.valueOf(error.getMessage()));
+        }
+        if (SourceSpecs.parseOptions(spec.getSource()) instanceof KafkaOptions kafka
+                && !kafka.format().schemaTexts().isEmpty()) {
+            try {
+                InitialColumns.deriveColumns(kafka, Map.of());
+            } catch (SchemaException error) {
+                throw source.locateError("source.schema_file: " + error.getMessage());
+            }
         }
         int sliceCount = SourceSpecs.parseOptions(spec.getSource()).getFixedSliceCount();
         if (sliceCount > 0 && spec.getWriterCount() > sliceCount) {

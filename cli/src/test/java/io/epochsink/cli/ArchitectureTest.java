@@ -55,7 +55,8 @@ class ArchitectureTest {
             writer.transport    | writer.session
             sources             | writer storage monitoring
             sources.options     | ''
-            admin               | monitoring sources.options sources.events table.api table.definition
+            sources.schema      | sources.options
+            admin               | monitoring sources.options sources.events sources.schema storage table.api table.definition
             cli                 | monitoring
             tablesim            | ''
             harness             | admin storage sources.options sources.events tablesim.api kafkabroker ports

@@ -54,6 +54,11 @@ public final class Payload {
         return createWithinLimit(RecordEncoding.ROW, bytes, start, length);
     }
 
+    /** Returns a payload for the decoders with which the client was opened. */
+    public static Payload ofSourceDefined(byte[] bytes, int start, int length) {
+        return createWithinLimit(RecordEncoding.SOURCE_DEFINED, bytes, start, length);
+    }
+
     /** Returns a bad record with the given reason. Its first 64 KiB are kept for the dead-letter table. */
     public static Payload ofRejected(String reason, byte[] bytes, int start, int length) {
         byte[] encoded = RecordLimits.encodeRejectedRecord(

@@ -4,6 +4,7 @@ import io.epochsink.parquet.ZstdLibrary;
 import io.epochsink.runtime.DaemonThreads;
 import io.epochsink.runtime.ThreadEventLoop;
 import io.epochsink.writer.log.FileLogDisk;
+import io.epochsink.writer.record.RecordDecoderFactory;
 import io.epochsink.writer.session.SessionContext;
 import io.epochsink.writer.staging.ParquetEpochStager;
 import io.epochsink.writer.transport.GrpcTransport;
@@ -22,13 +23,13 @@ final class ProcessResources {
 
     private ProcessResources() {}
 
-    static WriterEnvironment open(WriterClientConfig config) throws IOException {
+    static WriterEnvironment open(WriterClientConfig config, RecordDecoderFactory decoders) throws IOException {
         config.coordinators().forEach(config.security()::checkAddress);
         ZstdLibrary.preloadLibrary();
         DataDirectory directory = DataDirectory.lock(config.dataDirectory());
         ParquetEpochStager stager;
         try {
-            stager = ParquetEpochStager.create(config.storageProperties());
+            stager = ParquetEpochStager.create(config.storageProperties(), decoders);
         } catch (RuntimeException error) {
             directory.close();
             throw error;

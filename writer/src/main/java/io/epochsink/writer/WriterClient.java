@@ -1,6 +1,7 @@
 package io.epochsink.writer;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochsink.writer.record.RecordDecoderFactory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -20,9 +21,15 @@ public interface WriterClient extends AutoCloseable {
      * @throws IOException if the data directory cannot be created, or another client has locked it
      */
     static WriterClient open(WriterClientConfig config) throws IOException {
+        return open(config, RecordDecoderFactory.NONE);
+    }
+
+    /** Like {@link #open(WriterClientConfig)}, for the built-in sources, which use {@link Payload#ofSourceDefined}. */
+    static WriterClient open(WriterClientConfig config, RecordDecoderFactory decoders) throws IOException {
         String description = Objects.requireNonNullElse(System.getenv("HOSTNAME"), "pid") + ":"
                 + ProcessHandle.current().pid();
-        return create(ProcessResources.open(config), config.coordinators(), config.maxLogBytes(), description);
+        return create(
+                ProcessResources.open(config, decoders), config.coordinators(), config.maxLogBytes(), description);
     }
 
     /** Creates a client on the given ports, for a test or a simulation. {@code description} is shown in job status. */

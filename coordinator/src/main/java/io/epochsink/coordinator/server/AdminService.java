@@ -73,6 +73,10 @@ final class AdminService extends AdminGrpc.AdminImplBase {
 
     @Override
     public void alterJob(AlterJob request, StreamObserver<Acknowledgement> response) {
+        if (request.hasReplaceSpec()) {
+            acknowledgeChange(response, () -> updateJob(request));
+            return;
+        }
         acknowledgeChange(
                 response,
                 () -> status.getStateWithJob(request.getJob()).thenCompose(state -> {
@@ -194,5 +198,11 @@ final class AdminService extends AdminGrpc.AdminImplBase {
             return Status.FAILED_PRECONDITION.withDescription(error.getMessage());
         }
         return Status.UNAVAILABLE.withDescription("the outcome is unknown: " + ErrorMessages.describeError(error));
+    }
+
+    private CompletableFuture<?> updateJob(AlterJob request) {
+        CompletableFuture<LogRecord> record =
+                status.getStateWithJob(request.getJob()).thenCompose(state -> submitter.prepareUpdate(state, request));
+        return request.getReplaceSpec().getDryRun() ? record : record.thenCompose(this::appendRecord);
     }
 }

@@ -5,9 +5,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.FormatVersions;
 import io.epochsink.monitoring.ErrorMessages;
+import io.epochsink.protocol.v1.AlterJob;
+import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.LogRecord;
+import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.SubmitJob;
 import io.epochsink.runtime.Futures;
 import io.epochsink.sources.options.SourceSpecs;
@@ -19,6 +22,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +41,49 @@ final class JobSubmitter {
     }
 
     /** Returns the record to append, once the job's table exists and accepts the job. */
-    CompletableFuture<LogRecord> prepareRecord(ClusterState state, JobSpec spec) {
+    CompletableFuture<LogRecord> prepareRecord(ClusterState state, JobSpec submitted) {
+        JobSpec spec = submitted.toBuilder().clearInitialColumns().build();
+        checkSpec(spec);
+        LogRecord record = ClusterTransitions.newRecord()
+                .setSubmitJob(SubmitJob.newBuilder()
+                        .setSpec(spec)
+                        .setProposedUuid(UUID.randomUUID().toString()))
+                .build();
+        checkAcceptance(state, record);
+        if (state.containsJobs(spec.getName())) {
+            // If the table of an existing job was dropped, the job must stop, and not get a new table.
+            return CompletableFuture.completedFuture(record);
+        }
+        return prepareTable(
+                spec.toBuilder()
+                        .addAllColumns(submitted.getInitialColumnsList())
+                        .build(),
+                record);
+    }
+
+    /** Like {@link #prepareRecord}, for the replacement of an existing job's spec. A dry run creates no dead-letter table. */
+    CompletableFuture<LogRecord> prepareUpdate(ClusterState state, AlterJob request) {
+        JobSpec spec = request.getReplaceSpec().getSpec();
+        checkSpec(spec);
+        LogRecord record = ClusterTransitions.newRecord().setAlterJob(request).build();
+        checkAcceptance(state, record);
+        Predicate<String> isRead = SourceSpecs.parseOptions(spec.getSource()).createSliceFilter();
+        for (Slice slice : state.getJobsOrThrow(request.getJob()).getSlicesList()) {
+            checkArgument(
+                    isRead.test(slice.getName()),
+                    "the new source lacks the job's slice %s, and a job cannot lose a slice",
+                    slice.getName());
+        }
+        JobSpec withoutDeadLetters = spec.toBuilder()
+                .setBadRecordPolicy(BadRecordPolicy.BAD_RECORD_POLICY_FAIL)
+                .build();
+        // Without columns, a table that was dropped is not created again.
+        return prepareTable(withoutDeadLetters.toBuilder().clearColumns().build(), record)
+                .thenCompose(unused ->
+                        prepareTable(request.getReplaceSpec().getDryRun() ? withoutDeadLetters : spec, record));
+    }
+
+    private static void checkSpec(JobSpec spec) {
         checkArgument(
                 spec.getSerializedSize() <= MAX_SPEC_BYTES,
                 "the job's definition has %s bytes, more than the limit of %s",
@@ -49,19 +95,16 @@ final class JobSubmitter {
                 "fixed_slice_count is %s, but the source needs %s",
                 spec.getFixedSliceCount(),
                 sliceCount);
-        LogRecord record = ClusterTransitions.newRecord()
-                .setSubmitJob(SubmitJob.newBuilder()
-                        .setSpec(spec)
-                        .setProposedUuid(UUID.randomUUID().toString()))
-                .build();
+    }
+
+    private static void checkAcceptance(ClusterState state, LogRecord record) {
         String rejection = FormatVersions.findValidationError(state, record)
                 .orElseGet(
                         () -> ClusterTransitions.apply(state, record).result().getRejection());
         checkArgument(rejection.isEmpty(), "%s", rejection);
-        if (state.containsJobs(spec.getName())) {
-            // If the table of an existing job was dropped, the job must stop, and not get a new table.
-            return CompletableFuture.completedFuture(record);
-        }
+    }
+
+    private CompletableFuture<LogRecord> prepareTable(JobSpec spec, LogRecord record) {
         return warehouse
                 .createOrValidateTable(spec)
                 .orTimeout(CATALOG_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)

@@ -16,6 +16,7 @@ import io.epochsink.protocol.v1.LogRecord;
 import io.epochsink.protocol.v1.NodeState;
 import io.epochsink.protocol.v1.Ownership;
 import io.epochsink.protocol.v1.RegisterNode;
+import io.epochsink.protocol.v1.ReplaceSpec;
 import io.epochsink.protocol.v1.SetStoreAccess;
 import io.epochsink.protocol.v1.SubmitJob;
 
@@ -147,6 +148,7 @@ public final class ClusterTransitions {
             case RESCALE_TO_WRITER_COUNT ->
                 putJob(state, JobTransitions.rescale(job, record.getRescaleToWriterCount()));
             case PAUSED -> putJob(state, record.getPaused() ? JobTransitions.pause(job) : JobTransitions.resume(job));
+            case REPLACE_SPEC -> replaceSpec(state, job, record.getReplaceSpec());
             case DELETE -> {
                 require(job.getUuid().equals(record.getDelete()), "The job's UUID is not " + record.getDelete());
                 yield DeadLetterDrains.startDrain(state, job).toBuilder()
@@ -155,6 +157,21 @@ public final class ClusterTransitions {
             }
             case ACTION_NOT_SET -> throw new RejectedRecordException("The record has no action");
         };
+    }
+
+    /** A new term aligns no writer before the committer has compared the job's layout with the new spec. */
+    private static ClusterState replaceSpec(ClusterState state, JobState job, ReplaceSpec change)
+            throws RejectedRecordException {
+        if (job.getSpec().equals(change.getSpec())) {
+            return state;
+        }
+        require(job.getSpec().equals(change.getExpected()), "The job was changed meanwhile; repeat the update");
+        JobDefinitions.validateUpdate(job.getSpec(), change.getSpec());
+        ClusterState updated =
+                putJob(state, job.toBuilder().setSpec(change.getSpec()).build());
+        return job.getOwner().getNodeId().isEmpty()
+                ? updated
+                : Placement.endTerm(updated, job.getOwner().getTerm());
     }
 
     private static ClusterState applyCoordinatorRecord(ClusterState state, CoordinatorRecord record)

@@ -30,6 +30,19 @@ final class JobDefinitions {
                 "max_snapshots_per_request", spec.getMaxSnapshotsPerRequest(), 1, Limits.MAX_SNAPSHOTS_PER_REQUEST);
     }
 
+    /** Refuses a change that would give the job's saved position another meaning. */
+    static void validateUpdate(JobSpec current, JobSpec updated) throws RejectedRecordException {
+        validateSpec(updated);
+        require(
+                updated.getName().equals(current.getName())
+                        && updated.getTable().equals(current.getTable())
+                        && updated.getSource()
+                                .getType()
+                                .equals(current.getSource().getType())
+                        && updated.getFixedSliceCount() == current.getFixedSliceCount(),
+                "An update cannot change name, table, source.type or source.slices; submit a job with another name");
+    }
+
     static void requireSameDefinition(JobSpec current, JobSpec submitted) throws RejectedRecordException {
         JobSpec rescaled = submitted.toBuilder()
                 .setWriterCount(current.getWriterCount())
@@ -43,9 +56,9 @@ final class JobDefinitions {
                 .filter(field -> !current.getField(field).equals(submitted.getField(field)))
                 .map(FieldDescriptor::getName)
                 .toList();
-        throw new RejectedRecordException(("Job '%s' exists with different values of %s. Delete it and submit the file"
-                        + " again; it then continues from the table's watermark")
-                .formatted(current.getName(), String.join(", ", changedFields)));
+        throw new RejectedRecordException(
+                "Job '%s' exists with different values of %s. To change it, run: epochsink job update FILE"
+                        .formatted(current.getName(), String.join(", ", changedFields)));
     }
 
     private static void requireInRange(String name, int value, int minimum, int maximum)

@@ -1,6 +1,7 @@
 package io.epochsink.coordinator.table;
 
 import io.epochsink.coordinator.state.Jobs;
+import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.ChangeLayout;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.CommitEpoch;
@@ -140,6 +141,9 @@ final class JobReconciler {
 
     private void planProgress(TableView view, Comparison comparison, CommitPlan plan) {
         if (adoption == null && comparison instanceof Comparison.Consistent consistent) {
+            if (awaitsDeadLetterTable()) {
+                return;
+            }
             verifyTerm(plan);
             planEpochs(view, consistent.remaining(), plan);
             return;
@@ -154,6 +158,14 @@ final class JobReconciler {
                 plan.addNewJob(getName(), job.getUuid());
             }
         }
+    }
+
+    /** An update links the dead-letter table before it starts a term, so a view from before that term lacks the link. */
+    private boolean awaitsDeadLetterTable() {
+        return job.getSpec().getBadRecordPolicy() == BadRecordPolicy.BAD_RECORD_POLICY_DEAD_LETTER
+                && job.getLayout().getDeadLetterDataLocation().isEmpty()
+                && !Jobs.isVerified(job)
+                && !context.loader.hasLoaded(verifyingLoadNumber);
     }
 
     private void verifyTerm(CommitPlan plan) {

@@ -120,4 +120,25 @@ class AdminServiceTest {
         assertThatThrownBy(() -> client.setDraining("c9", true)).hasMessageContaining("c9");
         assertThatThrownBy(() -> client.addNode("c1", "no-port", false)).hasMessageContaining("HOST:PORT");
     }
+
+    @Test
+    void updateReplacesTheDefinitionOrChangesNothing() {
+        JobSpec original = client.submitJob(createJobFile("parcels")).getSpec();
+        JobFile changed = createJobFile("parcels", "epoch_interval: 2s");
+
+        assertThat(client.updateJob(changed, true)).containsExactly("epoch_interval_ms");
+        assertThatThrownBy(() -> client.updateJob(createJobFile("parcels", "columns: {id: string}"), false))
+                .hasMessageContaining("column 'id'");
+        assertThatThrownBy(() -> client.updateJob(
+                        JobFile.parse(
+                                "{name: parcels, table: other.events, writers: 1, source: {type: application}}",
+                                Path.of("")),
+                        false))
+                .hasMessageContaining("cannot change name, table");
+        assertThat(client.getJob("parcels").getSpec()).isEqualTo(original);
+
+        assertThat(client.updateJob(changed, false)).containsExactly("epoch_interval_ms");
+        assertThat(client.getJob("parcels").getSpec().getEpochIntervalMs()).isEqualTo(2_000);
+        assertThat(client.updateJob(changed, false)).isEmpty();
+    }
 }

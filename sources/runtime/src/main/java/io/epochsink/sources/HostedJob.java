@@ -3,6 +3,7 @@ package io.epochsink.sources;
 import io.epochsink.protocol.v1.Refusal;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.SourceSpec;
+import io.epochsink.sources.format.RecordFormats;
 import io.epochsink.sources.spi.JobFailures;
 import io.epochsink.sources.spi.PollLoop.PollResult;
 import io.epochsink.sources.spi.Source;
@@ -95,6 +96,7 @@ final class HostedJob implements AutoCloseable {
             writerHistory.ifPresent(entries -> entries.recordAssignment(assignment));
             watchdog.setSlices(assignment.slices());
             try {
+                RecordFormats.checkMappedColumns(assignment.spec(), assignment.layout());
                 getOrOpenSource(assignment).onAssigned(writer.join(), assignment);
             } catch (RuntimeException e) {
                 JobFailures.failJob(writer.join(), e);

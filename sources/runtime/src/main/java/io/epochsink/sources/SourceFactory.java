@@ -1,6 +1,7 @@
 package io.epochsink.sources;
 
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.sources.format.RecordFormats;
 import io.epochsink.sources.generator.GeneratorSource;
 import io.epochsink.sources.jsonl.JsonlSource;
 import io.epochsink.sources.kafka.KafkaClusters;
@@ -24,17 +25,23 @@ final class SourceFactory implements AutoCloseable {
     private final PollLoop fileLoop;
     private final PollLoop statusLoop = new PollLoop("source-status", 1, Duration.ofSeconds(1));
     private final KafkaClusters kafkaClusters;
+    private final RecordFormats formats;
 
     SourceFactory(Map<String, String> kafkaProperties, int threadCount) {
         this.generatorLoop = new PollLoop("generator", threadCount, GeneratorSource.POLL_INTERVAL);
         this.fileLoop = new PollLoop("jsonl", threadCount, JsonlSource.POLL_INTERVAL);
+        this.formats = new RecordFormats(kafkaProperties);
         this.kafkaClusters = new KafkaClusters(
-                kafkaProperties, threadCount, MemoryBudget.ofProcess().getFetchBytes());
+                kafkaProperties, threadCount, MemoryBudget.ofProcess().getFetchBytes(), formats);
     }
 
     /** Returns the loop that publishes the errors of the sources. */
     PollLoop getStatusLoop() {
         return statusLoop;
+    }
+
+    RecordFormats getFormats() {
+        return formats;
     }
 
     synchronized Source openSource(Assignment assignment) {

@@ -183,7 +183,7 @@ public final class WriterCommand implements Callable<Integer> {
                 ? Map.of()
                 : PropertiesFiles.readProperties("--kafka-properties", kafkaPropertiesFile);
         SourceFactory factory = new SourceFactory(kafkaProperties, sourceThreadCount);
-        WriterClient client = WriterClient.open(config);
+        WriterClient client = WriterClient.open(config, factory.getFormats());
         return new WriterHost(client, factory, historyFile == null ? null : HistoryFile.openFile(historyFile));
     }
 

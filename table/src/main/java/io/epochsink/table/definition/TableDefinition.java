@@ -39,6 +39,8 @@ public record TableDefinition(
     public static final Map<String, String> RETRY_PROPERTIES =
             Map.of(TableProperties.COMMIT_NUM_RETRIES, "20", TableProperties.COMMIT_MAX_RETRY_WAIT_MS, "1000");
 
+    public static final String NO_COLUMNS_REASON = "does not exist, and the job has no columns from which to create it";
+
     private static final Map<String, String> DEFAULT_PROPERTIES = ImmutableMap.<String, String>builder()
             .put(TableProperties.FORMAT_VERSION, Integer.toString(Manifests.TABLE_FORMAT_VERSION))
             .put(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED, "true")
@@ -94,8 +96,7 @@ public record TableDefinition(
 
     public CreateTableRequest toCreateRequest() {
         if (schema.columns().isEmpty()) {
-            throw new InvalidJobException(
-                    "Table " + identifier + " does not exist, and the job has no columns from which to create it");
+            throw new InvalidJobException("Table " + identifier + " " + NO_COLUMNS_REASON);
         }
         return CreateTableRequest.builder()
                 .withName(identifier.name())

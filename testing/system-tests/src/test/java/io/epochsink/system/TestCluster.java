@@ -65,6 +65,13 @@ final class TestCluster implements AutoCloseable {
                     """.formatted(job, job, writerCount, job) + jobSettings.getOrDefault(job, ""));
             arguments.add("--job=" + getJobFile(job));
         }
+        startCluster(arguments);
+        for (String job : jobs) {
+            waitForExactRows(job);
+        }
+    }
+
+    void startCluster(List<String> arguments) throws IOException {
         runClusterUp(arguments);
         Map<String, String> catalog = new HashMap<>();
         description
@@ -72,9 +79,6 @@ final class TestCluster implements AutoCloseable {
                 .properties()
                 .forEach(entry -> catalog.put(entry.getKey(), entry.getValue().asText()));
         tables = new TableAccess(catalog, 1);
-        for (String job : jobs) {
-            waitForExactRows(job);
-        }
     }
 
     void runClusterUp(List<String> extraArguments) throws IOException {
@@ -101,6 +105,10 @@ final class TestCluster implements AutoCloseable {
     /** Throws {@link IOException} if the audit finds a discrepancy. */
     void auditTable(String job) throws IOException {
         runLauncher("audit", "test." + job, getCatalogArgument());
+    }
+
+    String updateJob(String job) throws IOException {
+        return runLauncher("job", "update", getJobFile(job).toString(), getCoordinatorsArgument());
     }
 
     void resumeJob(String job) throws IOException {
@@ -190,6 +198,15 @@ final class TestCluster implements AutoCloseable {
                         Path.of(entry.get("log_file").asText()).toFile()));
         builder.environment().merge("EPOCHSINK_JAVA_OPTS", javaOptions, (inherited, added) -> inherited + " " + added);
         restartedProcesses.put(id, builder.start().toHandle());
+    }
+
+    void restartWriters() throws IOException {
+        for (JsonNode entry : description.get("processes")) {
+            if (entry.get("role").asText().equals("writer")) {
+                killProcess(entry.get("id").asText());
+                restartProcess(entry.get("id").asText());
+            }
+        }
     }
 
     Process startExtraWriter(String job, String extraArgument) throws IOException {

@@ -11,7 +11,8 @@ import io.epochsink.protocol.v1.Slice;
  * What the slice indexes of a segment refer to.
  *
  * <p>The job UUID is not enough: a slice that was added but never committed is forgotten when coordinator state is lost,
- * and its index may then be given to another file. So a segment also holds a digest of the slice list.
+ * and its index may then be given to another file. So a segment also holds a digest of the slice list, and of
+ * the source's format.
  */
 record LogIdentity(String jobUuid, int sliceCount, long sliceDigest) {
     static LogIdentity of(Align align) {
@@ -20,6 +21,10 @@ record LogIdentity(String jobUuid, int sliceCount, long sliceDigest) {
 
     private static LogIdentity of(Align align, int sliceCount) {
         Hasher hasher = Hashing.murmur3_128().newHasher().putInt(align.getSpec().getFixedSliceCount());
+        long payloadDigest = align.getSpec().getSource().getPayloadDigest();
+        if (payloadDigest != 0) {
+            hasher.putLong(payloadDigest);
+        }
         for (Slice slice : align.getSlicesList().subList(0, sliceCount)) {
             putText(hasher, slice.getName());
             putText(hasher, slice.getIdentity());

@@ -1,5 +1,7 @@
 package io.epochsink.writer.record;
 
+import java.nio.ByteBuffer;
+
 /** Decodes the records of one format. An instance is used by one thread at a time. */
 public interface RecordDecoder {
     /**
@@ -9,4 +11,9 @@ public interface RecordDecoder {
      * @throws InvalidValueException if the record is a bad record
      */
     void decodeRecord(byte[] bytes, int offset, int length, RowBuilder row) throws InvalidValueException;
+
+    /** Returns the part of a bad record's payload that the dead-letter table keeps. */
+    default ByteBuffer getRawBytes(ByteBuffer payload) {
+        return payload;
+    }
 }

@@ -108,7 +108,7 @@ final class InputDecoder {
             batch.getColumns().rollBackRow();
             ByteBuffer rawBytes = payload.remaining() > RecordLimits.MAX_RECORD_BYTES
                     ? payload.slice(payload.position(), RecordLimits.MAX_REJECTED_PREFIX_BYTES)
-                    : payload;
+                    : getDecoder(cursor.getEncoding()).getRawBytes(payload);
             return tryAddBadRecord(cursor, rawBytes, e.getReason(), row.getRowBytes());
         }
         Field eventTimeField = plan.eventTime();
@@ -129,13 +129,17 @@ final class InputDecoder {
         if (length > LARGE_PAYLOAD_BYTES) {
             acquireLargeRecordLock();
         }
+        getDecoder(encoding).decodeRecord(payload.array(), payload.arrayOffset() + payload.position(), length, row);
+        row.endRow();
+    }
+
+    private RecordDecoder getDecoder(RecordEncoding encoding) {
         RecordDecoder decoder = decoders.get(encoding);
         if (decoder == null) {
             decoder = plan.createDecoder(encoding);
             decoders.put(encoding, decoder);
         }
-        decoder.decodeRecord(payload.array(), payload.arrayOffset() + payload.position(), length, row);
-        row.endRow();
+        return decoder;
     }
 
     private boolean tryAddRejectedRecord(RecordCursor cursor) {

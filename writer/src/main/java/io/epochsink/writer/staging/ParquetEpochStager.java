@@ -4,6 +4,7 @@ import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.storage.HedgedUploader;
 import io.epochsink.storage.ObjectStorage;
+import io.epochsink.writer.record.RecordDecoderFactory;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
@@ -24,26 +25,31 @@ public final class ParquetEpochStager implements EpochStager, AutoCloseable {
     private final Set<StagingTask> pendingTasks = ConcurrentHashMap.newKeySet();
     private volatile boolean isClosed;
 
-    ParquetEpochStager(ObjectStorage storage, boolean ownsStorage, MemoryBudget budget) {
+    ParquetEpochStager(ObjectStorage storage, boolean ownsStorage, MemoryBudget budget, RecordDecoderFactory decoders) {
         this.storage = storage;
         this.ownsStorage = ownsStorage;
         resources = new StagingTask.Resources(
                 new StagingMemory(budget.getStagingBytes()),
                 new EncoderPool(
                         budget.getEncoderThreadCount(Runtime.getRuntime().availableProcessors())),
-                new PlanCache(budget.getPlanCacheBytes()),
+                new PlanCache(budget.getPlanCacheBytes(), decoders),
                 new HedgedUploader(),
                 new SecureRandom());
     }
 
     /** Returns a stager for the storage that Iceberg's standard properties describe. It performs no I/O. */
     public static ParquetEpochStager create(Map<String, String> catalogProperties) {
-        return new ParquetEpochStager(ObjectStorage.create(catalogProperties), true, MemoryBudget.ofProcess());
+        return create(catalogProperties, RecordDecoderFactory.NONE);
+    }
+
+    public static ParquetEpochStager create(Map<String, String> catalogProperties, RecordDecoderFactory decoders) {
+        return new ParquetEpochStager(
+                ObjectStorage.create(catalogProperties), true, MemoryBudget.ofProcess(), decoders);
     }
 
     /** Returns a stager that leaves {@code storage} open when it is closed. */
     public static ParquetEpochStager create(ObjectStorage storage) {
-        return new ParquetEpochStager(storage, false, MemoryBudget.ofProcess());
+        return new ParquetEpochStager(storage, false, MemoryBudget.ofProcess(), RecordDecoderFactory.NONE);
     }
 
     @Override

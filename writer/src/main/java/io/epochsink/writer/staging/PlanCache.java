@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.writer.record.RecordDecoderFactory;
 
 /** Keeps the latest plan of each job, within a memory limit. An evicted plan is compiled again. It is thread-safe. */
 final class PlanCache {
@@ -14,7 +15,10 @@ final class PlanCache {
 
     private final Cache<String, Entry> entriesByJob;
 
-    PlanCache(long maxBytes) {
+    private final RecordDecoderFactory decoders;
+
+    PlanCache(long maxBytes, RecordDecoderFactory decoders) {
+        this.decoders = decoders;
         entriesByJob = CacheBuilder.newBuilder()
                 .concurrencyLevel(1)
                 .maximumWeight(maxBytes / PLAN_BYTES_PER_COLUMN)
@@ -30,7 +34,7 @@ final class PlanCache {
         StagingPlan plan =
                 cached != null && cached.spec().equals(spec) && cached.layout().equals(layout)
                         ? cached.plan()
-                        : StagingPlan.compilePlan(spec, layout);
+                        : StagingPlan.compilePlan(spec, layout, decoders);
         entriesByJob.put(spec.getName(), new Entry(spec, layout, plan));
         return plan;
     }

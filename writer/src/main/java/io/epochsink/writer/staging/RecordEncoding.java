@@ -7,5 +7,7 @@ public enum RecordEncoding {
     /** A typed row that the application appended. */
     ROW,
     /** A record that was refused before it was logged: a UTF-8 reason, a zero byte, and a prefix of its bytes. */
-    REJECTED
+    REJECTED,
+    /** A record that the client's {@link io.epochsink.writer.record.RecordDecoderFactory} decodes. */
+    SOURCE_DEFINED
 }

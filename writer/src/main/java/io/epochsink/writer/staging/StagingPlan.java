@@ -8,6 +8,7 @@ import io.epochsink.writer.record.Field;
 import io.epochsink.writer.record.FieldKind;
 import io.epochsink.writer.record.JsonDecoder;
 import io.epochsink.writer.record.RecordDecoder;
+import io.epochsink.writer.record.RecordDecoderFactory;
 import io.epochsink.writer.record.RowDecoder;
 import java.util.Map;
 import org.apache.iceberg.PartitionSpecParser;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 record StagingPlan(
         JobSpec spec,
+        RecordDecoderFactory decoders,
         Field root,
         Partitioner partitioner,
         @Nullable Field eventTime,
@@ -36,7 +38,7 @@ record StagingPlan(
     /** The files of a larger partition are encoded and uploaded in parallel. */
     private static final long MAX_DECODED_FILE_BYTES = 16 << 20;
 
-    static StagingPlan compilePlan(JobSpec spec, TableLayout layout) {
+    static StagingPlan compilePlan(JobSpec spec, TableLayout layout, RecordDecoderFactory decoders) {
         Schema schema = SchemaParser.fromJson(layout.getSchemaJson());
         Map<String, String> properties = layout.getWritePropertiesMap();
         Field root = Field.createRoot(schema);
@@ -47,6 +49,7 @@ record StagingPlan(
                 TableProperties.WRITE_TARGET_FILE_SIZE_BYTES_DEFAULT);
         return new StagingPlan(
                 spec,
+                decoders,
                 root,
                 new Partitioner(root, PartitionSpecParser.fromJson(schema, layout.getPartitionSpecJson())),
                 findEventTime(schema, root, spec.getEventTimeColumn()),
@@ -64,6 +67,7 @@ record StagingPlan(
         return switch (encoding) {
             case JSON -> new JsonDecoder(spec);
             case ROW -> new RowDecoder();
+            case SOURCE_DEFINED -> decoders.createDecoder(spec);
             case REJECTED -> throw new IllegalArgumentException("Cannot decode a record of encoding " + encoding);
         };
     }

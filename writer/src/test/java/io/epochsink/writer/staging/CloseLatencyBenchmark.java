@@ -1,6 +1,7 @@
 package io.epochsink.writer.staging;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.epochsink.writer.record.RecordDecoderFactory;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.List;
@@ -28,7 +29,7 @@ public final class CloseLatencyBenchmark {
                 .toList();
         StagingRequest request = new StagingRequest(StagingBenchmark.ALIGN, 0, 1, inputs, StagingFixture.LIMITS);
         StagingPlan plan = StagingPlan.compilePlan(
-                request.align().getSpec(), request.align().getLayout());
+                request.align().getSpec(), request.align().getLayout(), RecordDecoderFactory.NONE);
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         long[] latencyNanos = new long[MEASURED_EPOCH_COUNT];
         long startCpuNanos = 0;

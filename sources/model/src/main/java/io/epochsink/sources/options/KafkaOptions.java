@@ -1,9 +1,13 @@
 package io.epochsink.sources.options;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The options of the {@code kafka} source. Client properties may hold credentials, so they are given to each writer
@@ -11,21 +15,31 @@ import java.util.regex.Pattern;
  *
  * @param bootstrapServers empty if the process's client properties name the brokers
  * @param groupId the consumer group to which saved offsets are mirrored; empty for {@code epochsink-JOB}
- * @param startsAtLatest whether the partitions that exist when the job first starts are read from their end
+ * @param format how values become rows
  * @param skipsTombstones whether a record with a null value is skipped; otherwise it is a bad record
  * @param skipsLostOffsets whether offsets that were deleted before they were read become one bad record; otherwise they
  *     stop the job
  */
 public record KafkaOptions(
-        String topic,
+        List<String> topics,
         Optional<String> bootstrapServers,
         Optional<String> groupId,
-        boolean startsAtLatest,
+        StartPosition startPosition,
         boolean skipsTombstones,
-        boolean skipsLostOffsets)
+        boolean skipsLostOffsets,
+        FormatOptions format)
         implements SourceOptions {
-    private static final List<String> KEYS =
-            List.of("topic", "bootstrap_servers", "group_id", "start_from", "on_tombstone", "on_lost_offsets");
+    private static final List<String> KEYS = Stream.concat(
+                    Stream.of(
+                            "topic",
+                            "topics",
+                            "bootstrap_servers",
+                            "group_id",
+                            "start_from",
+                            "on_tombstone",
+                            "on_lost_offsets"),
+                    FormatOptions.KEYS.stream())
+            .toList();
     private static final Pattern TOPIC = Pattern.compile("[A-Za-z0-9._-]{1,249}");
     private static final Pattern SERVER = Pattern.compile("[A-Za-z0-9._%:\\[\\]-]+:\\d{1,5}");
 
@@ -35,9 +49,9 @@ public record KafkaOptions(
                     + " pass them to each writer process with --kafka-properties FILE");
         }
         OptionReader reader = new OptionReader("source", options, KEYS);
-        String topic = reader.requireValue("topic", reader.readText("topic"));
-        if (!TOPIC.matcher(topic).matches()) {
-            throw reader.createError("topic", "expected a name matching " + TOPIC + ", found \"" + topic + "\"");
+        List<String> topics = readTopics(reader, options.has("topics") ? "topics" : "topic");
+        if (options.has("topics") && options.has("topic")) {
+            throw reader.createError("topics", "it cannot be combined with source.topic");
         }
         Optional<String> servers = reader.readText("bootstrap_servers");
         if (servers.isPresent() && !isServerList(servers.get())) {
@@ -45,13 +59,57 @@ public record KafkaOptions(
             throw reader.createError("bootstrap_servers", "expected HOST:PORT[,HOST:PORT...]");
         }
         return new KafkaOptions(
-                topic,
+                topics,
                 servers,
                 reader.readText("group_id"),
-                reader.readChoice("start_from", List.of("earliest", "latest")).equals("latest"),
+                readStartPosition(reader),
                 reader.readChoice("on_tombstone", List.of("bad_record", "skip")).equals("skip"),
                 reader.readChoice("on_lost_offsets", List.of("fail", "bad_record"))
-                        .equals("bad_record"));
+                        .equals("bad_record"),
+                FormatOptions.parseOptions(reader));
+    }
+
+    @Override
+    public Predicate<String> createSliceFilter() {
+        return name -> topics.contains(name.substring(0, Math.max(0, name.lastIndexOf('-'))));
+    }
+
+    private static List<String> readTopics(OptionReader reader, String key) {
+        List<String> topics = reader.readTexts(key).stream().distinct().toList();
+        if (topics.isEmpty()) {
+            throw reader.createError(key, "a value is required");
+        }
+        for (String topic : topics) {
+            if (!TOPIC.matcher(topic).matches()) {
+                throw reader.createError(key, "expected a name matching " + TOPIC + ", found \"" + topic + "\"");
+            }
+        }
+        return topics;
+    }
+
+    private static StartPosition readStartPosition(OptionReader source) {
+        Optional<OptionReader> section = source.findObject("start_from", List.of("group", "timestamp", "offsets"));
+        if (section.isEmpty()) {
+            return source.readChoice("start_from", List.of("earliest", "latest"))
+                            .equals("latest")
+                    ? new StartPosition.Latest()
+                    : new StartPosition.Earliest();
+        }
+        List<StartPosition> positions = new ArrayList<>();
+        section.get().readText("group").map(StartPosition.GroupOffsets::new).ifPresent(positions::add);
+        section.get()
+                .readInstant("timestamp")
+                .map(StartPosition.AtTimestamp::new)
+                .ifPresent(positions::add);
+        Map<String, Long> offsets =
+                section.get().readMap("offsets", (reader, name) -> reader.readLong(name, 0, Long.MAX_VALUE));
+        if (!offsets.isEmpty()) {
+            positions.add(new StartPosition.ExplicitOffsets(offsets));
+        }
+        if (positions.size() != 1) {
+            throw source.createError("start_from", "expected exactly one of group, timestamp and offsets");
+        }
+        return positions.get(0);
     }
 
     private static boolean isServerList(String text) {

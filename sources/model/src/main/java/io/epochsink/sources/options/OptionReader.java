@@ -6,9 +6,14 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
 
 /** Reads typed values from one JSON object. Each error message starts with the path of its key. */
 final class OptionReader {
@@ -48,7 +53,7 @@ final class OptionReader {
 
     /** The first of {@code choices} is the default. */
     String readChoice(String key, List<String> choices) {
-        String choice = readText(key).orElse(choices.get(0));
+        String choice = readText(key).map(text -> text.toLowerCase(Locale.ROOT)).orElse(choices.get(0));
         if (!choices.contains(choice)) {
             throw createError(key, "expected one of " + choices + ", found \"" + choice + "\"");
         }
@@ -109,6 +114,40 @@ final class OptionReader {
             }
         });
         return readers;
+    }
+
+    /** Returns nothing unless the value is a mapping. */
+    Optional<OptionReader> findObject(String key, List<String> allowedKeys) {
+        return findValue(key)
+                .filter(JsonNode::isObject)
+                .map(value -> new OptionReader(path + "." + key, value, allowedKeys));
+    }
+
+    /** Reads a mapping with any keys, in their order. */
+    <T> Map<String, T> readMap(String key, BiFunction<OptionReader, String, Optional<T>> readValue) {
+        Map<String, T> values = new LinkedHashMap<>();
+        findValue(key).ifPresent(value -> {
+            if (!value.isObject()) {
+                throw createError(key, "expected a mapping, found " + value);
+            }
+            List<String> names = value.propertyStream().map(Map.Entry::getKey).toList();
+            OptionReader reader = new OptionReader(path + "." + key, value, names);
+            names.forEach(name -> values.put(name, reader.requireValue(name, readValue.apply(reader, name))));
+        });
+        return Collections.unmodifiableMap(values);
+    }
+
+    /** Reads one string, or a list of them. */
+    List<String> readTexts(String key) {
+        return findValue(key).stream()
+                .flatMap(value -> value.isArray() ? value.valueStream() : Stream.of(value))
+                .map(value -> {
+                    if (!value.isTextual()) {
+                        throw createError(key, "expected a string, found " + value);
+                    }
+                    return value.textValue();
+                })
+                .toList();
     }
 
     private Optional<JsonNode> findValue(String key) {

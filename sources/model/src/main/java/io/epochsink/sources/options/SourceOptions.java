@@ -1,9 +1,20 @@
 package io.epochsink.sources.options;
 
+import java.util.function.Predicate;
+
 /** The validated options of a job's source. */
 public sealed interface SourceOptions permits ApplicationOptions, GeneratorOptions, JsonlOptions, KafkaOptions {
     /** Returns the value of {@code JobSpec.fixed_slice_count}: 0 if the source discovers its slices. */
     default int getFixedSliceCount() {
         return 0;
+    }
+
+    default FormatOptions format() {
+        return FormatOptions.PLAIN_JSON;
+    }
+
+    /** Returns a predicate of the slice names that the source reads. */
+    default Predicate<String> createSliceFilter() {
+        return name -> true;
     }
 }

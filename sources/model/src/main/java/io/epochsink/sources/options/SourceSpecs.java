@@ -36,11 +36,16 @@ public final class SourceSpecs {
             Instant startTime = defaultStartTime.truncatedTo(ChronoUnit.MILLIS);
             options.put(GeneratorOptions.START_TIME, startTime.toString());
         }
-        if (parseOptions(type, options) instanceof JsonlOptions jsonl) {
+        if (type.equals("kafka")) {
+            inlineSchemaFile(options, baseDirectory);
+        }
+        SourceOptions parsed = parseOptions(type, options);
+        if (parsed instanceof JsonlOptions jsonl) {
             options.put("path", resolveDirectory(baseDirectory, jsonl.directory()));
         }
         return SourceSpec.newBuilder()
                 .setType(type)
+                .setPayloadDigest(parsed.format().computePayloadDigest())
                 .setOptionsJson(options.toString())
                 .build();
     }
@@ -65,6 +70,17 @@ public final class SourceSpecs {
                 throw new IllegalArgumentException(
                         "source.type: expected kafka, jsonl, generator or application, found \"" + type + "\"");
         };
+    }
+
+    private static void inlineSchemaFile(ObjectNode options, Path baseDirectory) {
+        JsonNode file = options.remove(FormatOptions.SCHEMA_FILE);
+        if (file != null) {
+            if (!options.has("format") && file.asText().matches("(?i).*\\.(avsc|proto)")) {
+                throw new IllegalArgumentException("source.schema_file: set source.format to avro or protobuf");
+            }
+            SchemaFiles.readTexts(baseDirectory.resolve(file.asText()))
+                    .forEach(options.putObject(FormatOptions.SCHEMA_TEXTS)::put);
+        }
     }
 
     /** A missing directory is accepted, because it may exist only on the writers' machines. */

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,7 +50,13 @@ class SourceSpecsTest {
     void appliesKafkaDefaults() throws IOException {
         assertThat(resolveOptions("{type: 'kafka', topic: 'parcels', bootstrap_servers: 'a:1, [::1]:2'}"))
                 .isEqualTo(new KafkaOptions(
-                        "parcels", Optional.of("a:1, [::1]:2"), Optional.empty(), false, false, false));
+                        List.of("parcels"),
+                        Optional.of("a:1, [::1]:2"),
+                        Optional.empty(),
+                        new StartPosition.Earliest(),
+                        false,
+                        false,
+                        FormatOptions.PLAIN_JSON));
     }
 
     @ParameterizedTest

@@ -1,6 +1,7 @@
 package io.epochsink.sources.jsonl;
 
 import io.epochsink.protocol.v1.Slice;
+import io.epochsink.sources.options.JsonlOptions;
 import io.epochsink.sources.spi.GracePeriod;
 import io.epochsink.sources.spi.SourceException;
 import java.io.IOException;
@@ -21,33 +22,42 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Finds the {@code *.jsonl} and {@code *.ndjson} files of a directory that are not slices yet. */
+/** Finds the selected files of a directory that are not slices yet. */
 final class DirectoryScanner {
     private static final Logger LOG = LoggerFactory.getLogger(DirectoryScanner.class);
-    private static final Pattern FILE_NAME = Pattern.compile("(?is).*\\.(jsonl|ndjson)");
+    /** Status names such a file if the job's pattern does not select it. */
+    private static final Pattern DATA_FILE_NAME = Pattern.compile("(?is).*\\.(json|jsonl|ndjson)(\\.gz)?");
+
     private static final int MAX_WARNING_COUNT = 100;
+    private static final int MAX_NAMED_FILE_COUNT = 5;
 
     private record ListedFile(Path path, Object key, long size, boolean isNew, boolean isSymbolicLink) {}
 
     private final Set<String> reportedNames = new HashSet<>();
     private final Path directory;
+    private final String pattern;
+    private final Predicate<String> isSelected;
+    private volatile Optional<String> unselectedFiles = Optional.empty();
     private final GracePeriod unreadablePeriod;
     private ContentIndex contentIndex = new ContentIndex();
     private volatile Optional<String> lastError = Optional.empty();
 
-    DirectoryScanner(Path directory, Duration gracePeriod) {
-        this.directory = directory;
+    DirectoryScanner(JsonlOptions options, Duration gracePeriod) {
+        this.directory = options.directory();
+        this.pattern = options.pattern();
+        this.isSelected = options.createSliceFilter();
         this.unreadablePeriod = new GracePeriod(gracePeriod);
     }
 
     /** Returns why the latest scan left out a file, or failed. */
     Optional<String> findError() {
-        return lastError;
+        return lastError.or(() -> unselectedFiles);
     }
 
     List<Slice> findNewSlices(List<Slice> jobSlices) {
@@ -92,14 +102,18 @@ final class DirectoryScanner {
             if (identity.isEmpty()) {
                 continue;
             }
-            Optional<Path> original = contentIndex.addIfDistinct(path);
+            String name = String.valueOf(path.getFileName());
+            Path uncompressed =
+                    GzipReader.isCompressed(name) ? pathsByName.get(name.substring(0, name.lastIndexOf('.'))) : null;
+            Optional<Path> original =
+                    uncompressed != null ? Optional.of(uncompressed) : contentIndex.addIfDistinct(path);
             if (original.isPresent()) {
                 error = Optional.of("File " + path + " is not read while it is a copy of "
                         + original.get().getFileName()
                         + ". Remove it, or insert a blank line at its start to have it read");
             } else {
                 newSlices.add(Slice.newBuilder()
-                        .setName(String.valueOf(path.getFileName()))
+                        .setName(name)
                         .setIdentity(identity.get())
                         .build());
             }
@@ -161,19 +175,33 @@ final class DirectoryScanner {
 
     private Map<String, Path> listFiles() throws IOException {
         Map<String, Path> pathsByName = new TreeMap<>();
+        List<String> unselectedNames = new ArrayList<>();
         try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory)) {
             for (Path path : paths) {
                 String name = String.valueOf(path.getFileName());
                 if (name.startsWith(".")) {
                     continue;
                 }
-                if (FILE_NAME.matcher(name).matches()) {
+                if (isSelected.test(name)) {
                     pathsByName.put(name, path);
+                } else if (DATA_FILE_NAME.matcher(name).matches()) {
+                    unselectedNames.add(name);
                 } else if (reportedNames.size() < MAX_WARNING_COUNT && reportedNames.add(name)) {
-                    LOG.warn("Ignoring {}: the source reads only files named *.jsonl or *.ndjson", path);
+                    LOG.warn("Ignoring {}: source.pattern is {}", path, pattern);
                 }
             }
         }
+        unselectedFiles = unselectedNames.isEmpty()
+                ? Optional.empty()
+                : Optional.of("source.pattern is %s, which leaves out %d of the files in %s: %s"
+                        .formatted(
+                                pattern,
+                                unselectedNames.size(),
+                                directory,
+                                unselectedNames.stream()
+                                        .sorted()
+                                        .limit(MAX_NAMED_FILE_COUNT)
+                                        .collect(Collectors.joining(", "))));
         return pathsByName;
     }
 }

@@ -15,6 +15,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +32,8 @@ final class FileFollower implements PolledSlices.SliceReader {
 
     private final Path path;
     private final SliceWriter slice;
+    private final LinePayloads payloads;
+    private final @Nullable GzipReader gzip;
 
     private final GracePeriod unreadablePeriod;
     private final GracePeriod unfinishedLinePeriod;
@@ -44,7 +47,10 @@ final class FileFollower implements PolledSlices.SliceReader {
     private long warnedOffset = -1;
     private volatile Optional<String> lastError = Optional.empty();
 
-    FileFollower(Path path, SliceWriter slice, Duration gracePeriod) {
+    FileFollower(Path path, SliceWriter slice, Duration gracePeriod, LinePayloads payloads, Semaphore gzipPermits) {
+        this.payloads = payloads;
+        this.gzip =
+                GzipReader.isCompressed(slice.getName()) ? new GzipReader(path, slice, payloads, gzipPermits) : null;
         this.path = path;
         this.slice = slice;
 
@@ -76,6 +82,13 @@ final class FileFollower implements PolledSlices.SliceReader {
     }
 
     @Override
+    public void close() {
+        if (gzip != null) {
+            gzip.closeStream();
+        }
+    }
+
+    @Override
     public Optional<String> findError() {
         return lastError;
     }
@@ -88,23 +101,28 @@ final class FileFollower implements PolledSlices.SliceReader {
             return ReadResult.CAUGHT_UP;
         }
         unfinishedLinePeriod.reset();
+        ReadResult result = gzip != null ? gzip.appendBatch() : appendPlainBatch(version);
+        finishedVersion = result == ReadResult.CAUGHT_UP ? version : null;
+        return result;
+    }
+
+    private ReadResult appendPlainBatch(FileVersion version) throws IOException {
         try (FileChannel file = FileChannel.open(path)) {
             if (appender == null || !Objects.equals(version.key, fileKey)) {
-                appender = new LineAppender(slice, FilePosition.loadPosition(path, file, slice));
+                appender = new LineAppender(slice, FilePosition.loadPosition(path, file, slice), payloads);
                 fileKey = version.key;
             }
             ReadResult result = appender.appendBatch(file);
             if (result == ReadResult.REFUSED) {
                 appender = null;
             }
-            finishedVersion = result == ReadResult.CAUGHT_UP ? version : null;
             return result;
         }
     }
 
     private void warnOfUnfinishedLine(long size) {
         long offset = slice.getNextOffset();
-        if (size > offset && warnedOffset != offset && unfinishedLinePeriod.recordFault()) {
+        if (gzip == null && size > offset && warnedOffset != offset && unfinishedLinePeriod.recordFault()) {
             warnedOffset = offset;
             LOG.warn(
                     "The last {} bytes of {} are not a complete JSON object; they are read when a newline follows",

@@ -36,7 +36,7 @@ final class FilePosition {
         position.checkUnchanged(file);
         long fingerprint = slice.getFingerprint();
         if (fingerprint == 0 ? !position.isAtRecordBoundary(file) : fingerprint != position.getFingerprint()) {
-            throw position.createReplacementError();
+            throw createReplacementError(path, position.offset);
         }
         return position;
     }
@@ -74,11 +74,11 @@ final class FilePosition {
         }
         if (SuffixChecksum.readChecksum(file, offset, RECENT_BLOCK_BYTES).getFingerprint()
                 != recentChecksum.getFingerprint()) {
-            throw createReplacementError();
+            throw createReplacementError(path, offset);
         }
     }
 
-    private SourceException createReplacementError() {
+    static SourceException createReplacementError(Path path, long offset) {
         return new SourceException("File " + path + " was replaced: the bytes before offset " + offset + " changed");
     }
 

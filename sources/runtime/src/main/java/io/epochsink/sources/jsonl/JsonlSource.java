@@ -8,6 +8,7 @@ import io.epochsink.sources.spi.SliceDiscovery;
 import io.epochsink.sources.spi.Source;
 import io.epochsink.sources.spi.SourceException;
 import io.epochsink.writer.Assignment;
+import io.epochsink.writer.Payload;
 import io.epochsink.writer.SliceWriter;
 import io.epochsink.writer.Writer;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 
 /** The JSON Lines source of one job. */
 public final class JsonlSource implements Source {
@@ -26,7 +28,11 @@ public final class JsonlSource implements Source {
 
     private static final Duration SCAN_INTERVAL = Duration.ofMillis(500);
 
+    private static final int MAX_OPEN_GZIP_COUNT = 4;
+
     private final Path directory;
+    private final LinePayloads payloads;
+    private final Semaphore gzipPermits = new Semaphore(MAX_OPEN_GZIP_COUNT);
     private final Duration gracePeriod;
     private final PolledSlices slices;
     private final DirectoryScanner scanner;
@@ -39,14 +45,17 @@ public final class JsonlSource implements Source {
         this.directory = options.directory();
         this.gracePeriod = gracePeriod;
         this.slices = new PolledSlices(loop);
-        this.scanner = new DirectoryScanner(directory, gracePeriod);
+        this.scanner = new DirectoryScanner(options, gracePeriod);
+        this.payloads = options.format().isPlainJson() ? Payload::ofJson : Payload::ofSourceDefined;
         loop.addTask(this::scanIfDue);
     }
 
     @Override
     public void onAssigned(Writer writer, Assignment assignment) {
         slices.startReaders(
-                writer, assignment.slices(), slice -> new FileFollower(resolveFile(slice), slice, gracePeriod));
+                writer,
+                assignment.slices(),
+                slice -> new FileFollower(resolveFile(slice), slice, gracePeriod, payloads, gzipPermits));
         unverifiedWriters.add(writer);
         discovery.onAssigned(writer, assignment);
         nextScanNanos = System.nanoTime();

@@ -14,12 +14,14 @@ final class LineAppender {
     private static final ThreadLocal<byte[]> BUFFERS = ThreadLocal.withInitial(() -> new byte[BUFFER_BYTES]);
 
     private final SliceWriter slice;
+    private final LinePayloads payloads;
     /** The start of the first line that was not appended. */
     private FilePosition position;
     /** If higher than the position's offset, the file has no terminator between the two. */
     private long scannedOffset;
 
-    LineAppender(SliceWriter slice, FilePosition position) {
+    LineAppender(SliceWriter slice, FilePosition position, LinePayloads payloads) {
+        this.payloads = payloads;
         this.slice = slice;
         this.position = position;
     }
@@ -81,9 +83,9 @@ final class LineAppender {
         if (end < 0) {
             return ReadResult.CAUGHT_UP;
         }
-        String reason = "The line has " + lineLength + " bytes; the limit is " + Payload.MAX_BYTES;
-        Payload payload =
-                Payload.ofRejected(reason, buffer, 0, FileBytes.readInto(file, offset, buffer, buffer.length));
+
+        Payload payload = LinePayloads.rejectLongLine(
+                lineLength, buffer, FileBytes.readInto(file, offset, buffer, buffer.length));
         position = position.skipTo(file, nextOffset);
         boolean isAppended =
                 slice.tryAppend(offset, nextOffset, position.getFingerprint(), payload) == AppendResult.APPENDED;
@@ -106,7 +108,7 @@ final class LineAppender {
                         offset,
                         position.getOffset(),
                         position.getFingerprint(),
-                        Payload.ofJson(bytes, start, end - start));
+                        payloads.createPayload(bytes, start, end - start));
         return result == AppendResult.APPENDED;
     }
 }

@@ -11,6 +11,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.zip.GZIPInputStream;
 
 /** The line syntax of a JSON Lines file. LF, CRLF and CR each end a line; ranges are half-open. */
 final class Lines {
@@ -79,7 +80,8 @@ final class Lines {
         long lineNumber = 1;
         byte previous = 0;
         byte[] buffer = new byte[64 << 10];
-        try (InputStream input = Files.newInputStream(file)) {
+        try (InputStream stored = Files.newInputStream(file);
+                InputStream input = GzipReader.isCompressed(file.toString()) ? new GZIPInputStream(stored) : stored) {
             for (long remaining = offset; remaining > 0; remaining -= buffer.length) {
                 int count = input.readNBytes(buffer, 0, (int) Math.min(remaining, buffer.length));
                 for (int index = 0; index < count; index++) {

@@ -1,5 +1,6 @@
 package io.epochsink.sources.kafka;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Collection;
@@ -87,8 +88,15 @@ final class KafkaAdmin {
         return getClient()
                 .listConsumerGroupOffsets(
                         Map.of(groupId, new ListConsumerGroupOffsetsSpec().topicPartitions(partitions)),
-                        new ListConsumerGroupOffsetsOptions().timeoutMs(TIMEOUT_MS))
+                        new ListConsumerGroupOffsetsOptions()
+                                .requireStable(true)
+                                .timeoutMs(TIMEOUT_MS))
                 .partitionsToOffsetAndMetadata(groupId);
+    }
+
+    /** Blocks, and omits the partitions without a committed offset. */
+    Map<TopicPartition, OffsetAndMetadata> fetchGroupOffsets(String groupId, Collection<TopicPartition> partitions) {
+        return Maps.filterValues(awaitResult(requestGroupOffsets(groupId, partitions)), Objects::nonNull);
     }
 
     KafkaFuture<Void> commitGroupOffsets(String groupId, Map<TopicPartition, OffsetAndMetadata> offsets) {

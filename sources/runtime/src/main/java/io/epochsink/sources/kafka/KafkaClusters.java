@@ -1,5 +1,6 @@
 package io.epochsink.sources.kafka;
 
+import io.epochsink.sources.format.RecordFormats;
 import io.epochsink.sources.options.KafkaOptions;
 import io.epochsink.sources.spi.Source;
 import java.util.HashMap;
@@ -12,6 +13,7 @@ public final class KafkaClusters implements AutoCloseable {
     private final ClientProperties properties;
     private final int maxConsumerCount;
     private final long memoryBytes;
+    private final RecordFormats formats;
     private final Map<String, KafkaCluster> clustersByServers = new HashMap<>();
     private long consumerCount;
 
@@ -21,7 +23,9 @@ public final class KafkaClusters implements AutoCloseable {
      * @param memoryBytes for the fetched records of all consumers
      * @throws IllegalArgumentException if {@code clientProperties} has an invalid JAAS configuration
      */
-    public KafkaClusters(Map<String, String> clientProperties, int maxConsumerCount, long memoryBytes) {
+    public KafkaClusters(
+            Map<String, String> clientProperties, int maxConsumerCount, long memoryBytes, RecordFormats formats) {
+        this.formats = formats;
         this.memoryBytes = memoryBytes;
         this.properties = new ClientProperties(clientProperties);
         this.maxConsumerCount = maxConsumerCount;
@@ -31,7 +35,7 @@ public final class KafkaClusters implements AutoCloseable {
         KafkaCluster cluster = clustersByServers.computeIfAbsent(
                 properties.resolveBootstrapServers(options.bootstrapServers()),
                 servers -> new KafkaCluster(servers, properties, maxConsumerCount, this::allocateConsumerMemory));
-        return new KafkaSource(jobName, jobUuid, options, cluster);
+        return new KafkaSource(jobName, jobUuid, options, cluster, formats);
     }
 
     /**

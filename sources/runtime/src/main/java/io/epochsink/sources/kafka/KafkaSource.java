@@ -1,6 +1,8 @@
 package io.epochsink.sources.kafka;
 
+import com.google.common.collect.Maps;
 import io.epochsink.protocol.v1.SliceRange;
+import io.epochsink.sources.format.RecordFormats;
 import io.epochsink.sources.options.KafkaOptions;
 import io.epochsink.sources.spi.LatestRound;
 import io.epochsink.sources.spi.SliceDiscovery;
@@ -12,6 +14,7 @@ import io.epochsink.writer.Writer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -28,8 +31,9 @@ final class KafkaSource implements Source {
 
     private final KafkaOptions options;
     private final KafkaCluster cluster;
-    private final PartitionFetcher fetcher;
-    private final PartitionScanner scanner;
+    private final RecordFormats formats;
+    private final Map<String, PartitionFetcher> fetchersByTopic;
+    private final List<PartitionScanner> scanners;
     private final OffsetMirror mirror;
     private final PositionLoader positionLoader;
     private final LeaderEpochFingerprints fingerprints;
@@ -39,13 +43,16 @@ final class KafkaSource implements Source {
     private final AtomicBoolean isMonitorRequested = new AtomicBoolean();
     private final Future<?> monitorTask;
 
-    KafkaSource(String jobName, String jobUuid, KafkaOptions options, KafkaCluster cluster) {
+    KafkaSource(String jobName, String jobUuid, KafkaOptions options, KafkaCluster cluster, RecordFormats formats) {
         this.options = options;
         this.cluster = cluster;
-        this.fetcher = cluster.selectFetcher(jobName, options.topic());
-        this.scanner = new PartitionScanner(options, cluster.getAdmin());
+        this.formats = formats;
+        this.fetchersByTopic = Maps.toMap(options.topics(), topic -> cluster.selectFetcher(jobName, topic));
+        this.scanners = options.topics().stream()
+                .map(topic -> new PartitionScanner(topic, options.startPosition(), cluster.getAdmin()))
+                .toList();
         this.mirror = new OffsetMirror(options.groupId().orElse("epochsink-" + jobName), jobUuid, cluster.getAdmin());
-        this.positionLoader = new PositionLoader(mirror, fetcher);
+        this.positionLoader = new PositionLoader(mirror, this::startFetching);
         this.fingerprints = new LeaderEpochFingerprints(mirror.getGroupId());
         long intervalMs = MONITOR_INTERVAL.toMillis();
         this.monitorTask = cluster.getScheduler()
@@ -65,10 +72,11 @@ final class KafkaSource implements Source {
             if (previous != null) {
                 previous.stop();
             }
-            PartitionSlice added = new PartitionSlice(writer, slice, options, fingerprints);
+            PartitionSlice added =
+                    new PartitionSlice(writer, slice, options, fingerprints, formats.createEncoder(options.format()));
             slicesByIndex.put(slice.getSlice(), added);
             if (added.tryInheritPosition(previous)) {
-                fetcher.addSlices(List.of(added));
+                startFetching(added);
             } else {
                 positionLoader.addSlice(added);
             }
@@ -96,7 +104,10 @@ final class KafkaSource implements Source {
                 .filter(slice -> slice.getWriter().equals(writer) && slice.isActive())
                 .flatMap(slice -> slice.findError().stream())
                 .findFirst()
-                .or(() -> scanner.findError().filter(unused -> discovery.isDiscovering(writer)));
+                .or(() -> scanners.stream()
+                        .flatMap(scanner -> scanner.findError().stream())
+                        .findFirst()
+                        .filter(unused -> discovery.isDiscovering(writer)));
     }
 
     @Override
@@ -111,6 +122,11 @@ final class KafkaSource implements Source {
         var unused = mirror.sendOffsets();
     }
 
+    private void startFetching(PartitionSlice slice) {
+        Objects.requireNonNull(fetchersByTopic.get(slice.getPartition().topic()))
+                .addSlices(List.of(slice));
+    }
+
     private void monitorTopic() {
         isMonitorRequested.set(false);
         positionLoader.requestPositions();
@@ -119,9 +135,11 @@ final class KafkaSource implements Source {
             markCaughtUpSlices();
             mirror.sendOffsetsIfIdle();
         } catch (RuntimeException e) {
-            LOG.warn("Cannot request the offsets of Kafka topic {}: {}", options.topic(), e.toString());
+            LOG.warn("Cannot request the offsets of Kafka topics {}: {}", options.topics(), e.toString());
         }
-        discovery.discoverSlices(scanner::findNewSlices);
+        discovery.discoverSlices(jobSlices -> scanners.stream()
+                .flatMap(scanner -> scanner.findNewSlices(jobSlices).stream())
+                .toList());
     }
 
     /**

@@ -207,7 +207,7 @@ final class PartitionFetcher {
 
     /** The slice starts again at its seek position as soon as its log has space. */
     private void pauseSlice(PartitionSlice slice) {
-        pauseSlice(slice, slice.getSlice().whenWritable());
+        pauseSlice(slice, slice.whenAppendable());
     }
 
     private void pauseSlice(PartitionSlice slice, CompletableFuture<Void> resumption) {

@@ -1,7 +1,7 @@
 package io.epochsink.sources.kafka;
 
 import io.epochsink.protocol.v1.Slice;
-import io.epochsink.sources.options.KafkaOptions;
+import io.epochsink.sources.options.StartPosition;
 import io.epochsink.sources.spi.GracePeriod;
 import io.epochsink.sources.spi.SourceException;
 import java.time.Duration;
@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -22,15 +21,17 @@ import org.slf4j.LoggerFactory;
 final class PartitionScanner {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionScanner.class);
 
-    private final KafkaOptions options;
+    private final String topicName;
+    private final StartPosition startPosition;
     private final KafkaAdmin admin;
     /** A broker whose metadata lags may not know a topic that exists. */
     private final GracePeriod missingPeriod = new GracePeriod(Duration.ofSeconds(10));
 
     private volatile Optional<String> lastError = Optional.empty();
 
-    PartitionScanner(KafkaOptions options, KafkaAdmin admin) {
-        this.options = options;
+    PartitionScanner(String topicName, StartPosition startPosition, KafkaAdmin admin) {
+        this.topicName = topicName;
+        this.startPosition = startPosition;
         this.admin = admin;
     }
 
@@ -40,19 +41,23 @@ final class PartitionScanner {
     }
 
     List<Slice> findNewSlices(List<Slice> jobSlices) {
+        List<Slice> topicSlices = jobSlices.stream()
+                .filter(slice ->
+                        slice.getName().startsWith(topicName) && slice.getName().lastIndexOf('-') == topicName.length())
+                .toList();
         try {
-            TopicDescription topic = admin.describeTopic(options.topic());
+            TopicDescription topic = admin.describeTopic(topicName);
             missingPeriod.reset();
             lastError = Optional.empty();
-            return createNewSlices(topic, jobSlices);
+            return createNewSlices(topic, topicSlices);
         } catch (UnknownTopicOrPartitionException e) {
             if (missingPeriod.recordFault()) {
                 throw new SourceException(
-                        "Kafka topic " + options.topic() + (jobSlices.isEmpty() ? " does not exist" : " was deleted"));
+                        "Kafka topic " + topicName + (topicSlices.isEmpty() ? " does not exist" : " was deleted"));
             }
         } catch (KafkaException e) {
-            String message = KafkaErrors.describeError(options.topic(), e);
-            if (!jobSlices.isEmpty()) {
+            String message = KafkaErrors.describeError(topicName, e);
+            if (!topicSlices.isEmpty()) {
                 missingPeriod.reset();
             } else if (missingPeriod.recordFault()) {
                 // A job that has never reached its brokers probably has the wrong address or security settings.
@@ -64,19 +69,17 @@ final class PartitionScanner {
         return List.of();
     }
 
-    private List<Slice> createNewSlices(TopicDescription topic, List<Slice> jobSlices) {
+    private List<Slice> createNewSlices(TopicDescription topic, List<Slice> topicSlices) {
         String topicId = TopicIdCheck.getTopicId(topic);
-        jobSlices.forEach(slice -> TopicIdCheck.checkTopicId(topic.name(), slice.getIdentity(), topicId));
-        Set<String> knownNames = jobSlices.stream().map(Slice::getName).collect(Collectors.toSet());
+        topicSlices.forEach(slice -> TopicIdCheck.checkTopicId(topic.name(), slice.getIdentity(), topicId));
+        Set<String> knownNames = topicSlices.stream().map(Slice::getName).collect(Collectors.toSet());
         List<TopicPartition> newPartitions = topic.partitions().stream()
                 .map(info -> new TopicPartition(topic.name(), info.partition()))
                 .filter(partition -> !knownNames.contains(PartitionSlice.formatSliceName(partition)))
                 .toList();
         // A partition that is added to a running job starts at 0, so that records already deleted from it are noticed.
-        Map<TopicPartition, Long> startOffsets = jobSlices.isEmpty()
-                ? admin.fetchOffsets(
-                        newPartitions, options.startsAtLatest() ? OffsetSpec.latest() : OffsetSpec.earliest())
-                : Map.of();
+        Map<TopicPartition, Long> startOffsets =
+                topicSlices.isEmpty() ? StartOffsets.resolveOffsets(startPosition, newPartitions, admin) : Map.of();
         return newPartitions.stream()
                 .map(partition -> Slice.newBuilder()
                         .setName(PartitionSlice.formatSliceName(partition))

@@ -1,6 +1,7 @@
 package io.epochsink.sources.kafka;
 
 import io.epochsink.protocol.v1.SliceRange;
+import io.epochsink.sources.format.PayloadEncoder;
 import io.epochsink.sources.options.KafkaOptions;
 import io.epochsink.sources.spi.JobFailures;
 import io.epochsink.sources.spi.SourceException;
@@ -13,6 +14,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -29,6 +32,8 @@ final class PartitionSlice {
     /** A fetch without records has no result, so an error counts until it has not recurred for this long. */
     private static final Duration FETCH_ERROR_LIFETIME = Duration.ofSeconds(5);
 
+    private static final Duration SCHEMA_POLL_INTERVAL = Duration.ofMillis(200);
+
     private record FetchError(String message, long timeNanos) {}
 
     private final Writer writer;
@@ -36,6 +41,8 @@ final class PartitionSlice {
     private final TopicPartition partition;
     private final KafkaOptions options;
     private final LeaderEpochFingerprints fingerprints;
+    private final PayloadEncoder payloads;
+    private boolean isWaitingForSchema;
     private volatile boolean isStopped;
     private volatile @Nullable FetchError fetchError;
     private volatile @Nullable Throwable requestError;
@@ -45,10 +52,16 @@ final class PartitionSlice {
     /** Used only while the slice has no leader epoch in its fingerprint; null until {@link PositionLoader} has set it. */
     private volatile @Nullable ReadPosition position;
 
-    PartitionSlice(Writer writer, SliceWriter slice, KafkaOptions options, LeaderEpochFingerprints fingerprints) {
+    PartitionSlice(
+            Writer writer,
+            SliceWriter slice,
+            KafkaOptions options,
+            LeaderEpochFingerprints fingerprints,
+            PayloadEncoder payloads) {
+        this.payloads = payloads;
         this.writer = writer;
         this.slice = slice;
-        this.partition = parseSliceName(options.topic(), slice.getName());
+        this.partition = parseSliceName(options.topics(), slice.getName());
         this.options = options;
         this.fingerprints = fingerprints;
     }
@@ -57,10 +70,12 @@ final class PartitionSlice {
         return partition.topic() + "-" + partition.partition();
     }
 
-    static TopicPartition parseSliceName(String topic, String name) {
+    static TopicPartition parseSliceName(List<String> topics, String name) {
         String number = name.substring(name.lastIndexOf('-') + 1);
-        if (!name.equals(topic + "-" + number) || !number.matches("\\d{1,9}")) {
-            throw new SourceException("The job's slice " + name + " is not a partition of the topic " + topic);
+        String topic = name.substring(0, Math.max(0, name.lastIndexOf('-')));
+        if (!topics.contains(topic) || !number.matches("\\d{1,9}")) {
+            throw new SourceException(
+                    "The job's slice " + name + " is not a partition of the topic " + String.join(" or ", topics));
         }
         return new TopicPartition(topic, Integer.parseInt(number));
     }
@@ -86,7 +101,8 @@ final class PartitionSlice {
         }
         return Optional.ofNullable(requestError)
                 .map(error -> "Kafka partition " + partition + " is unavailable: " + error.getMessage())
-                .or(() -> Optional.of(groupError).filter(message -> !message.isEmpty()));
+                .or(() -> Optional.of(groupError).filter(message -> !message.isEmpty()))
+                .or(payloads::findError);
     }
 
     boolean hasLeaderEpoch() {
@@ -163,19 +179,25 @@ final class PartitionSlice {
      * Appends one poll's records of this partition.
      *
      * @param next the consumer's position, which is past transaction markers and aborted records
-     * @return false if the slice writer refused a record
+     * @return false if the slice writer refused a record, or its schema is not known yet
      */
     boolean appendRecords(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, OffsetAndMetadata next) {
         fetchError = null;
         long startOffset = slice.getNextOffset();
         for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
             boolean isSkipped = record.offset() < startOffset || (record.value() == null && options.skipsTombstones());
-            if (!isSkipped
-                    && slice.tryAppend(
+            if (isSkipped) {
+                continue;
+            }
+            Payload payload =
+                    record.value() == null ? createTombstonePayload(record) : payloads.tryEncodeRecord(record);
+            isWaitingForSchema = payload == null;
+            if (payload == null
+                    || slice.tryAppend(
                                     record.offset(),
                                     record.offset() + 1,
                                     fingerprints.encodeEpoch(record.leaderEpoch()),
-                                    createPayload(record))
+                                    payload)
                             != AppendResult.APPENDED) {
                 return false;
             }
@@ -198,8 +220,8 @@ final class PartitionSlice {
         String loss = "Kafka partition " + partition + " lost offsets " + nextOffset + " to " + (logStartOffset - 1)
                 + " before they were saved: retention or an operator deleted them";
         if (!options.skipsLostOffsets()) {
-            throw new SourceException(loss + ". To record that as a bad record and continue, delete the job and submit"
-                    + " it again with source.on_lost_offsets: bad_record");
+            throw new SourceException(loss + ". To record that as a bad record and continue, update the job with"
+                    + " source.on_lost_offsets: bad_record, and resume it");
         }
         if (slice.tryAppend(nextOffset, logStartOffset, Payload.ofRejected(loss, new byte[0], 0, 0))
                 == AppendResult.APPENDED) {
@@ -208,15 +230,17 @@ final class PartitionSlice {
         }
     }
 
-    private static Payload createPayload(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
-        ByteBuffer value = record.value();
-        if (value == null) {
-            byte[] key = copyBytes(record.key());
-            return Payload.ofRejected(TOMBSTONE_REASON, key, 0, key.length);
-        }
-        return value.hasArray()
-                ? Payload.ofJson(value.array(), value.arrayOffset() + value.position(), value.remaining())
-                : Payload.ofJson(copyBytes(value));
+    /** Returns a future that completes when {@link #appendRecords} is worth repeating. */
+    CompletableFuture<Void> whenAppendable() {
+        return isWaitingForSchema
+                ? new CompletableFuture<Void>()
+                        .completeOnTimeout(null, SCHEMA_POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+                : slice.whenWritable();
+    }
+
+    private static Payload createTombstonePayload(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+        byte[] key = copyBytes(record.key());
+        return Payload.ofRejected(TOMBSTONE_REASON, key, 0, key.length);
     }
 
     private static byte[] copyBytes(@Nullable ByteBuffer buffer) {

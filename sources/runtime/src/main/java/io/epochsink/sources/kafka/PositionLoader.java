@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -23,10 +24,10 @@ final class PositionLoader {
     private static final Logger LOG = LoggerFactory.getLogger(PositionLoader.class);
 
     private final OffsetMirror mirror;
-    private final PartitionFetcher fetcher;
+    private final Consumer<PartitionSlice> fetcher;
     private final Queue<PartitionSlice> waitingSlices = new ConcurrentLinkedQueue<>();
 
-    PositionLoader(OffsetMirror mirror, PartitionFetcher fetcher) {
+    PositionLoader(OffsetMirror mirror, Consumer<PartitionSlice> fetcher) {
         this.mirror = mirror;
         this.fetcher = fetcher;
     }
@@ -90,6 +91,6 @@ final class PositionLoader {
             }
             slice.setGroupError("");
         }
-        fetcher.addSlices(slices);
+        slices.forEach(fetcher);
     }
 }

@@ -29,6 +29,8 @@ public final class PolledSlices implements AutoCloseable {
         /** Appends a bounded batch of records. An exception stops the job. */
         ReadResult readBatch();
 
+        default void close() {}
+
         /** Returns why the latest batch was unavailable. Any thread may call it. */
         default Optional<String> findError() {
             return Optional.empty();
@@ -92,6 +94,7 @@ public final class PolledSlices implements AutoCloseable {
 
         synchronized void stop() {
             isStopped = true;
+            reader.close();
         }
 
         @Override
@@ -101,6 +104,7 @@ public final class PolledSlices implements AutoCloseable {
 
         synchronized PollResult readBatch(boolean isForced) {
             if (isStopped || slice.isRevoked()) {
+                stop();
                 return PollResult.FINISHED;
             }
             if (!isForced && writable != null && !writable.isDone()) {
@@ -114,7 +118,7 @@ public final class PolledSlices implements AutoCloseable {
                 }
                 return result == ReadResult.MORE_AVAILABLE ? PollResult.BUSY : PollResult.IDLE;
             } catch (RuntimeException e) {
-                isStopped = true;
+                stop();
                 JobFailures.failJob(writer, e);
                 return PollResult.FINISHED;
             }

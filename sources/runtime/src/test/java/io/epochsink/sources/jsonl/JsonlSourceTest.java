@@ -1,12 +1,14 @@
 package io.epochsink.sources.jsonl;
 
 import static io.epochsink.writer.FakeWriter.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsink.protocol.v1.Slice;
+import io.epochsink.sources.options.FormatOptions;
 import io.epochsink.sources.options.JsonlOptions;
 import io.epochsink.sources.spi.PollLoop;
 import io.epochsink.writer.FakeSliceWriter;
@@ -14,13 +16,18 @@ import io.epochsink.writer.FakeSliceWriter.Appended;
 import io.epochsink.writer.FakeWriter;
 import io.epochsink.writer.Payload;
 import io.epochsink.writer.staging.RecordEncoding;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -181,7 +188,8 @@ class JsonlSourceTest {
         FakeSliceWriter slice = followFile(FIRST + "\n");
         Path renamed = Files.move(file, directory.resolve("b.jsonl"));
         assertThat(writer.waitForFailure()).contains(file + " was deleted or renamed");
-        assertThat(new DirectoryScanner(directory, Duration.ZERO).findNewSlices(writer.getAddedSlices()))
+        assertThat(new DirectoryScanner(new JsonlOptions(directory), Duration.ZERO)
+                        .findNewSlices(writer.getAddedSlices()))
                 .isEmpty();
         Files.move(renamed, file);
         writer.assignSlices(source, List.of(slice));
@@ -211,14 +219,14 @@ class JsonlSourceTest {
         Files.createSymbolicLink(
                 directory.resolve("linked.jsonl"), Files.writeString(otherDirectory.resolve("b.jsonl"), SECOND + "\n"));
 
-        assertThat(new DirectoryScanner(directory, Duration.ZERO).findNewSlices(List.of()))
+        assertThat(new DirectoryScanner(new JsonlOptions(directory), Duration.ZERO).findNewSlices(List.of()))
                 .extracting(Slice::getName)
                 .containsExactly("a.jsonl", "linked.jsonl");
     }
 
     @Test
     void addsNoSliceDuringARotationByCopyAndTruncate() throws IOException {
-        DirectoryScanner scanner = new DirectoryScanner(directory, Duration.ZERO);
+        DirectoryScanner scanner = new DirectoryScanner(new JsonlOptions(directory), Duration.ZERO);
         Files.writeString(file, FIRST + "\n");
         List<Slice> slices = scanner.findNewSlices(List.of());
         Files.copy(file, directory.resolve("a.1.jsonl"));
@@ -239,7 +247,7 @@ class JsonlSourceTest {
 
     @Test
     void ignoresAHardLink() throws IOException {
-        DirectoryScanner scanner = new DirectoryScanner(directory, Duration.ZERO);
+        DirectoryScanner scanner = new DirectoryScanner(new JsonlOptions(directory), Duration.ZERO);
         Files.writeString(file, FIRST + "\n");
         Files.createLink(directory.resolve("b.jsonl"), file);
         List<Slice> slices = scanner.findNewSlices(List.of());
@@ -253,7 +261,7 @@ class JsonlSourceTest {
 
     @Test
     void addsAFileThatStartsLikeAnotherOnceItDiffers() throws IOException {
-        DirectoryScanner scanner = new DirectoryScanner(directory, Duration.ZERO);
+        DirectoryScanner scanner = new DirectoryScanner(new JsonlOptions(directory), Duration.ZERO);
         String header = createLine(300_000) + "\n";
         Files.writeString(file, header + FIRST + "\n");
         Path other = Files.writeString(directory.resolve("0.jsonl"), header);
@@ -318,6 +326,52 @@ class JsonlSourceTest {
         appendText(slice, SECOND + "\n");
 
         assertThat(slice.getTexts()).containsExactly(FIRST, SECOND);
+    }
+
+    @Test
+    void namesJsonFilesThatThePatternLeavesOut() throws IOException {
+        Files.writeString(directory.resolve("a.json"), FIRST);
+        Files.writeString(directory.resolve("b.json.gz"), FIRST);
+        writer.assignSlices(source, List.of());
+        waitUntil(() -> source.findError(writer).isPresent());
+        assertThat(source.findError(writer).orElseThrow()).contains("source.pattern", "a.json, b.json.gz");
+    }
+
+    @Test
+    void readsEachLineOfAGzipFileOnceThroughAnUploadBackpressureAndAMove() throws IOException {
+        source = new JsonlSource(new JsonlOptions(directory, "*.json*", FormatOptions.PLAIN_JSON), loop, Duration.ZERO);
+        List<String> lines =
+                IntStream.range(20, 3_020).mapToObj(JsonlSourceTest::createLine).toList();
+        byte[] content = compressText(String.join("\r\n\n", lines));
+        Path compressed = Files.write(directory.resolve("A.JSON.GZ"), Arrays.copyOf(content, content.length / 2));
+        FakeSliceWriter first = writer.discoverSlices(source, 1).get(0);
+        first.setCapacity(100);
+        writer.assignSlices(source, List.of(first));
+        waitUntil(() -> first.getRefusalCount() > 0);
+        first.setCapacity(3_000);
+        waitUntil(() -> source.findError(writer).orElse("").contains("EOFException"));
+
+        FakeSliceWriter second = first.createSuccessor();
+        writer.assignSlices(source, List.of(second));
+        Files.write(compressed, Arrays.copyOfRange(content, content.length / 2, content.length), APPEND);
+        waitUntilCaughtUp(second);
+        assertThat(Stream.concat(first.getTexts().stream(), second.getTexts().stream())
+                        .toList()
+                        .equals(lines))
+                .isTrue();
+
+        FakeSliceWriter third = second.createSuccessor();
+        Files.write(compressed, compressText(String.join("\n\n\n", lines)));
+        writer.assignSlices(source, List.of(third));
+        assertThat(writer.waitForFailure()).contains("was replaced");
+    }
+
+    private static byte[] compressText(String text) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (OutputStream output = new GZIPOutputStream(bytes)) {
+            output.write(text.getBytes(UTF_8));
+        }
+        return bytes.toByteArray();
     }
 
     private FakeSliceWriter followFile(String content) throws IOException {

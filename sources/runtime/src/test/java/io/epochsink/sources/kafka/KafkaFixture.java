@@ -5,7 +5,10 @@ import static org.awaitility.Awaitility.await;
 import io.epochsink.kafkabroker.KafkaBroker;
 import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.SliceRange;
+import io.epochsink.protocol.v1.SourceSpec;
+import io.epochsink.sources.format.RecordFormats;
 import io.epochsink.sources.options.KafkaOptions;
+import io.epochsink.sources.options.SourceSpecs;
 import io.epochsink.sources.spi.Source;
 import io.epochsink.writer.SavedEpoch;
 import java.io.IOException;
@@ -37,7 +40,14 @@ final class KafkaFixture implements AutoCloseable {
 
     KafkaFixture(KafkaBroker broker, Map<String, String> clientProperties) {
         this.broker = broker;
-        this.clusters = new KafkaClusters(clientProperties, 1, 32 << 20);
+        this.clusters = new KafkaClusters(clientProperties, 1, 32 << 20, new RecordFormats(clientProperties));
+    }
+
+    /** {@code otherKeys} is JSON with single quotes, and starts with a comma. */
+    static KafkaOptions parseOptions(String topic, String otherKeys) {
+        String json = ("{'topics': ['" + topic + "']" + otherKeys + "}").replace('\'', '"');
+        return (KafkaOptions) SourceSpecs.parseOptions(
+                SourceSpec.newBuilder().setType("kafka").setOptionsJson(json).build());
     }
 
     static List<String> createValues(int startId, int endId) {
@@ -57,7 +67,10 @@ final class KafkaFixture implements AutoCloseable {
     Source openSource(String jobName, boolean startsAtLatest, boolean skipsTombstones) {
         return openSource(
                 jobName,
-                new KafkaOptions(topic, Optional.empty(), Optional.empty(), startsAtLatest, skipsTombstones, false));
+                parseOptions(
+                        topic,
+                        (startsAtLatest ? ", 'start_from': 'latest'" : "")
+                                + (skipsTombstones ? ", 'on_tombstone': 'skip'" : "")));
     }
 
     Source openSource(String jobName, KafkaOptions options) {

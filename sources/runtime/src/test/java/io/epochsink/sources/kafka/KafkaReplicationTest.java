@@ -5,14 +5,12 @@ import static io.epochsink.writer.FakeWriter.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.kafkabroker.KafkaBroker;
-import io.epochsink.sources.options.KafkaOptions;
 import io.epochsink.sources.spi.Source;
 import io.epochsink.writer.FakeSliceWriter;
 import io.epochsink.writer.FakeWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -94,9 +92,7 @@ class KafkaReplicationTest {
         try (KafkaFixture otherProcess =
                 new KafkaFixture(leader, Map.of("bootstrap.servers", leader.getBootstrapServers()))) {
             Reader successor = new Reader(
-                    otherProcess.openSource(
-                            "moved",
-                            new KafkaOptions(kafka.topic, Optional.empty(), Optional.empty(), false, false, false)),
+                    otherProcess.openSource("moved", KafkaFixture.parseOptions(kafka.topic, "")),
                     moved.writer,
                     moved.slice.createSuccessor());
             successor.writer.assignSlices(successor.source, List.of(successor.slice));
@@ -107,10 +103,7 @@ class KafkaReplicationTest {
         FakeSliceWriter resumed = moved.slice.createSuccessor();
         new FakeWriter()
                 .assignSlices(
-                        kafka.openSource(
-                                "moved",
-                                new KafkaOptions(
-                                        kafka.topic, Optional.empty(), Optional.of("new-group"), false, false, false)),
+                        kafka.openSource("moved", KafkaFixture.parseOptions(kafka.topic, ", 'group_id': 'new-group'")),
                         List.of(resumed));
         waitUntil(() -> resumed.getNextOffset() == 400);
         assertThat(resumed.getTexts()).isEqualTo(createValues(1_100, 1_300));

@@ -6,14 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsink.kafkabroker.KafkaBroker;
-import io.epochsink.sources.options.KafkaOptions;
 import io.epochsink.sources.spi.Source;
 import io.epochsink.writer.FakeSliceWriter;
 import io.epochsink.writer.FakeWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import javax.security.auth.Subject;
 import javax.security.auth.callback.CallbackHandler;
@@ -102,8 +100,7 @@ class KafkaSecurityTest {
             kafka.createTopic(1);
             kafka.produceValues(0, createValues(0, 10));
             List<FakeSliceWriter> slices = writer.discoverSlices(kafka.openSource(), 1);
-            Source source = refused.openSource(
-                    "parcels", new KafkaOptions(kafka.topic, Optional.empty(), Optional.empty(), false, false, false));
+            Source source = refused.openSource("parcels", KafkaFixture.parseOptions(kafka.topic, ""));
             writer.assignSlices(source, slices);
             waitUntil(() -> source.findError(writer).orElse("").contains("Invalid username or password")
                     || !writer.getFailures().isEmpty());

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.epochsink.kafkabroker.FakeRegistry;
 import io.epochsink.kafkabroker.KafkaBroker;
-import io.epochsink.sources.options.KafkaOptions;
 import io.epochsink.sources.spi.Source;
 import io.epochsink.sources.spi.SourceException;
 import io.epochsink.writer.FakeSliceWriter;
@@ -19,11 +19,12 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -33,6 +34,7 @@ import org.apache.kafka.clients.consumer.ConsumerInterceptor;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -144,7 +146,7 @@ class KafkaSourceTest {
         kafka.createTopic(1);
         kafka.produceValues(0, createValues(0, 100));
         Source source = kafka.openSource(
-                "parcels", new KafkaOptions(kafka.topic, Optional.empty(), Optional.empty(), false, false, true));
+                "parcels", KafkaFixture.parseOptions(kafka.topic, ", 'on_lost_offsets': 'bad_record'"));
         writer.discoverSlices(source, 1);
         deleteRecordsBefore(70);
         FakeSliceWriter slice = writer.createSliceWriter(0, 40);
@@ -232,11 +234,7 @@ class KafkaSourceTest {
         try (KafkaFixture healthy = new KafkaFixture(broker, Map.of())) {
             healthy.createTopic(1);
             FakeSliceWriter healthySlice = readTopic(
-                            kafka.openSource(
-                                    "healthy",
-                                    new KafkaOptions(
-                                            healthy.topic, Optional.empty(), Optional.empty(), false, false, false)),
-                            1)
+                            kafka.openSource("healthy", KafkaFixture.parseOptions(healthy.topic, "")), 1)
                     .get(0);
             healthy.produceValues(0, createValues(0, 10));
             waitForValues(healthySlice, createValues(0, 10));
@@ -424,8 +422,7 @@ class KafkaSourceTest {
                         broker.getBootstrapServers(),
                         "interceptor.classes",
                         PollCounter.class.getName()))) {
-            Source source = measured.openSource(
-                    "parcels", new KafkaOptions(kafka.topic, Optional.empty(), Optional.empty(), false, false, false));
+            Source source = measured.openSource("parcels", KafkaFixture.parseOptions(kafka.topic, ""));
             FakeSliceWriter slice = readTopic(source, 1).get(0);
 
             waitUntil(() -> slice.getNextOffset() == values.size());
@@ -484,6 +481,85 @@ class KafkaSourceTest {
         assertThatThrownBy(() -> TopicIdCheck.getTopicId(new TopicDescription("parcels", false, List.of())))
                 .isInstanceOf(SourceException.class)
                 .hasMessageContaining("must be Kafka 3.1 or later");
+    }
+
+    @Test
+    void readsSeveralTopics() throws Exception {
+        kafka.createTopic(1);
+        kafka.produceValues(0, createValues(0, 5));
+        try (KafkaFixture other = new KafkaFixture(broker, Map.of())) {
+            other.createTopic(2);
+            other.produceValues(1, createValues(5, 9));
+            List<FakeSliceWriter> slices = readTopic(
+                    kafka.openSource("parcels", KafkaFixture.parseOptions(kafka.topic + "', '" + other.topic, "")), 3);
+            waitForValues(slices.get(0), createValues(0, 5));
+            waitForValues(slices.get(2), createValues(5, 9));
+        }
+    }
+
+    @Test
+    void startsAtAGroupsOffsetsExplicitOffsetsOrATimestamp() throws Exception {
+        kafka.createTopic(2);
+        Instant start = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+        try (Producer<String, String> producer = kafka.openProducer(Map.of())) {
+            for (int index = 0; index < 10; index++) {
+                producer.send(new ProducerRecord<>(
+                                kafka.topic, 0, start.plusSeconds(index).toEpochMilli(), "key", "{}"))
+                        .get();
+            }
+        }
+        broker.getAdmin()
+                .alterConsumerGroupOffsets(
+                        "flink", Map.of(new TopicPartition(kafka.topic, 0), new OffsetAndMetadata(3)))
+                .all()
+                .get();
+        Map<String, Long> expectedOffsets = Map.of(
+                "'group': 'flink'",
+                3L,
+                "'offsets': {'" + kafka.topic + "-0': 4}",
+                4L,
+                "'timestamp': '" + start.plusMillis(4_500) + "'",
+                5L,
+                "'timestamp': '" + start.plusSeconds(99) + "'",
+                10L);
+
+        expectedOffsets.forEach((position, offset) -> assertThat(new FakeWriter()
+                        .discoverSlices(
+                                kafka.openSource(
+                                        "parcels",
+                                        KafkaFixture.parseOptions(kafka.topic, ", 'start_from': {" + position + "}")),
+                                2))
+                .as(position)
+                .extracting(FakeSliceWriter::getNextOffset)
+                .containsExactly(offset, 0L));
+
+        writer.assignSlices(
+                kafka.openSource(
+                        "parcels", KafkaFixture.parseOptions(kafka.topic, ", 'start_from': {'group': 'typo'}")),
+                List.of());
+        assertThat(writer.waitForFailure()).endsWith("-0 has records, but consumer group typo has no offset for it");
+    }
+
+    @Test
+    void waitsForAnUnreachableRegistryWithoutABadRecord() throws Exception {
+        kafka.createTopic(1);
+        List<String> values = List.of("\0\0\0\0\1a", "\0\0\0\0\1b");
+        kafka.produceValues(0, values);
+        try (FakeRegistry registry = new FakeRegistry(false)) {
+            registry.setAvailable(false);
+            Source source = kafka.openSource(
+                    "parcels",
+                    KafkaFixture.parseOptions(
+                            kafka.topic, ", 'format': 'avro', 'schema_registry_url': '" + registry.getUrl() + "'"));
+            FakeSliceWriter slice = readTopic(source, 1).get(0);
+            waitUntil(() -> source.findError(writer).orElse("").contains("status 404 no backend"));
+            assertThat(slice.getNextOffset()).isZero();
+
+            registry.registerSchema("parcels-value", "AVRO", "\"int\"");
+            registry.setAvailable(true);
+
+            waitForValues(slice, values);
+        }
     }
 
     private List<FakeSliceWriter> readTopic(Source source, int partitionCount) {

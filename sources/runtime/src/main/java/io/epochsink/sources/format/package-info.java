@@ -1,0 +1,2 @@
+/** Decodes Avro, Protobuf and mapped JSON records into columns. See journal/record-formats.md. */
+package io.epochsink.sources.format;

@@ -1,0 +1,111 @@
+package io.epochsink.system;
+
+import static io.epochsink.system.TestCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.epochsink.kafkabroker.FakeRegistry;
+import io.epochsink.kafkabroker.KafkaBroker;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.data.IcebergGenerics;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Avro and Protobuf topics, through a broker, a registry and a cluster of real processes. */
+class KafkaFormatsIT {
+    private static final String AVRO_SCHEMA = """
+            {"type": "record", "name": "Parcel", "fields": [{"name": "id", "type": "int"}]}""";
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void savesEachRecordOnceThroughARegistryOutageAWriterCrashAndAnUpdate() throws Exception {
+        try (KafkaBroker broker = KafkaBroker.start(directory.resolve("kafka"), Map.of());
+                FakeRegistry registry = new FakeRegistry(false);
+                Producer<byte[], byte[]> producer = new KafkaProducer<>(
+                        Map.of("bootstrap.servers", broker.getBootstrapServers()),
+                        new ByteArraySerializer(),
+                        new ByteArraySerializer());
+                TestCluster cluster = new TestCluster(directory)) {
+            for (String topic : List.of("avro", "more-avro", "protobuf")) {
+                broker.createTopic(topic, 1, Map.of());
+            }
+            int schemaId = registry.registerSchema("avro-value", "AVRO", AVRO_SCHEMA);
+            Files.writeString(directory.resolve("scan.proto"), "syntax = 'proto3';\r\nmessage Scan { int64 id = 1; }");
+            String avroKeys =
+                    "format: avro, schema_registry_url: '" + registry.getUrl() + "', mapping: {origin: topic}";
+            cluster.startCluster(List.of(
+                    "--job=" + writeJob(broker, "avro", "fail", "topic: avro, " + avroKeys),
+                    "--job="
+                            + writeJob(
+                                    broker,
+                                    "protobuf",
+                                    "fail",
+                                    "topic: protobuf, format: protobuf, schema_file: scan.proto")));
+            sendValue(producer, "avro", FakeRegistry.prependHeader(schemaId, new byte[] {2}));
+            sendValue(producer, "protobuf", new byte[] {8, 7});
+            waitForRows(cluster, "avro", "Record(1, avro)");
+            waitForRows(cluster, "protobuf", "Record(7)");
+
+            registry.setAvailable(false);
+            cluster.restartWriters();
+            sendValue(producer, "avro", FakeRegistry.prependHeader(schemaId, new byte[] {4}));
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> assertThat(cluster.getJobStatus("avro")
+                                    .get("blocked_by")
+                                    .asText())
+                            .contains("schema registry"));
+            registry.setAvailable(true);
+            waitForRows(cluster, "avro", "Record(1, avro)", "Record(2, avro)");
+
+            sendValue(producer, "more-avro", new byte[] {1});
+            sendValue(producer, "more-avro", FakeRegistry.prependHeader(schemaId, new byte[] {6}));
+            writeJob(broker, "avro", "dead_letter", "topics: [avro, more-avro], " + avroKeys);
+            assertThat(cluster.updateJob("avro")).contains("source, bad_record_policy");
+            waitForRows(cluster, "avro", "Record(1, avro)", "Record(2, avro)", "Record(3, more-avro)");
+            await().atMost(TIMEOUT)
+                    .until(() -> cluster.getJobStatus("avro")
+                                    .get("dead_letter_count")
+                                    .asLong()
+                            == 1);
+        }
+    }
+
+    private Path writeJob(KafkaBroker broker, String name, String badRecordPolicy, String sourceKeys)
+            throws IOException {
+        return Files.writeString(directory.resolve(name + ".yaml"), """
+                name: %s
+                table: test.%s
+                writers: 1
+                epoch_interval: 200ms
+                on_bad_record: %s
+                source: {type: kafka, bootstrap_servers: '%s', %s}
+                """.formatted(
+                        name, name, badRecordPolicy, broker.getBootstrapServers(), sourceKeys));
+    }
+
+    private static void sendValue(Producer<byte[], byte[]> producer, String topic, byte[] value) throws Exception {
+        producer.send(new ProducerRecord<>(topic, value)).get();
+    }
+
+    private static void waitForRows(TestCluster cluster, String job, String... expectedRows) {
+        await().atMost(TIMEOUT).untilAsserted(() -> {
+            try (var rows = IcebergGenerics.read(cluster.getTables().loadTable("test." + job))
+                    .build()) {
+                assertThat(rows)
+                        .extracting(Object::toString)
+                        .as("%s", cluster.getJobStatus(job).get("blocked_by"))
+                        .containsExactlyInAnyOrder(expectedRows);
+            }
+        });
+    }
+}

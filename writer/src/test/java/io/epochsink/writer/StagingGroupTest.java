@@ -16,7 +16,9 @@ import io.epochsink.protocol.v1.StagingStatus;
 import io.epochsink.protocol.v1.StagingStep;
 import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.protocol.v1.WriterMessage;
+import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.writer.ClientFixture.StagedRecord;
+import io.epochsink.writer.record.SchemaChangeException;
 import io.epochsink.writer.staging.BadRecordException;
 import io.epochsink.writer.staging.StagedEpoch;
 import io.epochsink.writer.staging.StagingLimits;
@@ -147,6 +149,27 @@ class StagingGroupTest implements WriterListener {
                         message -> message.getFailJob().getWriterId()))
                 .containsExactly(PEER_ID);
         assertThat(fixture.revokedSlices).isEmpty();
+    }
+
+    @Test
+    void schemaIsRequestedOnceAndTheNextRoundStagesTheSameRecords() {
+        var workingStager = fixture.stager;
+        SchemaChangeException change = new SchemaChangeException(DeadLetterTable.SCHEMA);
+        fixture.stager = request -> CompletableFuture.failedFuture(change);
+        alignAndAppend(true, 2, 3);
+
+        fixture.sendProgress(1, 1, 0);
+        assertThat(owner.selectMessages(
+                        WriterMessage::hasRequestSchema,
+                        message -> message.getRequestSchema().getSchemaJson()))
+                .containsExactly(change.getSchemaJson());
+
+        fixture.stager = workingStager;
+        fixture.openRound(2);
+        fixture.sendAlign(createAlign(2, List.of(0), List.of(1)));
+        fixture.sendProgress(2, 1, 0);
+        assertThat(Iterables.getOnlyElement(owner.getReports()).getFiles(0).getRowCount())
+                .isEqualTo(5);
     }
 
     @Test

@@ -23,7 +23,8 @@ import java.util.function.Predicate;
  * loses no progress. Listed files are processed before more are listed, which bounds the memory.
  */
 final class Sweep {
-    private static final int MAX_CALLS_IN_FLIGHT = 32;
+    /** See journal/table-sequencer.md for the rates. */
+    private static final int MAX_CALLS_IN_FLIGHT = 64;
 
     /** After this many failures a work item is left to the next pass, so that it cannot keep this one from ending. */
     private static final int MAX_ATTEMPTS = 8;

@@ -112,6 +112,8 @@ final class World {
 
     /** Reports a violation unless maintenance removes the present orphans and snapshots. */
     void awaitGarbageRemoval() {
+        // Only commits expire snapshots and end leases, and a job with an idle interval commits only records.
+        checkers.values().forEach(checker -> checker.getSource().resumeProducing(2));
         coordinators.forEach(machine -> machine.getProcess().setClockSkew(Duration.ZERO));
         tableCheckers.stream()
                 .flatMap(checker -> checker.recordGarbage().stream())

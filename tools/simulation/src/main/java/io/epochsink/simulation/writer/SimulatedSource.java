@@ -43,6 +43,12 @@ public final class SimulatedSource {
         stopped = true;
     }
 
+    /** Starts arrivals again after {@link #stopProducing}. */
+    public void resumeProducing(double recordsPerSecond) {
+        stopped = false;
+        startProducing(recordsPerSecond, 1);
+    }
+
     public void addSlice() {
         if (discovered) {
             arrivalNanosBySlice.add(new TreeMap<>());

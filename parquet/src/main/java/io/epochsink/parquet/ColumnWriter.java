@@ -3,7 +3,6 @@ package io.epochsink.parquet;
 import io.epochsink.protocol.v1.ColumnStatistics;
 import io.epochsink.storage.ByteSink;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,39 +51,6 @@ final class ColumnWriter {
         isRepeated = column.maxRepetitionLevel() > 0;
         fileStatistics = new ValueStatistics(column);
         chunkStatistics = new ValueStatistics(column);
-    }
-
-    void writeLevels(int repetitionLevel, int definitionLevel) {
-        if (isRepeated) {
-            repetitionLevels.write(repetitionLevel);
-        }
-        definitionLevels.write(definitionLevel);
-    }
-
-    void writeValue(int repetitionLevel, Object value) {
-        writeLevels(repetitionLevel, maxDefinitionLevel);
-        switch (physicalType) {
-            case BOOLEAN -> values.write((Boolean) value ? 1 : 0);
-            case INT32 -> values.writeInt(value instanceof Integer number ? number : (int) getUnscaledValue(value));
-            case INT64 -> values.writeLong(value instanceof Long number ? number : getUnscaledValue(value));
-            case FLOAT -> values.writeInt(Float.floatToIntBits((Float) value));
-            case DOUBLE -> values.writeLong(Double.doubleToLongBits((Double) value));
-            case FIXED -> values.write((byte[]) value);
-            case BYTE_ARRAY -> {
-                byte[] bytes = (byte[]) value;
-                values.writeInt(bytes.length);
-                values.write(bytes);
-            }
-            case SIGNED_FIXED -> {
-                byte[] bytes = ((BigDecimal) value).unscaledValue().toByteArray();
-                values.writeRepeated(bytes[0] < 0 ? -1 : 0, column.valueWidth() - bytes.length);
-                values.write(bytes);
-            }
-        }
-    }
-
-    private static long getUnscaledValue(Object decimal) {
-        return ((BigDecimal) decimal).unscaledValue().longValue();
     }
 
     /** Appends the entries of an uncompressed page that this class wrote for an equal column. */

@@ -17,9 +17,8 @@ import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.TypeDefinedOrder;
 import org.apache.parquet.format.Util;
-import org.jspecify.annotations.Nullable;
 
-/** Encodes one Parquet file in memory. The package documentation defines the representation of rows. */
+/** Encodes one Parquet file in memory. */
 public final class ParquetFileWriter {
     /** Readers parse this syntax. The version names the subset of Parquet that this class writes. */
     static final String CREATED_BY = "epochsink version 1.0.0 (build plain)";
@@ -31,11 +30,10 @@ public final class ParquetFileWriter {
     private static final ColumnOrder TYPE_ORDER = ColumnOrder.TYPE_ORDER(new TypeDefinedOrder());
 
     private final ParquetLayout layout;
-    private final FieldShredder rootShredder;
     private final ColumnWriter[] columns;
     private final List<RowGroup> rowGroups = new ArrayList<>();
     private final List<byte[]> output = new ArrayList<>(List.of(MAGIC));
-    private ColumnWriter.PageBuffers buffers = createBuffers();
+    private final ColumnWriter.PageBuffers buffers = new ColumnWriter.PageBuffers(new ByteSink(0), new ByteSink(0));
     private long outputBytes = MAGIC.length;
     private long drainedBytes;
     private long rowGroupBytes;
@@ -43,16 +41,10 @@ public final class ParquetFileWriter {
 
     public ParquetFileWriter(ParquetLayout layout) {
         this.layout = layout;
-        rootShredder = layout.getRootShredder();
         columns = new ColumnWriter[layout.getColumns().size()];
         for (int index = 0; index < columns.length; index++) {
             columns[index] = new ColumnWriter(layout.getColumns().get(index), layout.getCodec());
         }
-    }
-
-    public void writeRow(@Nullable Object[] row) {
-        rootShredder.shredValue(row, 0, columns);
-        finishRows(1);
     }
 
     /** Returns the compressed size so far, which excludes open pages. */
@@ -207,9 +199,5 @@ public final class ParquetFileWriter {
         footer.writeInt(footer.getSize());
         footer.write(MAGIC);
         return footer;
-    }
-
-    private static ColumnWriter.PageBuffers createBuffers() {
-        return new ColumnWriter.PageBuffers(new ByteSink(0), new ByteSink(0));
     }
 }

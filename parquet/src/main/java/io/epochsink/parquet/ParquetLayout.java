@@ -63,10 +63,6 @@ public final class ParquetLayout {
         return convertedSchema.columns();
     }
 
-    FieldShredder getRootShredder() {
-        return convertedSchema.root();
-    }
-
     String getSchemaJson() {
         return schemaJson;
     }

@@ -1,6 +1,5 @@
 package io.epochsink.parquet;
 
-import io.epochsink.parquet.FieldShredder.Shape;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -29,7 +28,7 @@ final class SchemaConverter {
     private final List<LeafColumn> columns = new ArrayList<>();
 
     /** {@code elements} is the footer's depth-first list. */
-    record ConvertedSchema(List<SchemaElement> elements, List<LeafColumn> columns, FieldShredder root) {}
+    record ConvertedSchema(List<SchemaElement> elements, List<LeafColumn> columns) {}
 
     private record Position(List<String> path, int definitionLevel, int repetitionLevel) {
         Position enterField(String name, int addedDefinitionLevels, int addedRepetitionLevels) {
@@ -48,25 +47,20 @@ final class SchemaConverter {
         SchemaConverter converter = new SchemaConverter(metricsModes);
         SchemaElement rootElement = new SchemaElement("table");
         converter.elements.add(rootElement);
-        FieldShredder root = converter.convertStruct(rootElement, schema.columns(), new Position(List.of(), 0, 0));
-        return new ConvertedSchema(List.copyOf(converter.elements), List.copyOf(converter.columns), root);
+        converter.convertStruct(rootElement, schema.columns(), new Position(List.of(), 0, 0));
+        return new ConvertedSchema(List.copyOf(converter.elements), List.copyOf(converter.columns));
     }
 
-    private FieldShredder convertStruct(SchemaElement element, List<NestedField> fields, Position position) {
+    private void convertStruct(SchemaElement element, List<NestedField> fields, Position position) {
         if (fields.isEmpty()) {
             throw new IllegalArgumentException(
                     "Cannot write struct " + position.path() + " to Parquet: it has no fields");
         }
         element.setNum_children(fields.size());
-        int firstColumn = columns.size();
-        FieldShredder[] children = new FieldShredder[fields.size()];
-        for (int index = 0; index < children.length; index++) {
-            children[index] = convertField(fields.get(index), position);
-        }
-        return createShredder(Shape.STRUCT, firstColumn, position, children);
+        fields.forEach(field -> convertField(field, position));
     }
 
-    private FieldShredder convertField(NestedField field, Position parent) {
+    private void convertField(NestedField field, Position parent) {
         // The check avoids loading Avro for the usual names.
         String name = PLAIN_NAME.matcher(field.name()).matches()
                 ? field.name()
@@ -81,10 +75,12 @@ final class SchemaConverter {
         elements.add(element);
         Type type = field.type();
         if (type.isStructType()) {
-            return convertStruct(element, type.asStructType().fields(), position);
+            convertStruct(element, type.asStructType().fields(), position);
+            return;
         }
         if (type.isListType() || type.isMapType()) {
-            return convertRepeated(element, type, position);
+            convertRepeated(element, type, position);
+            return;
         }
         PrimitiveMapping mapping = PrimitiveMapping.annotateElement(element, type);
         columns.add(new LeafColumn(
@@ -96,36 +92,22 @@ final class SchemaConverter {
                 position.definitionLevel(),
                 position.repetitionLevel(),
                 metricsModes.apply(field.fieldId())));
-        return createShredder(Shape.PRIMITIVE, columns.size() - 1, position);
     }
 
-    private FieldShredder convertRepeated(SchemaElement element, Type type, Position position) {
-        int firstColumn = columns.size();
+    private void convertRepeated(SchemaElement element, Type type, Position position) {
         SchemaElement group = new SchemaElement(type.isListType() ? "list" : "key_value")
                 .setRepetition_type(FieldRepetitionType.REPEATED);
         elements.add(group);
         element.setNum_children(1);
         Position groupPosition = position.enterField(group.getName(), 1, 1);
         List<NestedField> fields = type.asNestedType().fields();
-        FieldShredder child;
         if (type.isListType()) {
             element.setConverted_type(ConvertedType.LIST).setLogicalType(LogicalType.LIST(new ListType()));
             group.setNum_children(1);
-            child = convertField(fields.get(0), groupPosition);
+            convertField(fields.get(0), groupPosition);
         } else {
             element.setConverted_type(ConvertedType.MAP).setLogicalType(LogicalType.MAP(new MapType()));
-            child = convertStruct(group, fields, groupPosition);
+            convertStruct(group, fields, groupPosition);
         }
-        return createShredder(Shape.REPEATED, firstColumn, position, child);
-    }
-
-    private FieldShredder createShredder(Shape shape, int firstColumn, Position position, FieldShredder... children) {
-        return new FieldShredder(
-                shape,
-                children,
-                firstColumn,
-                columns.size(),
-                position.definitionLevel(),
-                position.repetitionLevel() + 1);
     }
 }

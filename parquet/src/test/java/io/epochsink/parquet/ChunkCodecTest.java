@@ -31,10 +31,14 @@ class ChunkCodecTest {
         if (property != null) {
             properties.put("write.parquet." + property, value);
         }
-        ParquetFileWriter writer = new ParquetFileWriter(new ParquetLayout(SCHEMA, properties));
-        for (long id = 0; id < rowCount; id++) {
-            writer.writeRow(new Object[] {id});
+        ParquetLayout layout = new ParquetLayout(SCHEMA, properties);
+        ColumnBatch batch = new ColumnBatch(layout);
+        for (int id = 0; id < rowCount; id++) {
+            batch.getColumn(0).writeLong(0, id);
+            batch.commitRow(id);
         }
+        ParquetFileWriter writer = new ParquetFileWriter(layout);
+        writer.writeBlocks(batch.drainBlocks());
         byte[] file = writer.finishFile().content();
         int footerEnd = file.length - 8;
         int footerBytes = PhysicalType.wrapBytes(file).getInt(footerEnd);

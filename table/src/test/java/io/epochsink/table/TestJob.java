@@ -1,6 +1,8 @@
 package io.epochsink.table;
 
 import com.google.protobuf.ByteString;
+import io.epochsink.parquet.ColumnBatch;
+import io.epochsink.parquet.ColumnBuffer;
 import io.epochsink.parquet.EncodedFile;
 import io.epochsink.parquet.ParquetFileWriter;
 import io.epochsink.parquet.ParquetLayout;
@@ -94,13 +96,33 @@ final class TestJob {
     }
 
     static EncodedFile encodeRows(Schema schema, List<Long> rowIds) {
-        ParquetFileWriter writer = new ParquetFileWriter(new ParquetLayout(schema, Map.of()));
-        for (long id : rowIds) {
-            Object[] row = new Object[schema.columns().size()];
-            row[0] = id;
-            row[1] = (int) (id % 2);
-            writer.writeRow(row);
+        return encodeFlatRows(
+                schema,
+                rowIds.stream().map(id -> List.<Object>of(id, (int) (id % 2))).toList());
+    }
+
+    /** Each row has the values of the first columns. The others are null. */
+    private static EncodedFile encodeFlatRows(Schema schema, List<List<Object>> rows) {
+        ParquetLayout layout = new ParquetLayout(schema, Map.of());
+        ColumnBatch batch = new ColumnBatch(layout);
+        for (List<Object> row : rows) {
+            for (int index = 0; index < schema.columns().size(); index++) {
+                ColumnBuffer column = batch.getColumn(index);
+                Object value = index < row.size() ? row.get(index) : null;
+                if (value instanceof Long number) {
+                    column.writeLong(0, number);
+                } else if (value instanceof Integer number) {
+                    column.writeInt(0, number);
+                } else if (value instanceof byte[] bytes) {
+                    column.writeBytes(0, bytes, 0, bytes.length);
+                } else {
+                    column.writeLevels(0, 0);
+                }
+            }
+            batch.commitRow(0);
         }
+        ParquetFileWriter writer = new ParquetFileWriter(layout);
+        writer.writeBlocks(batch.drainBlocks());
         return writer.finishFile();
     }
 
@@ -222,10 +244,10 @@ final class TestJob {
     }
 
     private StagedFile stageDeadLetter(long epoch, int writer, long offset) {
-        ParquetFileWriter file = new ParquetFileWriter(new ParquetLayout(DeadLetterTable.SCHEMA, Map.of()));
         byte[] text = getName().getBytes(StandardCharsets.UTF_8);
-        file.writeRow(new Object[] {text, writer, text, offset, epoch, text, text});
-        return storeFile(state.getLayout().getDeadLetterDataLocation(), epoch, writer, file.finishFile())
+        EncodedFile file =
+                encodeFlatRows(DeadLetterTable.SCHEMA, List.of(List.of(text, writer, text, offset, epoch, text, text)));
+        return storeFile(state.getLayout().getDeadLetterDataLocation(), epoch, writer, file)
                 .build();
     }
 

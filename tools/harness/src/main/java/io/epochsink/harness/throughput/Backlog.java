@@ -1,5 +1,9 @@
 package io.epochsink.harness.throughput;
 
+import io.epochsink.kafkabroker.FakeRegistry;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import io.epochsink.sources.events.Event;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsink.kafkabroker.EventProducer;
@@ -72,9 +76,16 @@ final class Backlog {
     }
 
     /** Returns the source section of a job that reads the topic. */
-    ObjectNode writeTopic(KafkaBroker broker) throws IOException, InterruptedException {
+    ObjectNode writeTopic(KafkaBroker broker) throws IOException, InterruptedException { return writeTopic(broker, this::encodeJson); }
+
+/** Like {@link #writeTopic(KafkaBroker)}, in the registry's wire format. The extra columns stay null. */
+ObjectNode writeTopic(KafkaBroker broker, FakeRegistry registry, String format, String schema, Function<Event, byte[]> encodeEvent) throws IOException, InterruptedException {
+int schemaId = registry.registerSchema(JOB_NAME + "-value", format, schema);
+return writeTopic(broker, (slice, offset) -> FakeRegistry.prependHeader(schemaId, encodeEvent.apply(model.createEvent(slice, offset)))).put("format", format).put("schema_registry_url", registry.getUrl()); }
+
+private ObjectNode writeTopic(KafkaBroker broker, BiFunction<Integer, Long, byte[]> encoder) throws IOException, InterruptedException {
         broker.createTopic(JOB_NAME, SLICE_COUNT, Map.of("max.message.bytes", Integer.toString(8 << 20)));
-        EventProducer.produceEvents(broker.getBootstrapServers(), JOB_NAME, model, this::encodeJson);
+        EventProducer.produceEvents(broker.getBootstrapServers(), JOB_NAME, model, encoder);
         return createSection("kafka").put("topic", JOB_NAME).put("bootstrap_servers", broker.getBootstrapServers());
     }
 

@@ -11,7 +11,9 @@ import io.epochsink.sources.events.EventModel;
 import io.epochsink.sources.options.ApplicationOptions;
 import io.epochsink.sources.options.Durations;
 import io.epochsink.sources.options.GeneratorOptions;
+import io.epochsink.sources.options.JsonlOptions;
 import io.epochsink.sources.options.KafkaOptions;
+import io.epochsink.sources.options.SourceOptions;
 import io.epochsink.sources.options.SourceSpecs;
 import io.epochsink.sources.schema.InitialColumns;
 import io.epochsink.sources.schema.SchemaException;
@@ -128,6 +130,7 @@ public final class JobFile {
         find("truncate_timestamps")
                 .ifPresent(value -> spec.setTruncateTimestamps(value.parseText(JobFile::parseBoolean)));
         readSource(spec, defaultStartTime);
+        resolveUnknownFieldPolicy(spec);
         find("pool").ifPresent(pool -> {
             if (SourceSpecs.parseOptions(spec.getSource()) instanceof ApplicationOptions) {
                 throw pool.createError("a pool runs only built-in sources, not a source of type application");
@@ -249,11 +252,27 @@ public final class JobFile {
         return name;
     }
 
+    private void resolveUnknownFieldPolicy(JobSpec.Builder spec) {
+        SourceOptions source = SourceSpecs.parseOptions(spec.getSource());
+        if (find("on_unknown_field").isEmpty()
+                && (source.format().registryUrl().isPresent()
+                        || !source.format().schemaTexts().isEmpty())) {
+            spec.setUnknownFieldPolicy(UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN);
+        }
+        if (spec.getUnknownFieldPolicy() == UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN
+                && !(source instanceof KafkaOptions || source instanceof JsonlOptions)) {
+            throw getRequired("on_unknown_field").createError("add_column needs a kafka or jsonl source");
+        }
+    }
+
     private static UnknownFieldPolicy parseUnknownFieldPolicy(String text) {
         return switch (text.toLowerCase(Locale.ROOT)) {
             case "dead_letter" -> UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_DEAD_LETTER;
+            case "add_column" -> UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN;
             case "ignore" -> UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_IGNORE;
-            default -> throw new IllegalArgumentException("expected dead_letter or ignore, but found '" + text + "'");
+            default ->
+                throw new IllegalArgumentException(
+                        "expected dead_letter, ignore or add_column, but found '" + text + "'");
         };
     }
 

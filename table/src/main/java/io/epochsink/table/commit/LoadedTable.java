@@ -193,6 +193,7 @@ public final class LoadedTable implements TableView {
                 .addAllStorageProperties(storageConfig.getValidProperties(name))
                 .setFormatVersion(metadata.formatVersion())
                 .setSchemaJson(SchemaParser.toJson(metadata.schema()))
+                .addAllFormerFields(FormerFields.listFields(metadata))
                 .setPartitionSpecJson(PartitionSpecParser.toJson(metadata.spec()))
                 .setDataLocation(staging.data())
                 .putWriteProperties(TableLocations.LAYOUT_KEY, staging.toJson());

@@ -24,7 +24,6 @@ import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.rest.requests.CreateTableRequest;
-import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 
@@ -112,8 +111,7 @@ public record TableDefinition(
         for (Column column : columns) {
             try {
                 checkArgument(!column.getName().isBlank(), "the name is empty");
-                Type type = TypeParser.parseType(column.getType(), lastFieldId::incrementAndGet);
-                fields.add(Types.NestedField.optional(lastFieldId.incrementAndGet(), column.getName(), type));
+                fields.add(TypeParser.parseColumn(column.getName(), column.getType(), lastFieldId::incrementAndGet));
             } catch (IllegalArgumentException e) {
                 throw new InvalidJobException("Invalid column '%s' of type '%s': %s"
                         .formatted(column.getName(), column.getType(), e.getMessage()));

@@ -18,6 +18,8 @@ final class TypeParser {
     private static final Pattern TYPE_NAME = Pattern.compile("\\s*(\\w+)\\s*(\\([^)]*\\)|\\[[^]]*])?");
     private static final Pattern FIELD_NAME = Pattern.compile("\\s*(?:`([^`]+)`|([^\\s:,<>`]+))");
 
+    private static final Pattern COMMENT = Pattern.compile("(?i)(?:\\s*comment\\s+'([^']*)')?");
+
     private final String text;
     private final TypeUtil.NextID fieldIds;
     private int position;
@@ -28,11 +30,17 @@ final class TypeParser {
     }
 
     /** Every nested field is optional. Throws {@link IllegalArgumentException} if {@code text} is not a type. */
-    static Type parseType(String text, TypeUtil.NextID fieldIds) {
+    static Types.NestedField parseColumn(String name, String text, TypeUtil.NextID fieldIds) {
         TypeParser parser = new TypeParser(text, fieldIds);
-        Type type = parser.readType(0);
+        Types.NestedField column = parser.readField(name, 0);
         checkArgument(text.substring(parser.position).isBlank(), "unexpected text at index %s", parser.position);
-        return type;
+        return column;
+    }
+
+    private Types.NestedField readField(String name, int depth) {
+        Type type = readType(depth);
+        return Types.NestedField.optional(
+                fieldIds.get(), name, type, readToken(COMMENT, "a comment").group(1));
     }
 
     private Type readType(int depth) {
@@ -76,8 +84,7 @@ final class TypeParser {
         do {
             Matcher name = readToken(FIELD_NAME, "a field name");
             expectSymbol(':');
-            fields.add(Types.NestedField.optional(
-                    fieldIds.get(), name.group(name.group(1) == null ? 2 : 1), readType(depth)));
+            fields.add(readField(name.group(name.group(1) == null ? 2 : 1), depth));
         } while (skipSymbol(','));
         return Types.StructType.of(fields);
     }

@@ -9,6 +9,7 @@ import io.epochsink.kafkabroker.KafkaBroker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.data.IcebergGenerics;
@@ -28,7 +29,7 @@ class KafkaFormatsIT {
     Path directory;
 
     @Test
-    void savesEachRecordOnceThroughARegistryOutageAWriterCrashAndAnUpdate() throws Exception {
+    void savesEachRecordOnceThroughARegistryOutageAWriterCrashAnUpdateAndSchemaChanges() throws Exception {
         try (KafkaBroker broker = KafkaBroker.start(directory.resolve("kafka"), Map.of());
                 FakeRegistry registry = new FakeRegistry(false);
                 Producer<byte[], byte[]> producer = new KafkaProducer<>(
@@ -77,6 +78,26 @@ class KafkaFormatsIT {
                                     .get("dead_letter_count")
                                     .asLong()
                             == 1);
+
+            int widerId = registry.registerSchema(
+                    "avro-value",
+                    "AVRO",
+                    AVRO_SCHEMA.replace("\"int\"}", "\"long\"}, {\"name\": \"grams\", \"type\": \"int\"}"));
+            cluster.changeTable(
+                    "avro",
+                    table ->
+                            table.updateSchema().renameColumn("id", "parcel_id").commit());
+            sendValue(
+                    producer,
+                    "avro",
+                    FakeRegistry.prependHeader(widerId, HexFormat.of().parseHex("808080802012")));
+            waitForRows(
+                    cluster,
+                    "avro",
+                    "Record(1, avro, null)",
+                    "Record(2, avro, null)",
+                    "Record(3, more-avro, null)",
+                    "Record(4294967296, avro, 9)");
         }
     }
 

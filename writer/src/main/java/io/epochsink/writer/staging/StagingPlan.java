@@ -4,6 +4,7 @@ import io.epochsink.parquet.FileSizeBounds;
 import io.epochsink.parquet.ParquetLayout;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import io.epochsink.writer.record.Field;
 import io.epochsink.writer.record.FieldKind;
 import io.epochsink.writer.record.JsonDecoder;
@@ -11,6 +12,7 @@ import io.epochsink.writer.record.RecordDecoder;
 import io.epochsink.writer.record.RecordDecoderFactory;
 import io.epochsink.writer.record.RowDecoder;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 record StagingPlan(
         JobSpec spec,
-        RecordDecoderFactory decoders,
+        Supplier<RecordDecoder> sourceDecoders,
         Field root,
         Partitioner partitioner,
         @Nullable Field eventTime,
@@ -49,7 +51,7 @@ record StagingPlan(
                 TableProperties.WRITE_TARGET_FILE_SIZE_BYTES_DEFAULT);
         return new StagingPlan(
                 spec,
-                decoders,
+                () -> decoders.createDecoder(spec, layout),
                 root,
                 new Partitioner(root, PartitionSpecParser.fromJson(schema, layout.getPartitionSpecJson())),
                 findEventTime(schema, root, spec.getEventTimeColumn()),
@@ -65,9 +67,12 @@ record StagingPlan(
     /** Returns a decoder for one thread's part of one request. */
     RecordDecoder createDecoder(RecordEncoding encoding) {
         return switch (encoding) {
-            case JSON -> new JsonDecoder(spec);
+            case JSON ->
+                spec.getUnknownFieldPolicy() == UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN
+                        ? sourceDecoders.get()
+                        : new JsonDecoder(spec);
             case ROW -> new RowDecoder();
-            case SOURCE_DEFINED -> decoders.createDecoder(spec);
+            case SOURCE_DEFINED -> sourceDecoders.get();
             case REJECTED -> throw new IllegalArgumentException("Cannot decode a record of encoding " + encoding);
         };
     }

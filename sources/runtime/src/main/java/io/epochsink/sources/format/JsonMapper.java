@@ -46,7 +46,8 @@ final class JsonMapper {
         this.root = root;
     }
 
-    void readRecord() throws InvalidValueException {
+    /** Returns a parser of the input, after its registry header or byte order mark. */
+    JsonParser createParser() throws IOException, InvalidValueException {
         if (RegistryHeader.isPresent(input.bytes, input.position, input.end - input.position)) {
             input.skipBytes(RegistryHeader.BYTES);
         }
@@ -60,8 +61,12 @@ final class JsonMapper {
                         BYTE_ORDER_MARK.length)) {
             input.skipBytes(BYTE_ORDER_MARK.length);
         }
+        return factory.createParser(input.bytes, input.position, input.end - input.position);
+    }
+
+    void readRecord() throws InvalidValueException {
         ObjectText mapped = new ObjectText();
-        try (JsonParser parser = factory.createParser(input.bytes, input.position, input.end - input.position)) {
+        try (JsonParser parser = createParser()) {
             if (parser.nextToken() != JsonToken.START_OBJECT) {
                 throw new InvalidValueException("the record is not a JSON object");
             }
@@ -97,7 +102,7 @@ final class JsonMapper {
                 Field column = target.column();
                 byte[] value = filtered != null && !target.routes().isEmpty() ? filtered.finishObject() : null;
                 if (column != null) {
-                    (root.mappedColumns().contains(column) ? rootText : parentText)
+                    (root.columnNames().isMapped(column) ? rootText : parentText)
                             .addField(column.name, value != null ? value : Arrays.copyOfRange(input.bytes, start, end));
                 } else if (value == null && token != JsonToken.VALUE_NULL) {
                     target.checkDroppable();

@@ -89,7 +89,8 @@ final class ProtobufCompiler {
     private ValueReader compileFields(Descriptor type, MessageIndex index, Target target) throws InvalidValueException {
         List<ValueReader> readers = new ArrayList<>();
         for (FieldDescriptor field : type.getFields()) {
-            for (Target fieldTarget : target.resolveField(field.getName(), List.of())) {
+            for (Target fieldTarget :
+                    target.resolveField(field.getName(), List.of(ProtobufSchema.formatComment(field)))) {
                 readers.add(compileField(field, index, fieldTarget));
             }
         }

@@ -47,9 +47,11 @@ public final class RecordFormats implements RecordDecoderFactory {
     }
 
     @Override
-    public RecordDecoder createDecoder(JobSpec spec) {
+    public RecordDecoder createDecoder(JobSpec spec, TableLayout layout) {
         return new SourceDecoder(
-                spec, getFormat(SourceSpecs.parseOptions(spec.getSource()).format()));
+                spec,
+                layout,
+                getFormat(SourceSpecs.parseOptions(spec.getSource()).format()));
     }
 
     public PayloadEncoder createEncoder(FormatOptions options) {

@@ -1,18 +1,25 @@
 package io.epochsink.sources.format;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import io.epochsink.sources.options.ColumnMapping;
 import io.epochsink.sources.schema.AvroSchema;
+import io.epochsink.sources.schema.JsonTypes;
 import io.epochsink.sources.schema.ProtobufSchema;
 import io.epochsink.sources.schema.RecordSchema;
+import io.epochsink.sources.schema.SchemaException;
 import io.epochsink.sources.schema.SchemaRegistry;
 import io.epochsink.writer.record.Field;
 import io.epochsink.writer.record.InvalidValueException;
+import io.epochsink.writer.record.JsonDecoder;
 import io.epochsink.writer.record.RecordDecoder;
 import io.epochsink.writer.record.RowBuilder;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
@@ -20,6 +27,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +40,7 @@ final class SourceDecoder implements RecordDecoder {
     private static final int MAX_READER_COUNT = 100;
 
     private final JobSpec spec;
+    private final TableLayout layout;
     private final JobFormat format;
     private final List<ColumnMapping> metadata;
     private final ByteReader input = new ByteReader();
@@ -40,7 +50,8 @@ final class SourceDecoder implements RecordDecoder {
     private byte[] lastPrefix = {};
     private @Nullable ValueReader lastReader;
 
-    SourceDecoder(JobSpec spec, JobFormat format) {
+    SourceDecoder(JobSpec spec, TableLayout layout, JobFormat format) {
+        this.layout = layout;
         this.spec = spec;
         this.format = format;
         this.metadata = format.options().listMetadataMappings();
@@ -110,14 +121,55 @@ final class SourceDecoder implements RecordDecoder {
         Target root = Target.createRoot(
                 row.getRoot(),
                 format.options().mappings(),
+                layout,
                 spec.getUnknownFieldPolicy() == UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_IGNORE);
+        if (schema != null && addsColumns()) {
+            try {
+                SchemaRequest.requestMissingColumns(
+                        schema.deriveRowType(Optional.ofNullable(message).map(Descriptor::getFullName)), root);
+            } catch (SchemaException e) {
+                return () -> {
+                    throw new InvalidValueException("the record's schema has no table: " + e.getMessage());
+                };
+            }
+        }
         ScalarWriter scalars = new ScalarWriter(row, spec);
         if (schema instanceof AvroSchema avro) {
             return new AvroCompiler(input, row, scalars).compileRoot(avro.schema(), root);
         }
         return message != null
                 ? new ProtobufCompiler(input, row, scalars).compileRoot(message, root)
-                : new JsonMapper(input, row, spec, root)::readRecord;
+                : compileJsonReader(row, root);
+    }
+
+    /** Only a record that does not fit is read again, for its type. */
+    private ValueReader compileJsonReader(RowBuilder row, Target root) {
+        JsonMapper mapper = new JsonMapper(input, row, spec, root);
+        JsonDecoder decoder = new JsonDecoder(spec);
+        ValueReader reader = format.options().mappings().isEmpty() && layout.getFormerFieldsCount() == 0
+                ? () -> decoder.decodeRecord(input.bytes, input.position, input.end - input.position, row)
+                : mapper::readRecord;
+        return !addsColumns()
+                ? reader
+                : () -> {
+                    try {
+                        reader.readValue();
+                    } catch (InvalidValueException mismatch) {
+                        try (JsonParser parser = mapper.createParser()) {
+                            if (parser.nextToken() == JsonToken.START_OBJECT) {
+                                SchemaRequest.requestMissingColumns(
+                                        Objects.requireNonNull(JsonTypes.inferType(parser)), root);
+                            }
+                        } catch (IOException | SchemaException hasNoType) {
+                            throw mismatch;
+                        }
+                        throw mismatch;
+                    }
+                };
+    }
+
+    private boolean addsColumns() {
+        return spec.getUnknownFieldPolicy() == UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN;
     }
 
     private RecordSchema readSchema(SchemaRegistry registry) throws InvalidValueException {

@@ -1,6 +1,6 @@
 package io.epochsink.sources.format;
 
-import com.google.common.collect.Iterables;
+import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.sources.options.ColumnMapping;
 import io.epochsink.writer.record.Field;
 import io.epochsink.writer.record.FieldKind;
@@ -18,15 +18,14 @@ import org.jspecify.annotations.Nullable;
  * @param path the value's field names in the record, separated by dots
  * @param column null if the table has none for the value as a whole
  * @param routes the job's mappings that lead into the value
- * @param mappedColumns columns that no field fills by its name; empty except at the root
  * @param ignoresUnknown whether a part without a column is dropped, instead of making a bad record
  */
 record Target(
-        String path, @Nullable Field column, List<Route> routes, Set<Field> mappedColumns, boolean ignoresUnknown) {
+        String path, @Nullable Field column, List<Route> routes, ColumnNames columnNames, boolean ignoresUnknown) {
     /** A top-level column, and the remaining field names that lead to its value. */
     record Route(List<String> names, Field column) {}
 
-    static Target createRoot(Field root, List<ColumnMapping> mappings, boolean ignoresUnknown)
+    static Target createRoot(Field root, List<ColumnMapping> mappings, TableLayout layout, boolean ignoresUnknown)
             throws InvalidValueException {
         List<Route> routes = new ArrayList<>();
         Set<Field> mappedColumns = new HashSet<>();
@@ -37,7 +36,8 @@ record Target(
                 routes.add(new Route(mapping.path(), column));
             }
         }
-        return new Target("", root, routes, mappedColumns, ignoresUnknown);
+        return new Target(
+                "", root, routes, new ColumnNames(mappedColumns, layout.getFormerFieldsList()), ignoresUnknown);
     }
 
     /** Returns the column that must be opened around the value's fields, or null at the root and without a column. */
@@ -52,7 +52,7 @@ record Target(
 
     /** Returns the target of a part of this value that no mapping can name, such as the element of a list. */
     Target withColumn(@Nullable Field part) {
-        return new Target(path, part, List.of(), Set.of(), ignoresUnknown);
+        return new Target(path, part, List.of(), columnNames, ignoresUnknown);
     }
 
     /** Returns one or more targets for a field of this value: its mapped columns, and the column of its name or alias. */
@@ -65,23 +65,23 @@ record Target(
                 continue;
             }
             if (route.names.size() == 1) {
-                targets.add(new Target(fieldPath, route.column, List.of(), Set.of(), ignoresUnknown));
+                targets.add(new Target(fieldPath, route.column, List.of(), columnNames, ignoresUnknown));
             } else {
                 innerRoutes.add(new Route(route.names.subList(1, route.names.size()), route.column));
             }
         }
-        Field named = findColumn(name, aliases);
+        Field named = column == null ? null : columnNames.findColumn(column, name, aliases);
         if (named != null) {
             targets.add(new Target(
                     fieldPath,
                     named,
                     named.kind == FieldKind.STRUCT ? innerRoutes : List.of(),
-                    Set.of(),
+                    columnNames,
                     ignoresUnknown));
         }
         if (targets.isEmpty() || (!innerRoutes.isEmpty() && (named == null || named.kind != FieldKind.STRUCT))) {
             // Another target saves the whole value, if there is one.
-            targets.add(new Target(fieldPath, null, innerRoutes, Set.of(), ignoresUnknown || !targets.isEmpty()));
+            targets.add(new Target(fieldPath, null, innerRoutes, columnNames, ignoresUnknown || !targets.isEmpty()));
         }
         return targets;
     }
@@ -92,15 +92,5 @@ record Target(
             throw new InvalidValueException("record: the table has no field " + InvalidValueException.quoteText(path)
                     + "; add the column, or set on_unknown_field in the job");
         }
-    }
-
-    private @Nullable Field findColumn(String name, Collection<String> aliases) throws InvalidValueException {
-        for (String candidate : Iterables.concat(List.of(name), aliases)) {
-            Field child = column == null ? null : column.findChildIgnoringCase(candidate);
-            if (child != null && !mappedColumns.contains(child)) {
-                return child;
-            }
-        }
-        return null;
     }
 }

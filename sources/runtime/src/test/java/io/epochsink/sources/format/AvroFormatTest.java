@@ -3,6 +3,7 @@ package io.epochsink.sources.format;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.kafkabroker.FakeRegistry;
+import io.epochsink.protocol.v1.FormerField;
 import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -130,6 +131,28 @@ class AvroFormatTest {
 
         fixture.spec.setUnknownFieldPolicy(UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_IGNORE);
         assertThat(fixture.stageValues(values).reasons()).containsOnlyKeys(2L);
+    }
+
+    @Test
+    void requestsNewFieldsAndWideningsButNoNameThatTheTableOnceHad() throws IOException {
+        Schema schema = parseRecord("""
+            {"name": "grams", "aliases": ["weight"], "type": "long"},
+            {"name": "erased", "type": "int"},
+            {"name": "stops", "type": {"type": "array", "items": {"type": "record", "name": "S", "fields": [
+              {"name": "km", "type": "double"}, {"name": "tags", "type": {"type": "map", "values": "int"}}]}}}""");
+        FormatFixture fixture = createFixture(schema, Map.of(), "weight int", "stops list<struct<km: float>>");
+        fixture.formerFields.add(FormerField.newBuilder()
+                .setParentId(-1)
+                .setName("erased")
+                .setFieldId(99)
+                .build());
+
+        assertThat(fixture.listRequestedColumns(new byte[3]))
+                .containsExactlyInAnyOrder(
+                        "weight long",
+                        "stops.element.km double",
+                        "stops.element.tags.key string",
+                        "stops.element.tags.value int");
     }
 
     @Test

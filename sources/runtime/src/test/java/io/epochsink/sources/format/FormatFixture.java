@@ -1,15 +1,18 @@
 package io.epochsink.sources.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsink.kafkabroker.FakeRegistry;
 import io.epochsink.protocol.StagedFileNames;
 import io.epochsink.protocol.v1.Align;
+import io.epochsink.protocol.v1.FormerField;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import io.epochsink.sources.options.KafkaOptions;
 import io.epochsink.sources.options.SourceSpecs;
 import io.epochsink.sources.schema.InitialColumns;
@@ -17,6 +20,7 @@ import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.writer.Payload;
 import io.epochsink.writer.PayloadCursor;
+import io.epochsink.writer.record.SchemaChangeException;
 import io.epochsink.writer.staging.ParquetEpochStager;
 import io.epochsink.writer.staging.StagedEpoch;
 import io.epochsink.writer.staging.StagingInput;
@@ -44,6 +48,7 @@ import org.apache.iceberg.data.Record;
 import org.apache.iceberg.data.parquet.GenericParquetReaders;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.parquet.Parquet;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** Stages Kafka records of one job as Parquet files, and reads those with Iceberg's own reader. */
@@ -55,6 +60,7 @@ final class FormatFixture {
     private final RecordFormats formats = new RecordFormats(FakeRegistry.CLIENT_PROPERTIES);
     private final Path directory;
     private final KafkaOptions options;
+    final List<FormerField> formerFields = new ArrayList<>();
     private int epoch;
 
     /** Without {@code columns}, each of the form {@code NAME TYPE}, the table is derived from the source's schema. */
@@ -87,6 +93,18 @@ final class FormatFixture {
                 .toList();
     }
 
+    /** Returns the leaf columns, as {@code PATH TYPE}, of the schema that {@code value} requests under add_column. */
+    List<String> listRequestedColumns(byte[] value) {
+        spec.setUnknownFieldPolicy(UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN);
+        Throwable error = catchThrowable(() -> stageValues(List.of(value)));
+        assertThat(error).hasCauseInstanceOf(SchemaChangeException.class);
+        Schema schema = SchemaParser.fromJson(((SchemaChangeException) error.getCause()).getSchemaJson());
+        return TypeUtil.indexById(schema.asStruct()).values().stream()
+                .filter(field -> field.type().isPrimitiveType())
+                .map(field -> schema.findColumnName(field.fieldId()) + " " + field.type())
+                .toList();
+    }
+
     Result stageValues(List<byte[]> values) throws IOException {
         return stageRecords(values.stream()
                 .map(value -> new ConsumerRecord<ByteBuffer, ByteBuffer>("parcels", 0, 0, null, ByteBuffer.wrap(value)))
@@ -99,6 +117,7 @@ final class FormatFixture {
                 .setJobUuid("uuid")
                 .setSpec(spec)
                 .setLayout(TableLayout.newBuilder()
+                        .addAllFormerFields(formerFields)
                         .setSchemaJson(SchemaParser.toJson(schema))
                         .setPartitionSpecJson(PartitionSpecParser.toJson(PartitionSpec.unpartitioned()))
                         .setDataLocation(directory.toString())

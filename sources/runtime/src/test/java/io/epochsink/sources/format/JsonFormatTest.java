@@ -11,6 +11,8 @@ import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.internals.RecordHeaders;
@@ -135,5 +137,20 @@ class JsonFormatTest {
                             "rates map<string, double>",
                             "parent string");
         }
+    }
+
+    @Test
+    void infersTheTypesOfNewKeysUpToTheColumnLimit() throws IOException {
+        FormatFixture fixture = new FormatFixture(directory, Map.of(), "id long");
+        assertThat(fixture.listRequestedColumns(
+                        "{\"ID\": 1, \"none\": null, \"_file\": 1, \"stops\": [{\"km\": 1}, {\"km\": 1.5, \"late\": true}]}"
+                                .getBytes(UTF_8)))
+                .containsExactlyInAnyOrder("id long", "stops.element.km double", "stops.element.late boolean");
+
+        String wide = IntStream.range(0, 1_000)
+                .mapToObj(index -> "\"k" + index + "\": 1")
+                .collect(Collectors.joining(",", "{", "}"));
+        assertThat(fixture.stageValues(List.of(wide.getBytes(UTF_8))).reasons().get(0L))
+                .contains("no field \"k0\"");
     }
 }

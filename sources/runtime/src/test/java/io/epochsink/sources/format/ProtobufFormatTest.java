@@ -11,6 +11,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.epochsink.kafkabroker.FakeRegistry;
 import io.epochsink.protocol.v1.StateProto;
+import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import io.epochsink.sources.options.FormatOptions;
 import io.epochsink.sources.schema.ProtobufSchema;
 import io.epochsink.sources.schema.RecordSchema;
@@ -94,6 +95,23 @@ class ProtobufFormatTest {
                 .isEqualTo(new ProtobufSchema(StateProto.getDescriptor())
                         .deriveRowType(Optional.of("epochsink.v1.JobState"))
                         .listColumns(List.of()));
+    }
+
+    @Test
+    void renamedFieldsKeepTheColumnsOfTheirNumbers() throws IOException {
+        try (FakeRegistry registry = new FakeRegistry(true)) {
+            registry.registerSchema(
+                    "parcels-value", "PROTOBUF", "syntax = 'proto3'; message M { int32 a = 1; int32 b = 2; }");
+            FormatFixture fixture = new FormatFixture(
+                    directory, Map.of("format", "protobuf", "schema_registry_url", registry.getUrl()));
+            fixture.spec.setUnknownFieldPolicy(UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN);
+            int id = registry.registerSchema(
+                    "parcels-value", "PROTOBUF", "syntax = 'proto3'; message M { int32 b = 1; int32 c = 2; }");
+
+            assertThat(fixture.stageValues(List.of(FakeRegistry.prependHeader(id, new byte[] {0, 8, 1, 16, 2})))
+                            .rows())
+                    .containsExactly(Map.of("a", 1, "b", 2));
+        }
     }
 
     @Test

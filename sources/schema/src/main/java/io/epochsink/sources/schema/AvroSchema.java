@@ -77,7 +77,10 @@ public record AvroSchema(Schema schema) implements RecordSchema {
             return ColumnType.ofName("binary");
         }
         Map<String, ColumnType> fields = new LinkedHashMap<>();
-        record.getFields().forEach(field -> fields.put(field.name(), convertType(field.schema(), enclosingNames)));
+        record.getFields()
+                .forEach(field -> fields.put(
+                        field.name(),
+                        convertType(field.schema(), enclosingNames).withAliases(field.aliases())));
         enclosingNames.remove(record.getFullName());
         return ColumnType.ofStruct(fields);
     }

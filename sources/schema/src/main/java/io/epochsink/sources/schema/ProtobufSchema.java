@@ -14,6 +14,14 @@ import java.util.stream.Stream;
 
 /** A {@code .proto} file. */
 public record ProtobufSchema(FileDescriptor file) implements RecordSchema {
+    public static final String COMMENT_PREFIX = "Protobuf field ";
+
+    /** Returns the comment of the field's column, by which the field finds it after either is renamed. */
+    public static String formatComment(FieldDescriptor field) {
+        return COMMENT_PREFIX + field.getNumber() + " of "
+                + field.getContainingType().getFullName();
+    }
+
     public static boolean isTimestamp(Descriptor message) {
         return message.getFullName().equals("google.protobuf.Timestamp");
     }
@@ -62,7 +70,9 @@ public record ProtobufSchema(FileDescriptor file) implements RecordSchema {
             return ColumnType.ofName("binary");
         }
         Map<String, ColumnType> fields = new LinkedHashMap<>();
-        message.getFields().forEach(field -> fields.put(field.getName(), convertField(field, enclosing)));
+        message.getFields()
+                .forEach(field -> fields.put(
+                        field.getName(), convertField(field, enclosing).withComment(formatComment(field))));
         enclosing.remove(message);
         return ColumnType.ofStruct(fields);
     }

@@ -1,13 +1,11 @@
 package io.epochsink.harness.throughput;
 
-import io.epochsink.kafkabroker.FakeRegistry;
-import java.util.function.BiFunction;
-import java.util.function.Function;
-import io.epochsink.sources.events.Event;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsink.kafkabroker.EventProducer;
+import io.epochsink.kafkabroker.FakeRegistry;
 import io.epochsink.kafkabroker.KafkaBroker;
+import io.epochsink.sources.events.Event;
 import io.epochsink.sources.events.EventModel;
 import io.epochsink.sources.options.GeneratorOptions;
 import io.epochsink.sources.options.SourceSpecs;
@@ -18,6 +16,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -76,14 +76,29 @@ final class Backlog {
     }
 
     /** Returns the source section of a job that reads the topic. */
-    ObjectNode writeTopic(KafkaBroker broker) throws IOException, InterruptedException { return writeTopic(broker, this::encodeJson); }
+    ObjectNode writeTopic(KafkaBroker broker) throws IOException, InterruptedException {
+        return writeTopic(broker, this::encodeJson);
+    }
 
-/** Like {@link #writeTopic(KafkaBroker)}, in the registry's wire format. The extra columns stay null. */
-ObjectNode writeTopic(KafkaBroker broker, FakeRegistry registry, String format, String schema, Function<Event, byte[]> encodeEvent) throws IOException, InterruptedException {
-int schemaId = registry.registerSchema(JOB_NAME + "-value", format, schema);
-return writeTopic(broker, (slice, offset) -> FakeRegistry.prependHeader(schemaId, encodeEvent.apply(model.createEvent(slice, offset)))).put("format", format).put("schema_registry_url", registry.getUrl()); }
+    /** Like {@link #writeTopic(KafkaBroker)}, in the registry's wire format. The extra columns stay null. */
+    ObjectNode writeTopic(
+            KafkaBroker broker,
+            FakeRegistry registry,
+            String format,
+            String schema,
+            Function<Event, byte[]> encodeEvent)
+            throws IOException, InterruptedException {
+        int schemaId = registry.registerSchema(JOB_NAME + "-value", format, schema);
+        return writeTopic(
+                        broker,
+                        (slice, offset) -> FakeRegistry.prependHeader(
+                                schemaId, encodeEvent.apply(model.createEvent(slice, offset))))
+                .put("format", format)
+                .put("schema_registry_url", registry.getUrl());
+    }
 
-private ObjectNode writeTopic(KafkaBroker broker, BiFunction<Integer, Long, byte[]> encoder) throws IOException, InterruptedException {
+    private ObjectNode writeTopic(KafkaBroker broker, BiFunction<Integer, Long, byte[]> encoder)
+            throws IOException, InterruptedException {
         broker.createTopic(JOB_NAME, SLICE_COUNT, Map.of("max.message.bytes", Integer.toString(8 << 20)));
         EventProducer.produceEvents(broker.getBootstrapServers(), JOB_NAME, model, encoder);
         return createSection("kafka").put("topic", JOB_NAME).put("bootstrap_servers", broker.getBootstrapServers());

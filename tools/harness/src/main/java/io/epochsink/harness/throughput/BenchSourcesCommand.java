@@ -1,11 +1,10 @@
 package io.epochsink.harness.throughput;
 
-import io.epochsink.kafkabroker.FakeRegistry;
-import java.util.Objects;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Preconditions;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.epochsink.kafkabroker.FakeRegistry;
 import io.epochsink.kafkabroker.KafkaBroker;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
             "Saves a backlog through one writer process, and prints the events saved per CPU second of that process:"
                     + " reading, logging, parsing, Parquet encoding and uploading.",
             "The generator appends typed rows through the writer library; jsonl and kafka carry the same events as JSON.",
-"avro and protobuf carry them through Kafka and a schema registry; their sizes are still those of the JSON."
+            "avro and protobuf carry them through Kafka and a schema registry; their sizes are still those of the JSON."
         })
 public final class BenchSourcesCommand implements Callable<Integer> {
     private static final int SAMPLE_EVENT_COUNT = 50_000;
@@ -32,7 +32,10 @@ public final class BenchSourcesCommand implements Callable<Integer> {
     enum SourceType {
         GENERATOR,
         JSONL,
-        KAFKA, AVRO, PROTOBUF }
+        KAFKA,
+        AVRO,
+        PROTOBUF
+    }
 
     @Option(names = "--sources", split = ",", paramLabel = "TYPE", description = "The source types to measure.")
     private List<SourceType> sourceTypes = List.of(SourceType.values());
@@ -85,14 +88,27 @@ public final class BenchSourcesCommand implements Callable<Integer> {
                 new Backlog(recordBytes, tailFactor, extraColumns, (long) (backlogMib / meanBytes * (1 << 20)));
         long eventCount = backlog.countEvents();
         boolean usesKafka = type != SourceType.GENERATOR && type != SourceType.JSONL;
-try (KafkaBroker broker = usesKafka ? KafkaBroker.start(directory.resolve("kafka"), Map.of()) : null; FakeRegistry registry = new FakeRegistry(false)) {
-ObjectNode section = switch (type) {
-case GENERATOR -> backlog.getGeneratorSection();
-case JSONL -> backlog.writeFiles(directory.resolve("events"));
-case KAFKA -> backlog.writeTopic(Objects.requireNonNull(broker));
-case AVRO -> backlog.writeTopic(Objects.requireNonNull(broker), registry, "AVRO", BinaryEvents.AVRO_SCHEMA, BinaryEvents::encodeAvro);
-case PROTOBUF -> backlog.writeTopic(Objects.requireNonNull(broker), registry, "PROTOBUF", BinaryEvents.PROTOBUF_SCHEMA, BinaryEvents::encodeProtobuf);
-};
+        try (KafkaBroker broker = usesKafka ? KafkaBroker.start(directory.resolve("kafka"), Map.of()) : null;
+                FakeRegistry registry = new FakeRegistry(false)) {
+            ObjectNode section = switch (type) {
+                case GENERATOR -> backlog.getGeneratorSection();
+                case JSONL -> backlog.writeFiles(directory.resolve("events"));
+                case KAFKA -> backlog.writeTopic(Objects.requireNonNull(broker));
+                case AVRO ->
+                    backlog.writeTopic(
+                            Objects.requireNonNull(broker),
+                            registry,
+                            "AVRO",
+                            BinaryEvents.AVRO_SCHEMA,
+                            BinaryEvents::encodeAvro);
+                case PROTOBUF ->
+                    backlog.writeTopic(
+                            Objects.requireNonNull(broker),
+                            registry,
+                            "PROTOBUF",
+                            BinaryEvents.PROTOBUF_SCHEMA,
+                            BinaryEvents::encodeProtobuf);
+            };
             BacklogRun.Result result = BacklogRun.saveBacklog(directory, section, extraColumns, eventCount);
             double eventsPerCpuSecond =
                     1e9 * eventCount / result.writerCpuTime().toNanos();

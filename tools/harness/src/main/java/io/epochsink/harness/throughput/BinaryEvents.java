@@ -1,15 +1,15 @@
 package io.epochsink.harness.throughput;
 
-import java.io.ByteArrayOutputStream;
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import org.apache.avro.io.Encoder;
-import org.apache.avro.io.EncoderFactory;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Timestamp;
 import io.epochsink.sources.events.Event;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import org.apache.avro.io.Encoder;
+import org.apache.avro.io.EncoderFactory;
 
 /** The generator's events in Avro and in Protobuf, as they follow a schema id in the registry's wire format. */
 final class BinaryEvents {
@@ -38,8 +38,19 @@ final class BinaryEvents {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         Encoder encoder = EncoderFactory.get().directBinaryEncoder(bytes, null);
         try {
-            encoder.writeString(event.eventId()); encoder.writeString(event.job()); encoder.writeInt(event.slice()); encoder.writeLong(event.sourceOffset()); encoder.writeLong(event.eventTimeMicros()); encoder.writeString(event.eventType()); encoder.writeString(event.entityId()); encoder.writeLong(event.amountCents()); encoder.writeDouble(event.distanceKm()); encoder.writeString(event.payload());
-        } catch (IOException e) { throw new UncheckedIOException(e); }
+            encoder.writeString(event.eventId());
+            encoder.writeString(event.job());
+            encoder.writeInt(event.slice());
+            encoder.writeLong(event.sourceOffset());
+            encoder.writeLong(event.eventTimeMicros());
+            encoder.writeString(event.eventType());
+            encoder.writeString(event.entityId());
+            encoder.writeLong(event.amountCents());
+            encoder.writeDouble(event.distanceKm());
+            encoder.writeString(event.payload());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         return bytes.toByteArray();
     }
 
@@ -50,10 +61,25 @@ final class BinaryEvents {
         CodedOutputStream output = CodedOutputStream.newInstance(bytes, 256);
         Instant time = Instant.EPOCH.plus(event.eventTimeMicros(), ChronoUnit.MICROS);
         try {
-            output.writeString(1, event.eventId()); output.writeString(2, event.job()); output.writeInt32(3, event.slice()); output.writeInt64(4, event.sourceOffset());
-            output.writeMessage(5, Timestamp.newBuilder().setSeconds(time.getEpochSecond()).setNanos(time.getNano()).build());
-            output.writeString(6, event.eventType()); output.writeString(7, event.entityId()); output.writeInt64(8, event.amountCents()); output.writeDouble(9, event.distanceKm()); output.writeString(10, event.payload()); output.flush();
-        } catch (IOException e) { throw new UncheckedIOException(e); }
+            output.writeString(1, event.eventId());
+            output.writeString(2, event.job());
+            output.writeInt32(3, event.slice());
+            output.writeInt64(4, event.sourceOffset());
+            output.writeMessage(
+                    5,
+                    Timestamp.newBuilder()
+                            .setSeconds(time.getEpochSecond())
+                            .setNanos(time.getNano())
+                            .build());
+            output.writeString(6, event.eventType());
+            output.writeString(7, event.entityId());
+            output.writeInt64(8, event.amountCents());
+            output.writeDouble(9, event.distanceKm());
+            output.writeString(10, event.payload());
+            output.flush();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         return bytes.toByteArray();
     }
 }

@@ -51,6 +51,9 @@ final class PoolMember implements PoolLink.Member {
         double loadCores;
         int offeredRegisteredCount;
 
+/** A close that has failed halfway may have stopped the appends, so it is repeated whatever the placement is. */
+boolean isLastWriterClosing;
+
         long sumStatistic(ToLongFunction<WriterStatistics> getter) {
             return writers.stream().map(Writer::getStatistics).mapToLong(getter).sum();
         }
@@ -169,13 +172,15 @@ final class PoolMember implements PoolLink.Member {
     private boolean adjustWriters(String job, int placedCount) {
         Share share = shares.getOrDefault(job, new Share());
         int previousCount = share.writers.size();
-        while (share.writers.size() < placedCount && !closingJobs.contains(job)) {
+        while (share.writers.size() < placedCount && !share.isLastWriterClosing && !closingJobs.contains(job)) {
             share.writers.add(host.startWriter(job, identity.processName() + "-" + share.writers.size()));
             shares.put(job, share);
         }
-        while (share.writers.size() > Math.max(0, placedCount)) {
+        while (share.isLastWriterClosing || share.writers.size() > Math.max(0, placedCount)) {
             Writer writer = share.writers.get(share.writers.size() - 1);
-            closeWriter(writer);
+share.isLastWriterClosing = true;
+closeWriter(writer);
+share.isLastWriterClosing = false;
             share.writers.remove(share.writers.size() - 1);
             share.recordCount -= writer.getStatistics().appendedRecordCount();
             share.byteCount -= writer.getStatistics().appendedBytes();

@@ -46,11 +46,7 @@ byte awaited_number;
 #define IS_CONSISTENT (adoption == ADOPTED && watermarks[view] >= committed)
 #define IS_EPOCH_CALL(r) (!IS_FREE(r) && requests[r].epoch != 0)
 
-#ifdef UNORDERED_LOADS
-#define REPLACES_VIEW(l) true
-#else
 #define REPLACES_VIEW(l) (loads[l].number > view_number)
-#endif
 
 #ifdef ANY_MOVED_HEAD
 #define HAS_BRANCH_MOVED (view != adoption_base && view_number >= awaited_number)

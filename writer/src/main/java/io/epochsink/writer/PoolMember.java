@@ -51,8 +51,8 @@ final class PoolMember implements PoolLink.Member {
         double loadCores;
         int offeredRegisteredCount;
 
-/** A close that has failed halfway may have stopped the appends, so it is repeated whatever the placement is. */
-boolean isLastWriterClosing;
+        /** A close that has failed halfway may have stopped the appends, so it is repeated whatever the placement is. */
+        boolean isLastWriterClosing;
 
         long sumStatistic(ToLongFunction<WriterStatistics> getter) {
             return writers.stream().map(Writer::getStatistics).mapToLong(getter).sum();
@@ -178,9 +178,9 @@ boolean isLastWriterClosing;
         }
         while (share.isLastWriterClosing || share.writers.size() > Math.max(0, placedCount)) {
             Writer writer = share.writers.get(share.writers.size() - 1);
-share.isLastWriterClosing = true;
-closeWriter(writer);
-share.isLastWriterClosing = false;
+            share.isLastWriterClosing = true;
+            closeWriter(writer);
+            share.isLastWriterClosing = false;
             share.writers.remove(share.writers.size() - 1);
             share.recordCount -= writer.getStatistics().appendedRecordCount();
             share.byteCount -= writer.getStatistics().appendedBytes();

@@ -75,6 +75,17 @@ class MembershipTest {
     }
 
     @Test
+    void progressOfAnotherRoundIsIgnored() {
+        fixture.completeRound(2, 1, Map.of(0, 0L));
+        fixture.sendProgress(2, 1, 0);
+
+        fixture.sendProgress(1, 2, 1);
+
+        assertThat(owner.getReports()).hasSize(1);
+        assertThat(fixture.writer.getStatistics().savedEpoch()).isZero();
+    }
+
+    @Test
     void refusedWriterLosesItsSlicesAndRetriesWithoutARound() {
         SliceWriter slice = fixture.completeRound(1, 1, Map.of(0, 0L)).get(0);
         CompletableFuture<Void> saved = slice.whenSaved(0);

@@ -20,6 +20,7 @@ import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.writer.ClientFixture.StagedRecord;
 import io.epochsink.writer.record.SchemaChangeException;
 import io.epochsink.writer.staging.BadRecordException;
+import io.epochsink.writer.staging.EpochStager;
 import io.epochsink.writer.staging.StagedEpoch;
 import io.epochsink.writer.staging.StagingLimits;
 import java.time.Duration;
@@ -123,6 +124,32 @@ class StagingGroupTest implements WriterListener {
 
         assertThat(staging).isCancelled();
         assertThat(owner.getReports()).isEmpty();
+    }
+
+    @Test
+    void stoppedGroupDoesNotReportAStagingThatItCouldNotCancel() {
+        EpochStager stager = fixture.stager;
+        CompletableFuture<StagedEpoch> staging = new CompletableFuture<>() {
+            @Override
+            public boolean cancel(boolean mayInterruptIfRunning) {
+                return false;
+            }
+        };
+        List<StagedEpoch> results = new ArrayList<>();
+        fixture.stager = request -> {
+            results.add(stager.stageEpoch(request).join());
+            return staging;
+        };
+        alignAndAppend(true, 2, 3);
+        fixture.sendProgress(1, 1, 0);
+        var unused = peer.close(Duration.ZERO);
+        fixture.sendProgress(1, 2, 0);
+
+        staging.complete(results.get(0));
+        fixture.loop.runDueTasks();
+
+        assertThat(owner.getReports()).isEmpty();
+        assertThat(fixture.writer.getStatistics().stagedFileCount()).isZero();
     }
 
     @Test

@@ -66,10 +66,13 @@ final class RequestComposer {
             // Some readers take the table's newest snapshot for its current one.
             optional.add(new CommitIntent.Fence(Map.of()));
         }
-// A busy table always has a rewrite, so without chaining a tag behind it would never get a request.
-CommitIntent required = optional.stream().filter(intent -> !intent.movesMain() && capabilities.allowsRequest(List.of(intent))).findFirst().orElse(optional.get(0));
-optional.remove(required);
-return composeRequest(base, required, optional);
+        // A busy table always has a rewrite, so without chaining a tag behind it would never get a request.
+        CommitIntent required = optional.stream()
+                .filter(intent -> !intent.movesMain() && capabilities.allowsRequest(List.of(intent)))
+                .findFirst()
+                .orElse(optional.get(0));
+        optional.remove(required);
+        return composeRequest(base, required, optional);
     }
 
     private List<CommitIntent> planMaintenance(TableView base) {

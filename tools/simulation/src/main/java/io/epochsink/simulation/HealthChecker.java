@@ -2,6 +2,7 @@ package io.epochsink.simulation;
 
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobState;
+import io.epochsink.simulation.writer.SimulatedSource;
 import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -48,9 +49,14 @@ final class HealthChecker {
 
     private void checkSlices(Checkpoint initial, Checkpoint current) {
         world.scheduler.countBranch("healthy status checked");
+        SimulatedSource source = world.getChecker(jobName).getSource();
         for (int slice = 0; slice < initial.getEndOffsetsCount(); slice++) {
-            Map.Entry<Long, Long> waiting =
-                    world.getChecker(jobName).getSource().getRecords(slice).ceilingEntry(initial.getEndOffsets(slice));
+            // A record that exceeds its slice's reserved share of a log waits for the backlog of the other slices.
+            if (current.getTotalRowCount() > initial.getTotalRowCount()
+                    && source.hadBackpressureAfter(slice, initialNanos)) {
+                continue;
+            }
+            Map.Entry<Long, Long> waiting = source.getRecords(slice).ceilingEntry(initial.getEndOffsets(slice));
             if (waiting != null
                     && waiting.getValue() < initialNanos
                     && current.getEndOffsets(slice) <= waiting.getKey()) {

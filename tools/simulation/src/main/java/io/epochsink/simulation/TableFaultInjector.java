@@ -116,6 +116,10 @@ final class TableFaultInjector {
                 table.setReplicaLag(scheduler.drawDuration(500, (double) TableChecker.MAX_REPLICA_LAG.toMillis()));
                 repairLater.accept(() -> table.setReplicaLag(Duration.ZERO));
             }
+            case FAIL_LOADS -> {
+                table.setFailingLoads(true);
+                repairLater.accept(() -> table.setFailingLoads(false));
+            }
             case HANG_COMMITS -> {
                 table.setHolding(true);
                 repairLater.accept(() -> {

@@ -5,10 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.CoordinatorRecord;
+import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobStatus;
+import io.epochsink.protocol.v1.LogRecord;
+import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.simulation.runtime.Network;
 import io.epochsink.writer.WriterStatistics;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
@@ -16,6 +22,42 @@ import org.junit.jupiter.api.Test;
 /** Failures of coordinators that users of comparable systems have reported, or that follow from the design. */
 class CoordinatorFailureTest {
     private final Scenario.Builder cluster = new Scenario.Builder();
+
+    @Test
+    void roundIdsDoNotRepeatWhenOneBackupIsRestoredTwice() {
+        cluster.runEachStep(20, (scenario, step) -> {
+            ClusterState backup = scenario.world.getLog().getState();
+            List<RoundId> rounds = new ArrayList<>();
+            for (int restore = 0; restore < 2; restore++) {
+                scenario.world.replaceClusterState(backup);
+                scenario.runSeconds(10);
+                rounds.add(scenario.getJob().getRound());
+            }
+
+            assertThat(rounds).doesNotHaveDuplicates();
+        });
+    }
+
+    @Test
+    void epochOfAnEndedRoundIsNotPrepared() {
+        cluster.run(scenario -> {
+            JobState job = scenario.getJob();
+            PreparedEpoch.Builder late = PreparedEpoch.newBuilder()
+                    .setPreviousDigest(job.getCommitted().getDigest())
+                    .setCheckpoint(job.getCommitted().toBuilder().setEpoch(scenario.getSavedEpoch() + 1));
+            LogRecord record = ClusterTransitions.newRecord()
+                    .setCoordinatorRecord(CoordinatorRecord.newBuilder()
+                            .setJob(Scenario.JOB)
+                            .setRound(job.getRound())
+                            .setPrepareEpoch(late))
+                    .build();
+            scenario.rescale(5);
+
+            scenario.world.getLog().applyRecord(record);
+
+            assertThat(scenario.getJob().getPreparedList()).isEmpty();
+        });
+    }
 
     /** apache/iceberg 14425. */
     @Test

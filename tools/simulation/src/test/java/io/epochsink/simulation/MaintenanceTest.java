@@ -9,9 +9,11 @@ import io.epochsink.simulation.store.SimulatedRequest;
 import io.epochsink.simulation.store.SimulatedTable;
 import io.epochsink.simulation.store.Snapshot;
 import io.epochsink.simulation.store.TableListener;
+import io.epochsink.simulation.store.TableState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** Races of maintenance that random runs reach too rarely, or whose outcome they cannot require. */
@@ -59,26 +61,55 @@ class MaintenanceTest {
 
     @Test
     void nothingIsDeletedWhileARollbackIsUnresolved() {
-        cluster.run(scenario -> {
-            assertThat(countDeletions(scenario, 20)).isPositive();
-            scenario.getTable().getExternalClient().rollBack();
-            scenario.runSeconds(3);
+        assertDeletionStops(3, table -> table.getExternalClient().rollBack(), table -> {});
+    }
 
-            assertThat(countDeletions(scenario, 30)).isZero();
+    @Test
+    void nothingIsDeletedWhileTheTableCannotBeLoaded() {
+        assertDeletionStops(12, table -> table.setFailingLoads(true), table -> table.setFailingLoads(false));
+    }
+
+    @Test
+    void nothingIsDeletedWhileGarbageCollectionIsDisabled() {
+        assertDeletionStops(
+                3, table -> table.getExternalClient().setProperty(TableSettings.GC_ENABLED, "false"), table -> {});
+    }
+
+    /** Another sequencer deletes a marker before the manifests of its snapshots. */
+    @Test
+    void passWhoseMarkerIsDeletedDoesNotSweep() {
+        cluster.runEachStep(5, (scenario, step) -> {
+            waitForDeletion(scenario);
+            scenario.world
+                    .objects
+                    .listFiles("ledger/table0/markers/", "")
+                    .toList()
+                    .forEach(marker -> scenario.world.objects.deleteObject(marker.location()));
+
+            assertThat(countDeletions(scenario, 5)).isZero();
         });
     }
 
     @Test
-    void sequencerThatWasPausedDeletesNothingByItsOldView() {
-        cluster.runEachStep(30, (scenario, step) -> {
-            waitForDeletion(scenario);
-            scenario.runEvents(step);
-            scenario.world.coordinators.forEach(machine -> machine.getProcess().pause());
-            scenario.getTable().getExternalClient().setProperty(TableSettings.GC_ENABLED, "false");
-            scenario.runSeconds(12);
-            scenario.world.coordinators.forEach(machine -> machine.getProcess().resume());
+    void purgeOfADeleteThatWasRolledBackIsNotCommitted() {
+        cluster.run(scenario -> {
+            Snapshot beforeDelete = pauseUntilCompacted(scenario);
+            scenario.getTable().getExternalClient().deleteRow(false);
 
-            assertThat(countDeletions(scenario, 3)).isZero();
+            assertPendingRewriteKeepsRowsAfterRollback(scenario, beforeDelete);
+        });
+    }
+
+    @Test
+    void deleteFileIsNotDroppedAfterItsPurgeWasRolledBack() {
+        cluster.run(scenario -> {
+            pauseUntilCompacted(scenario);
+            scenario.getTable().getExternalClient().deleteRow(false);
+            Snapshot beforePurge = getHead(scenario);
+            scenario.getTable().getExternalClient().setReference(TAG, beforePurge, true);
+            scenario.waitUntil(() -> !getHead(scenario).manifests().equals(beforePurge.manifests()));
+
+            assertPendingRewriteKeepsRowsAfterRollback(scenario, beforePurge);
         });
     }
 
@@ -116,6 +147,40 @@ class MaintenanceTest {
             scenario.world.awaitDeadLetters();
             scenario.world.submitJob(scenario.world.configuration.jobs().get(0));
         });
+    }
+
+    private void assertDeletionStops(
+            int reactionSeconds, Consumer<SimulatedTable> fault, Consumer<SimulatedTable> repair) {
+        cluster.run(scenario -> {
+            assertThat(countDeletions(scenario, 20)).isPositive();
+            fault.accept(scenario.getTable());
+            scenario.runSeconds(reactionSeconds);
+
+            assertThat(countDeletions(scenario, 30)).isZero();
+            repair.accept(scenario.getTable());
+        });
+    }
+
+    private static void assertPendingRewriteKeepsRowsAfterRollback(Scenario scenario, Snapshot target) {
+        scenario.getTable().setDroppingAll(true);
+        scenario.runSeconds(20);
+        scenario.getTable().getExternalClient().setReference(TableState.MAIN, target, false);
+        scenario.getTable().setDroppingAll(false);
+        scenario.runSeconds(30);
+
+        assertThat(getHead(scenario).scanRowIds()).isEqualTo(target.scanRowIds());
+        scenario.world.alterJob(AlterJob.newBuilder().setJob(Scenario.JOB).setPaused(false));
+    }
+
+    /** Returns the head. */
+    private static Snapshot pauseUntilCompacted(Scenario scenario) {
+        scenario.world.alterJob(AlterJob.newBuilder().setJob(Scenario.JOB).setPaused(true));
+        scenario.runSeconds(90);
+        return getHead(scenario);
+    }
+
+    private static Snapshot getHead(Scenario scenario) {
+        return scenario.getTable().getState().findSnapshot(TableState.MAIN).orElseThrow();
     }
 
     /** Tags a snapshot just before a request that expires it is applied, and returns the snapshot once it has expired. */

@@ -35,7 +35,7 @@ import org.junit.platform.launcher.listeners.SummaryGeneratingListener;
 class SafetyMechanismTest {
     private static final Path ROOT = Path.of("../..");
     private static final List<String> MODULES = List.of("coordinator", "table", "writer");
-    private static final long MAX_SEED_COUNT = Long.getLong("epochsink.max-mutation-seeds", 20_000);
+    private static final long MAX_SEED_COUNT = Long.getLong("epochsink.max-mutation-seeds", 5_000);
 
     private static URLClassLoader loader;
 

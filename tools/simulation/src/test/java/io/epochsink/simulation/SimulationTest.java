@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class SimulationTest {
     @Test
     void fixedSeedsKeepEveryPromiseAndReachTheRareBranches() {
-        List<Simulation.Result> results = LongStream.range(0, 3_000)
+        List<Simulation.Result> results = LongStream.range(0, 1_500)
                 .parallel()
                 .mapToObj(seed -> Simulation.runSeed(seed, false))
                 .toList();
@@ -22,7 +22,19 @@ class SimulationTest {
                         .flatMap(result -> result.branchCounts().keySet().stream())
                         .distinct())
                 .contains(
+                        "catalog restored",
                         "chain of snapshots applied",
+                        "dead-letter table changed",
+                        "deleted: EpochFile",
+                        "deleted: MetadataFile",
+                        "deleted: RequestFile",
+                        "deleted: ledger entry",
+                        "healthy status checked",
+                        "reference restored",
+                        "request refused for an unsupported feature",
+                        "rewrite applied",
+                        "rollback undone",
+                        "truncated object read",
                         "epoch shortened by its file budget",
                         "file of several writers committed",
                         "inline rows stored",

@@ -22,7 +22,7 @@
   file: OrphanRemover
   guard: 'markers.contains(rule.markerFile())'
   replacement: 'true'
-  violation: 'although'
+  test: 'simulation.MaintenanceTest#passWhoseMarkerIsDeletedDoesNotSweep'
 
 - mechanism: a suspended sweep is abandoned
   file: OrphanRemover
@@ -34,19 +34,19 @@
   file: OrphanRemover
   guard: '!settings.removesOrphans()'
   replacement: 'false'
-  violation: 'gc.enabled'
+  test: 'simulation.MaintenanceTest#nothingIsDeletedWhileGarbageCollectionIsDisabled'
 
 - mechanism: the files of uncommitted epochs are kept
   file: DeletionRule
   guard: 'epochFile.epoch() <= state.getCommittedEpochsOrDefault(epochFile.jobUuid(), -1)'
   replacement: 'true'
-  violation: 'although'
+  violation: 'deleted file|although'
 
 - mechanism: the files that a request can still add are kept
   file: DeletionRule
   guard: 'requestFile.maxBaseSequenceNumber() < state.getLastSequenceNumber()'
   replacement: 'true'
-  violation: 'in flight|deleted file'
+  violation: 'deleted file|although'
 
 - mechanism: the metadata files in the log are kept
   file: DeletionRule
@@ -118,7 +118,7 @@
   file: TableSequencer
   guard: 'context.loader.getViewAge().compareTo(MAX_VIEW_AGE_FOR_DELETION) > 0'
   replacement: 'false'
-  test: 'simulation.MaintenanceTest#sequencerThatWasPausedDeletesNothingByItsOldView'
+  test: 'simulation.MaintenanceTest#nothingIsDeletedWhileTheTableCannotBeLoaded'
 
 - mechanism: a removed reference blocks deletion
   file: ReferenceRestorer
@@ -154,7 +154,7 @@
   file: DeadLetterPlanner
   guard: 'job.getKey(), <<getPublishedEpoch(job.getKey(), job.getValue())>>'
   replacement: '0'
-  violation: 'published twice'
+  violation: 'published twice|unpublished dead letters'
 
 - mechanism: the dead letters of deleted jobs are published
   file: TableCommitter
@@ -220,7 +220,7 @@
   file: api/Rewrite
   guard: 'base.lastSequenceNumber() <= task.getMaxBaseSequenceNumber()'
   replacement: 'true'
-  violation: 'deleted file|in flight'
+  violation: 'deleted file|although'
 
 - mechanism: a rewrite is checked against new deletes
   file: api/Rewrite
@@ -250,13 +250,13 @@
   file: api/Rewrite
   guard: '|| <<areDeletesInForce(manifests)>>'
   replacement: 'true'
-  violation: 'other rows'
+  test: 'simulation.MaintenanceTest#purgeOfADeleteThatWasRolledBackIsNotCommitted'
 
 - mechanism: dropped deletes are unused in the base
   file: api/Rewrite
   guard: '|| <<areDeletesUnused(manifests)>>'
   replacement: 'true'
-  violation: 'other rows'
+  test: 'simulation.MaintenanceTest#deleteFileIsNotDroppedAfterItsPurgeWasRolledBack'
 
 - mechanism: only deletes without effect are dropped
   file: DeletePolicy

@@ -4,13 +4,13 @@
   file: JobTransitions
   guard: 'require(Jobs.isInRound(job, round, RoundStatus.ROUND_STATUS_ASSIGNED), "The round has ended");'
   replacement: ''
-  violation: 'P6|No progress'
+  test: 'simulation.CoordinatorFailureTest#epochOfAnEndedRoundIsNotPrepared'
 
 - mechanism: PREPARED follows its predecessor
   file: JobTransitions
   guard: 'epoch.getCheckpoint().getEpoch() == previous.getEpoch() + 1 && epoch.getPreviousDigest().equals(previous.getDigest())'
   replacement: 'true'
-  violation: 'P4|P6|P7'
+  violation: 'P4|P6|P7|does not follow'
 
 - mechanism: alignment waits for prepared epochs
   file: Alignment
@@ -34,7 +34,7 @@
   file: job/EpochPipeline
   guard: 'Checkpoint committed = <<context.job.getCommitted()>>;'
   replacement: 'Jobs.getLastPrepared(context.job)'
-  violation: 'P1'
+  violation: 'P1|announced as saved'
 
 - mechanism: Saved compares the digest
   file: job/EpochPipeline
@@ -46,7 +46,7 @@
   file: JobCoordinator
   guard: '.setIncarnation(<<job.getOwner().getIncarnation()>>)'
   replacement: '""'
-  violation: 'P1|P2|P6'
+  test: 'simulation.CoordinatorFailureTest#roundIdsDoNotRepeatWhenOneBackupIsRestoredTwice'
 
 - mechanism: the window bounds unsaved epochs
   file: job/EpochPipeline
@@ -58,7 +58,7 @@
   file: PendingEpoch
   guard: 'reportCount == memberCount'
   replacement: 'reportCount >= Math.max(1, memberCount - 1)'
-  violation: 'P5'
+  violation: 'P5|covers \d+ of'
 
 - mechanism: the watermark decides which epochs are sent
   file: Comparison
@@ -88,7 +88,7 @@
   file: RunningRound
   guard: 'report.getEpoch() > 0 && report.getEpoch() <= group.getReportedEpoch()'
   replacement: 'report.getEpoch() <= group.getReportedEpoch() && java.util.stream.Stream.ofNullable(pipeline.findIncompleteEpoch()).allMatch(open -> { open.addReports(group, List.of(report)); return true; })'
-  violation: 'P2|P5'
+  violation: 'P2|P5|covers \d+ of'
 
 - mechanism: a new job adopts the watermark
   file: Adoption
@@ -106,7 +106,7 @@
   file: Adoption
   guard: 'context.builtRequests.hasHeadAfter(priorRequestNumber, view)'
   replacement: 'true'
-  violation: 'P6|stopped'
+  test: 'coordinator.table.AdoptionTest'
 
 - mechanism: a rollback needs many loads
   file: JobReconciler

@@ -4,7 +4,7 @@
   file: session/WriterSession
   guard: 'if (<<state == State.MEMBER>> || assignment'
   replacement: 'false'
-  violation: '.'
+  violation: 'P\d|Exception'
 
 - mechanism: an Align must answer the latest Join
   file: session/WriterSession
@@ -34,19 +34,19 @@
   file: session/WriterSession
   guard: 'logWorker.discardRecords();'
   replacement: ''
-  violation: 'No progress'
+  test: 'writer.EpochTest'
 
 - mechanism: a group stops when a member gives up its round
   file: session/WriterSession
   guard: 'group.stop();'
   replacement: ''
-  violation: '.'
+  violation: 'P\d|Exception'
 
 - mechanism: progress must be of the group's round
   file: StagingGroup
   guard: '!progress.getRound().equals(align.getRound())'
   replacement: 'false'
-  violation: 'P1|P2|Exception'
+  test: 'writer.MembershipTest'
 
 - mechanism: only saved epochs are announced
   file: StagingGroup
@@ -58,19 +58,19 @@
   file: StagingGroup
   guard: 'if (<<!isStopped>>)'
   replacement: 'true'
-  violation: '.'
+  test: 'writer.StagingGroupTest'
 
 - mechanism: a group stages one epoch at a time
   file: StagingGroup
   guard: '&& <<!isEpochInProgress>>'
   replacement: 'true'
-  violation: '.'
+  violation: 'P\d|Exception'
 
 - mechanism: a shortened epoch reports only what was staged
   file: StagingGroup
   guard: 'GroupCutter.hasRecordCounts(epoch, staged.recordCounts())'
   replacement: 'true'
-  violation: '.'
+  test: 'writer.EpochTest'
 
 - mechanism: a replay does not skip records
   file: SliceOffsets
@@ -82,13 +82,13 @@
   file: SliceOffsets
   guard: 'endOffset <= offsets[index]'
   replacement: 'false'
-  violation: '.'
+  violation: 'P2|Exception'
 
 - mechanism: a replay verifies checksums
   file: EntryReader
   guard: 'header.getInt() != FrameBuilder.computeChecksum(extent.header(), body, 0, length)'
   replacement: 'false'
-  violation: '.'
+  violation: 'P2|No progress|Exception|is not read'
 
 - mechanism: a log of another job or slice list is discarded
   file: WriterLog
@@ -100,7 +100,7 @@
   file: WriterLog
   guard: 'appender.nextOffset == endOffsets.getOffset(index)'
   replacement: 'true'
-  violation: '.'
+  test: 'writer.log.WriterLogTest'
 
 - mechanism: the appender of a lost slice is revoked
   file: WriterLog
@@ -112,7 +112,7 @@
   file: WriterLog
   guard: 'segment.getSize() == end.position()'
   replacement: 'true'
-  violation: '.'
+  violation: 'P2|No progress|is not read'
 
 - mechanism: a full log refuses records
   file: WriterLog

@@ -79,6 +79,17 @@ class WriterLogTest {
     }
 
     @Test
+    void appenderIsReplacedIfAnotherWriterSavedPastItInARoundThatThisOneMissed() {
+        Rewind first = fixture.rewind(Map.of(0, 0L));
+        appendUntil(first.appenders().get(0), 10);
+
+        Rewind second = fixture.rewind(Map.of(0, 15L));
+
+        assertThat(second.revoked()).isEqualTo(first.appenders());
+        assertThat(second.appenders().get(0).getNextOffset()).isEqualTo(15);
+    }
+
+    @Test
     void regainedSliceContinuesAfterWhatAnotherWriterSaved() throws IOException {
         Rewind first = fixture.rewind(Map.of(0, 0L, 1, 0L));
         first.appenders().forEach(appender -> appendUntil(appender, 10));

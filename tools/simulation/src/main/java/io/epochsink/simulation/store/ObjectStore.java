@@ -196,7 +196,7 @@ public final class ObjectStore {
         return type.cast(content);
     }
 
-    void deleteObject(String location) {
+    public void deleteObject(String location) {
         contents.remove(location);
         listedFiles.remove(location);
         unrequestedFiles.remove(location);

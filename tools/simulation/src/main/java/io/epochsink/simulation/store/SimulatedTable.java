@@ -7,6 +7,8 @@ import com.google.common.collect.Multiset;
 import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.StoredFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -48,6 +50,7 @@ public final class SimulatedTable {
     private long callCount;
     private long loadCount;
     private boolean holding;
+    private boolean failingLoads;
     private boolean droppingAll;
 
     public SimulatedTable(
@@ -131,6 +134,11 @@ public final class SimulatedTable {
         this.holding = holding;
     }
 
+    /** Sets whether every load fails, while the storage and commit calls still work. */
+    public void setFailingLoads(boolean failingLoads) {
+        this.failingLoads = failingLoads;
+    }
+
     public int getHeldCallCount() {
         return heldCalls.size();
     }
@@ -156,6 +164,9 @@ public final class SimulatedTable {
 
     TableState loadState() {
         loadCount++;
+        if (failingLoads) {
+            throw new UncheckedIOException(new IOException("simulated catalog error"));
+        }
         return !replicaLag.isZero() && scheduler.drawChance(0.5)
                 ? getStateBefore(scheduler.getNowNanos() - replicaLag.toNanos())
                 : state;

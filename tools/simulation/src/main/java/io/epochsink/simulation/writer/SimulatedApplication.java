@@ -88,8 +88,11 @@ public final class SimulatedApplication implements WriterListener {
         for (long offset : source.getRecords(slice.getSlice())
                 .tailMap(slice.getNextOffset())
                 .keySet()) {
-            if (slice.tryAppend(offset, Payload.ofJson(encodePayload(slice.getSlice(), offset)))
-                    != AppendResult.APPENDED) {
+            AppendResult result = slice.tryAppend(offset, Payload.ofJson(encodePayload(slice.getSlice(), offset)));
+            if (result == AppendResult.LOG_FULL) {
+                source.recordBackpressure(slice.getSlice());
+            }
+            if (result != AppendResult.APPENDED) {
                 return;
             }
         }

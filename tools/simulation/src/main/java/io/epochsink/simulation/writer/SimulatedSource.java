@@ -4,7 +4,9 @@ import io.epochsink.protocol.v1.Slice;
 import io.epochsink.simulation.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -14,6 +16,7 @@ public final class SimulatedSource {
     private final Scheduler scheduler;
     private final boolean discovered;
     private final List<NavigableMap<Long, Long>> arrivalNanosBySlice = new ArrayList<>();
+    private final Map<Integer, Long> logFullNanosBySlice = new HashMap<>();
     private boolean stopped;
     private long recordCount;
 
@@ -47,6 +50,15 @@ public final class SimulatedSource {
     public void resumeProducing(double recordsPerSecond) {
         stopped = false;
         startProducing(recordsPerSecond, 1);
+    }
+
+    /** Returns whether a full log has refused a record of {@code slice} after {@code nanos}. */
+    public boolean hadBackpressureAfter(int slice, long nanos) {
+        return logFullNanosBySlice.getOrDefault(slice, Long.MIN_VALUE) > nanos;
+    }
+
+    void recordBackpressure(int slice) {
+        logFullNanosBySlice.put(slice, scheduler.getNowNanos());
     }
 
     public void addSlice() {

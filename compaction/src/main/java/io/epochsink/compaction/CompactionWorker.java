@@ -1,5 +1,6 @@
 package io.epochsink.compaction;
 
+import io.epochsink.compaction.v1.PollRequest;
 import io.epochsink.compaction.v1.CompactionGrpc;
 import io.epochsink.compaction.v1.PollResponse;
 import io.epochsink.protocol.security.TransportSecurity;
@@ -25,6 +26,10 @@ import org.slf4j.LoggerFactory;
 final class CompactionWorker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CompactionWorker.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+    /** A node plans the successor of a task as soon as it has the outcome. */
+    private static final Duration POLL_DELAY_AFTER_OUTCOME = Duration.ofMillis(50);
+
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(5);
 
     private final Set<String> seedAddresses;
@@ -88,10 +93,11 @@ final class CompactionWorker implements AutoCloseable {
         boolean isAttached = false;
         try {
             while (true) {
+                PollRequest request = tasks.createRequest(address);
                 try {
                     PollResponse response = CompactionGrpc.newBlockingStub(channel)
                             .withDeadlineAfter(POLL_TIMEOUT)
-                            .poll(tasks.createRequest(address));
+                            .poll(request);
                     lastAnswerNanos = System.nanoTime();
                     tasks.applyResponse(address, response, endedTasks::release);
                     startPollers(response.getNodeAddressesList());
@@ -105,7 +111,8 @@ final class CompactionWorker implements AutoCloseable {
                         return;
                     }
                 }
-                if (endedTasks.tryAcquire(POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {
+                Duration delay = request.getOutcomesCount() > 0 ? POLL_DELAY_AFTER_OUTCOME : POLL_INTERVAL;
+if (endedTasks.tryAcquire(delay.toNanos(), TimeUnit.NANOSECONDS)) {
                     endedTasks.drainPermits();
                 }
             }

@@ -1,5 +1,6 @@
 package io.epochsink.tablesim.s3;
 
+import java.math.BigInteger;
 import io.epochsink.tablesim.api.Target;
 import io.epochsink.tablesim.control.Counters;
 import io.epochsink.tablesim.http.Response;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class ObjectOperations {
     private static final String UPLOAD_PREFIX = "_uploads/";
     private static final int MAX_PART_NUMBER = 10_000;
-    private static final Pattern BYTE_RANGE = Pattern.compile("bytes=(?:(\\d{1,18})-(\\d{1,18})?|-(\\d{1,18}))");
+    private static final Pattern BYTE_RANGE = Pattern.compile("bytes=(?:(\\d{1,18})-(\\d{1,19})?|-(\\d{1,18}))");
     private static final Pattern CONTENT_RANGE = Pattern.compile("bytes (\\d+)-\\d+/(\\d+)");
     private static final DateTimeFormatter HTTP_DATE = DateTimeFormatter.ofPattern(
                     "EEE, dd MMM yyyy HH:mm:ss 'GMT'", Locale.US)
@@ -146,7 +147,7 @@ final class ObjectOperations {
         long start = matcher.group(1) != null
                 ? Long.parseLong(matcher.group(1))
                 : Math.max(0, objectSize - Long.parseLong(matcher.group(3)));
-        long end = matcher.group(2) != null ? Math.min(objectSize, Long.parseLong(matcher.group(2)) + 1) : objectSize;
+        long end = matcher.group(2) != null ? new BigInteger(matcher.group(2)).min(BigInteger.valueOf(objectSize - 1L)).longValue() + 1 : objectSize;
         if (start >= end) {
             throw new S3Error(416, "InvalidRange", "Range " + header + " selects none of " + objectSize + " bytes");
         }

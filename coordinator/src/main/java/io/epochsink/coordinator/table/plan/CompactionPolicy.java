@@ -25,6 +25,8 @@ record CompactionPolicy(
     static final int IDLE_INTERVALS = 3;
     static final int MAX_MERGED_AGE_INTERVALS = 60;
 
+    static final int NEW_MANIFESTS_PER_BATCH = 100;
+
     private static final Duration MIN_SCALED_INTERVAL = Duration.ofMillis(100);
     private static final int FAN_IN = 10;
     private static final long LARGE_MANIFEST_BYTES = 2 << 20;
@@ -64,7 +66,7 @@ record CompactionPolicy(
 
     /** Several merged files make one final file, so that its size can come close to the target. */
     private List<List<TrackedManifest>> splitNew(List<TrackedManifest> manifests) {
-        return new BatchLimits(100, MAX_INPUT_BYTES, 4_000, finalRowCount / 8).splitManifests(manifests, rest -> {
+        return new BatchLimits(NEW_MANIFESTS_PER_BATCH, MAX_INPUT_BYTES, 4_000, finalRowCount / 8).splitManifests(manifests, rest -> {
             boolean hasSeveralFiles = rest.size() > 1 || rest.get(0).getFileCount() > 1;
             return rest.get(0)
                             .getAge(nowNanos)

@@ -97,9 +97,10 @@ final class RewriteScheduler {
         }
     }
 
-    /** Rewrites share a snapshot, so that they do not crowd epochs out of the retained snapshots. */
+    /** Rewrites share a snapshot, so that they do not crowd epochs out of the retained snapshots. A full batch of manifests does not wait, because every query of recent data reads them all. */
     Optional<CommitIntent> findIntent(Rewrites settings) {
-        if (context.loop()
+        int inputCount = finished.stream().mapToInt(entry -> entry.rewrite.task().getInputsCount()).sum();
+        if (inputCount < CompactionPolicy.NEW_MANIFESTS_PER_BATCH && context.loop()
                         .getElapsed(settledNanos)
                         .compareTo(settings.interval().dividedBy(3))
                 < 0) {

@@ -57,7 +57,12 @@ def write_spark_copy(spark: Spark, table: str, sort_by: str) -> str:
     copy = f"{table}_spark"
     spark.run_query(f"DROP TABLE IF EXISTS {copy}")
     spark.run_query(f"CREATE TABLE {copy} USING iceberg AS SELECT * FROM {table} LIMIT 0")
-    spark.run_query(f"INSERT INTO {copy} SELECT * FROM {table}")
+    # The copy starts on the table's own files, which the rewrite replaces and does not delete.
+    load_table = spark.session._jvm.org.apache.iceberg.spark.Spark3Util.loadIcebergTable
+    append = load_table(spark.session._jsparkSession, copy).newAppend()
+    for task in load_table(spark.session._jsparkSession, table).newScan().planFiles().iterator():
+        append.appendFile(task.file())
+    append.commit()
     strategy = f"strategy => 'sort', sort_order => '{sort_by}'" if sort_by else "strategy => 'binpack'"
     options = "options => map('rewrite-all', 'true')"
     spark.run_query(f"CALL lake.system.rewrite_data_files(table => '{copy}', {strategy}, {options})")

@@ -1,7 +1,7 @@
 package io.epochsink.compaction;
 
-import io.epochsink.compaction.v1.PollRequest;
 import io.epochsink.compaction.v1.CompactionGrpc;
+import io.epochsink.compaction.v1.PollRequest;
 import io.epochsink.compaction.v1.PollResponse;
 import io.epochsink.protocol.security.TransportSecurity;
 import io.epochsink.table.rewrite.RewriteExecutor;
@@ -112,7 +112,7 @@ final class CompactionWorker implements AutoCloseable {
                     }
                 }
                 Duration delay = request.getOutcomesCount() > 0 ? POLL_DELAY_AFTER_OUTCOME : POLL_INTERVAL;
-if (endedTasks.tryAcquire(delay.toNanos(), TimeUnit.NANOSECONDS)) {
+                if (endedTasks.tryAcquire(delay.toNanos(), TimeUnit.NANOSECONDS)) {
                     endedTasks.drainPermits();
                 }
             }

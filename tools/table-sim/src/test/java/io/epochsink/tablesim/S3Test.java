@@ -149,7 +149,9 @@ class S3Test {
             assertThat(getObject("digits", "bytes=7-")).asString().isEqualTo("789");
             assertThat(getObject("digits", "bytes=-2")).asString().isEqualTo("89");
             assertThat(getObject("digits", "bytes=8-100")).asString().isEqualTo("89");
-            assertThat(getObject("digits", "bytes=8-" + Long.MAX_VALUE)).asString().isEqualTo("89");
+            assertThat(getObject("digits", "bytes=8-" + Long.MAX_VALUE))
+                    .asString()
+                    .isEqualTo("89");
             assertStatus(416, () -> getObject("digits", "bytes=10-"));
         }
 

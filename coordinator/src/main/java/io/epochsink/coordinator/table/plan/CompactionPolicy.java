@@ -66,13 +66,14 @@ record CompactionPolicy(
 
     /** Several merged files make one final file, so that its size can come close to the target. */
     private List<List<TrackedManifest>> splitNew(List<TrackedManifest> manifests) {
-        return new BatchLimits(NEW_MANIFESTS_PER_BATCH, MAX_INPUT_BYTES, 4_000, finalRowCount / 8).splitManifests(manifests, rest -> {
-            boolean hasSeveralFiles = rest.size() > 1 || rest.get(0).getFileCount() > 1;
-            return rest.get(0)
-                            .getAge(nowNanos)
-                            .compareTo(hasSeveralFiles ? interval : scaleInterval(interval, IDLE_INTERVALS))
-                    >= 0;
-        });
+        return new BatchLimits(NEW_MANIFESTS_PER_BATCH, MAX_INPUT_BYTES, 4_000, finalRowCount / 8)
+                .splitManifests(manifests, rest -> {
+                    boolean hasSeveralFiles = rest.size() > 1 || rest.get(0).getFileCount() > 1;
+                    return rest.get(0)
+                                    .getAge(nowNanos)
+                                    .compareTo(hasSeveralFiles ? interval : scaleInterval(interval, IDLE_INTERVALS))
+                            >= 0;
+                });
     }
 
     private List<List<TrackedManifest>> splitMerged(List<TrackedManifest> manifests) {

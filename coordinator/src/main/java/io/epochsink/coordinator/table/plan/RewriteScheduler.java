@@ -99,11 +99,14 @@ final class RewriteScheduler {
 
     /** Rewrites share a snapshot, so that they do not crowd epochs out of the retained snapshots. A full batch of manifests does not wait, because every query of recent data reads them all. */
     Optional<CommitIntent> findIntent(Rewrites settings) {
-        int inputCount = finished.stream().mapToInt(entry -> entry.rewrite.task().getInputsCount()).sum();
-        if (inputCount < CompactionPolicy.NEW_MANIFESTS_PER_BATCH && context.loop()
-                        .getElapsed(settledNanos)
-                        .compareTo(settings.interval().dividedBy(3))
-                < 0) {
+        int inputCount = finished.stream()
+                .mapToInt(entry -> entry.rewrite.task().getInputsCount())
+                .sum();
+        if (inputCount < CompactionPolicy.NEW_MANIFESTS_PER_BATCH
+                && context.loop()
+                                .getElapsed(settledNanos)
+                                .compareTo(settings.interval().dividedBy(3))
+                        < 0) {
             return Optional.empty();
         }
         List<Rewrite> rewrites = finished.stream()

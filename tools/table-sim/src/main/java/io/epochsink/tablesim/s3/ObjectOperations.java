@@ -1,11 +1,11 @@
 package io.epochsink.tablesim.s3;
 
-import java.math.BigInteger;
 import io.epochsink.tablesim.api.Target;
 import io.epochsink.tablesim.control.Counters;
 import io.epochsink.tablesim.http.Response;
 import io.epochsink.tablesim.store.ObjectStore;
 import io.epochsink.tablesim.store.StoredObject;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -147,7 +147,12 @@ final class ObjectOperations {
         long start = matcher.group(1) != null
                 ? Long.parseLong(matcher.group(1))
                 : Math.max(0, objectSize - Long.parseLong(matcher.group(3)));
-        long end = matcher.group(2) != null ? new BigInteger(matcher.group(2)).min(BigInteger.valueOf(objectSize - 1L)).longValue() + 1 : objectSize;
+        long end = matcher.group(2) != null
+                ? new BigInteger(matcher.group(2))
+                                .min(BigInteger.valueOf(objectSize - 1L))
+                                .longValue()
+                        + 1
+                : objectSize;
         if (start >= end) {
             throw new S3Error(416, "InvalidRange", "Range " + header + " selects none of " + objectSize + " bytes");
         }

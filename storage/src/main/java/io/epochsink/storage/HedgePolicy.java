@@ -29,9 +29,7 @@ final class HedgePolicy {
     }
 
     static HedgePolicy createDefault() {
-        return new HedgePolicy(
-                1 - Integer.getInteger("epochsink.put-hedge", 10) / 100.0,
-                Integer.getInteger("epochsink.put-hedge", 10) * 0.015);
+        return new HedgePolicy(0.9, 0.15);
     }
 
     /** Counts an upload toward the budget, and returns its hedge delay unless there are too few samples yet. */

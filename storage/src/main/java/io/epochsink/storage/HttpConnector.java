@@ -11,6 +11,8 @@ import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.grpc.netty.shaded.io.netty.channel.group.ChannelGroup;
+import io.grpc.netty.shaded.io.netty.channel.group.DefaultChannelGroup;
 import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
 import io.grpc.netty.shaded.io.netty.handler.codec.http.HttpClientCodec;
@@ -39,8 +41,10 @@ final class HttpConnector implements AutoCloseable {
     private final EventLoopGroup group =
             new MultiThreadIoEventLoopGroup(1, DaemonThreads.createFactory("s3-io"), NioIoHandler.newFactory());
     private final EventLoop loop = group.next();
+    private final ChannelGroup channels = new DefaultChannelGroup(loop, /* stayClosed= */ true);
     private final Supplier<SslContext> tlsContext = Suppliers.memoize(HttpConnector::createTlsContext);
     private final Duration idleTimeout;
+    private volatile boolean isClosed;
 
     /** A connection is closed after {@code idleTimeout} without a read or a write, whether or not a request is open. */
     HttpConnector(Duration idleTimeout) {
@@ -72,6 +76,7 @@ final class HttpConnector implements AutoCloseable {
                         }
                     })
                     .connect(address);
+            channels.add(channel);
             var unusedConnecting = connecting.addListener(connected -> {
                 Future<?> ready = tls != null && connected.isSuccess() ? tls.handshakeFuture() : connected;
                 var unusedReady = ready.addListener(done -> {
@@ -92,8 +97,7 @@ final class HttpConnector implements AutoCloseable {
         try {
             loop.execute(() -> {
                 try {
-                    // The loop closes its channels before it runs its last tasks.
-                    if (loop.isShuttingDown()) {
+                    if (isClosed) {
                         throw new RejectedExecutionException("The storage is closed");
                     }
                     operation.accept(result);
@@ -110,6 +114,12 @@ final class HttpConnector implements AutoCloseable {
     /** Closes all connections, which fails their requests. */
     @Override
     public void close() {
+        if (isClosed) {
+            return;
+        }
+        isClosed = true;
+        // A loop that is told to shut down while it runs tasks can end without closing its channels.
+        var unusedClose = channels.close();
         var unused = group.shutdownGracefully(0, 0, TimeUnit.SECONDS);
     }
 

@@ -26,10 +26,7 @@ final class CloseSchedule {
         this.loop = loop;
         long intervalMillis = spec.getEpochIntervalMs();
         intervalNanos = Duration.ofMillis(intervalMillis).toNanos();
-        long offsetMillis = (Integer.toUnsignedLong(
-                                (Boolean.getBoolean("epochsink.no-phase") ? spec.getName() : spec.getTable()).hashCode()
-                                        * HASH_MULTIPLIER)
-                        * intervalMillis)
+        long offsetMillis = (Integer.toUnsignedLong(spec.getTable().hashCode() * HASH_MULTIPLIER) * intervalMillis)
                 >>> Integer.SIZE;
         long untilGridMillis = Math.floorMod(offsetMillis - loop.getUnixMillis(), intervalMillis);
         nextGridNanos = loop.getNanoTime() + Duration.ofMillis(untilGridMillis).toNanos();

@@ -25,15 +25,14 @@ final class CallPolicy {
     private static final Duration MIN_HEDGE_DELAY = Duration.ofMillis(100);
 
     private static final Duration INITIAL_HEDGE_DELAY = Duration.ofMillis(250);
-    private static final double HEDGE_QUANTILE = 0.35;
+    private static final double HEDGE_QUANTILE = 0.25;
     private static final int MIN_SAMPLE_COUNT = 5;
     private static final int POLLS_PER_HEDGE_DELAY = 4;
 
     /** A slow catalog gets earlier hedges, but still fewer calls per second than one that answers within an epoch. */
-    private static final Duration MAX_HEDGE_DELAY =
-            Duration.ofMillis(Integer.getInteger("epochsink.max-hedge-ms", 600));
+    private static final Duration MAX_HEDGE_DELAY = Duration.ofMillis(600);
     /** A hedge repeats the catalog's whole work, so it must be expected to end the attempt this much earlier. */
-    private static final Duration MIN_HEDGE_GAIN = Duration.ofMillis(Integer.getInteger("epochsink.min-gain-ms", 30));
+    private static final Duration MIN_HEDGE_GAIN = Duration.ofMillis(30);
 
     private static final int MIN_GAIN_SAMPLE_COUNT = 48;
     /** Where calls overlap, about 40% of hedges overtake, which adds 2.4 tokens for each one taken. */
@@ -41,8 +40,8 @@ final class CallPolicy {
             /* initialTokens= */ 8,
             /* tokensPerSuccess= */ 6,
             /* maxTokens= */ 32,
-            /* initialProbeInterval= */ Integer.getInteger("epochsink.first-probe", 256),
-            /* maxProbeInterval= */ Integer.getInteger("epochsink.max-probe", 2_048));
+            /* initialProbeInterval= */ 256,
+            /* maxProbeInterval= */ 2_048);
 
     private static final CallBudget.Settings POLL_BUDGET = new CallBudget.Settings(
             /* initialTokens= */ 64,

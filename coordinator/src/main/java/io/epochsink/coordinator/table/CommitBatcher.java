@@ -22,6 +22,12 @@ final class CommitBatcher {
     /** The delays are fractions of the shortest epoch interval, or of this if it is shorter. */
     private static final Duration MAX_INTERVAL = Duration.ofSeconds(2);
 
+    private static final int MAX_COMMITS_PER_INTERVAL = 4;
+    // A burst has ended after a gap of the interval divided by one of these, depending on how many jobs are ready.
+    private static final int MAJORITY_GAP_DIVISOR = 25;
+    private static final int MINORITY_GAP_DIVISOR = 6;
+    private static final int MAX_DELAY_DIVISOR = 3;
+
     private record Arrival(long epoch, long nanos) {}
 
     private final EventLoop loop;
@@ -75,14 +81,13 @@ final class CommitBatcher {
         if (arrivalsByJob.size() <= 1) {
             return true;
         }
-        if (Boolean.getBoolean("epochsink.no-phase")) {
-            return alarm.checkTimeout(lastCommitNanos, interval.dividedBy(2));
-        }
+
         boolean hasMajority = 2 * readyCount > expectedCount;
         boolean hasBurstEnded = readyCount == 0
                 || readyCount == expectedCount
-                || alarm.checkTimeout(lastReadyNanos, interval.dividedBy(hasMajority ? 25 : 6))
-                || alarm.checkTimeout(firstReadyNanos, interval.dividedBy(3));
-        return hasBurstEnded && alarm.checkTimeout(lastCommitNanos, interval.dividedBy(hasMajority ? 4 : 2));
+                || alarm.checkTimeout(
+                        lastReadyNanos, interval.dividedBy(hasMajority ? MAJORITY_GAP_DIVISOR : MINORITY_GAP_DIVISOR))
+                || alarm.checkTimeout(firstReadyNanos, interval.dividedBy(MAX_DELAY_DIVISOR));
+        return hasBurstEnded && alarm.checkTimeout(lastCommitNanos, interval.dividedBy(MAX_COMMITS_PER_INTERVAL));
     }
 }

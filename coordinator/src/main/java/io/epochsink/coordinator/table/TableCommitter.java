@@ -67,7 +67,7 @@ public final class TableCommitter {
     /** Takes an epoch that is not prepared yet, and stores its manifest list in parallel with the epoch's other files. */
     public void onEpochEncoded(PreparedEpoch epoch) {
         TableView view = context.loader.getView();
-        if (view != null && !Boolean.getBoolean("epochsink.no-prebuild")) {
+        if (view != null) {
             epochs.predictIntent(view, epoch).ifPresent(intent -> sequencer.prebuildRequest(view, intent));
         }
     }

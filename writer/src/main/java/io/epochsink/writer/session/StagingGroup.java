@@ -224,8 +224,7 @@ final class StagingGroup {
 
     /** Lets the coordinator store the epoch's metadata in parallel with its files. A shortened epoch has no draft. */
     private void sendDraftReport(long epoch, List<LogEpoch> records, StagedEpoch encoded) {
-        if (Boolean.getBoolean("epochsink.no-drafts")
-                || epoch != nextEpoch
+        if (epoch != nextEpoch
                 || !align.getIsGroup()
                 || encoded.files().isEmpty()
                 || encoded.files().size() > MAX_DRAFT_FILE_COUNT

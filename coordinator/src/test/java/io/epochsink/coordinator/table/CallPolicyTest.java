@@ -1,0 +1,37 @@
+package io.epochsink.coordinator.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.table.api.CallOutcome;
+import io.epochsink.testing.ManualEventLoop;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class CallPolicyTest {
+    private final ManualEventLoop loop = new ManualEventLoop();
+    private final CallPolicy policy = new CallPolicy(loop, CommitSettings.DEFAULTS);
+
+    @Test
+    void hedgesOnlyWhileLatenciesHaveATail() {
+        recordCalls(90, 110, 120, 140, 200);
+        assertThat(policy.findHedgeDelay(1)).isEmpty();
+
+        recordCalls(90, 110, 120, 140, 1_000);
+        assertThat(policy.findHedgeDelay(1)).contains(Duration.ofMillis(110));
+    }
+
+    @Test
+    void hedgeDelayOfASlowCatalogIsBounded() {
+        recordCalls(900, 1_200, 1_500, 2_000, 10_000);
+
+        assertThat(policy.findHedgeDelay(1)).contains(Duration.ofMillis(600));
+    }
+
+    private void recordCalls(int... latencyMillis) {
+        for (int index = 0; index < 128; index++) {
+            CallPolicy.Call call = policy.startCall(false);
+            loop.advance(Duration.ofMillis(latencyMillis[index % latencyMillis.length]));
+            policy.endCall(call, new CallOutcome.Acknowledged());
+        }
+    }
+}

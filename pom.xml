@@ -27,6 +27,7 @@
     <module>sources/model</module>
     <module>sources/schema</module>
     <module>sources/runtime</module>
+    <module>sources/replay</module>
     <module>coordinator</module>
     <module>admin</module>
     <module>testing/support</module>
@@ -159,6 +160,11 @@
       <dependency>
         <groupId>io.epochsink</groupId>
         <artifactId>epochsink-source-model</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochsink</groupId>
+        <artifactId>epochsink-replay</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

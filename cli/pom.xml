@@ -29,6 +29,10 @@
     </dependency>
     <dependency>
       <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-replay</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.epochsink</groupId>
       <artifactId>epochsink-harness</artifactId>
     </dependency>
     <dependency>

@@ -109,7 +109,7 @@
               <excludeArtifactIds>
                 epochsink-coordinator,epochsink-table,epochsink-admin,epochsink-compaction,epochsink-harness,
                 epochsink-table-sim,epochsink-simulation,epochsink-kafka-broker,sqlite-jdbc,commons-collections4,
-                iceberg-data,iceberg-parquet,parquet-avro,parquet-variant,jackson-dataformat-yaml,kafka_2.13,
+                epochsink-replay,iceberg-data,iceberg-parquet,parquet-avro,parquet-variant,jackson-dataformat-yaml,kafka_2.13,
                 kafka-server,kafka-server-common,kafka-storage,kafka-storage-api,kafka-metadata,kafka-raft,
                 kafka-tools-api,kafka-coordinator-common,kafka-group-coordinator,kafka-group-coordinator-api,
                 kafka-share-coordinator,kafka-transaction-coordinator

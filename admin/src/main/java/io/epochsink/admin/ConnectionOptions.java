@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** The picocli mixin of every administration command. */
-final class ConnectionOptions {
+public final class ConnectionOptions {
     @Option(
             names = "--coordinators",
             required = true,
@@ -52,7 +52,7 @@ final class ConnectionOptions {
     }
 
     /** An operator who asks for the status of a cluster that is down should learn that quickly. */
-    AdminClient openForQuery() {
+    public AdminClient openForQuery() {
         return new AdminClient(addresses, security.load(), Objects.requireNonNullElse(timeout, Duration.ofSeconds(5)));
     }
 }

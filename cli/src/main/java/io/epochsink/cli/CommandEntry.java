@@ -22,6 +22,10 @@ record CommandEntry(String name, String className, String summary) {
                     "Compact small files on behalf of the coordinators"),
             new CommandEntry("table-sim", "io.epochsink.tablesim.TableSimCommand", "Run the simulated table service"),
             new CommandEntry(
+                    "job replay-dead-letters",
+                    "io.epochsink.replay.ReplayCommand",
+                    "Save the dead letters that now fit"),
+            new CommandEntry(
                     "job",
                     "io.epochsink.admin.JobCommand",
                     "Submit, inspect, list, rescale, pause, resume or delete jobs"),

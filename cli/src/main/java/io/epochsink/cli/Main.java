@@ -93,7 +93,7 @@ public final class Main {
         target.printf("Usage: epochsink COMMAND [--help] ...%n%n");
         CommandEntry.ALL.stream()
                 .filter(entry -> !entry.summary().isEmpty())
-                .forEach(entry -> target.printf("  %-16s%s%n", entry.name(), entry.summary()));
+                .forEach(entry -> target.printf("  %-25s%s%n", entry.name(), entry.summary()));
         return isHelpRequested ? ExitCode.OK : ExitCode.USAGE;
     }
 

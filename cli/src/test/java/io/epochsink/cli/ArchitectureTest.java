@@ -57,6 +57,7 @@ class ArchitectureTest {
             sources.options     | ''
             sources.schema      | sources.options
             admin               | monitoring sources.options sources.events sources.schema storage table.api table.definition
+            replay              | admin sources writer table storage parquet
             cli                 | monitoring
             tablesim            | ''
             harness             | admin storage sources.options sources.events tablesim.api kafkabroker ports

@@ -13,12 +13,12 @@ import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 
 /** Finds the field names that a table once had, so that writers follow a rename and never add a dropped name again. */
-final class FormerFields {
+public final class FormerFields {
     private static final int ROOT_ID = -1;
 
     private FormerFields() {}
 
-    static List<FormerField> listFields(TableMetadata metadata) {
+    public static List<FormerField> listFields(TableMetadata metadata) {
         Map<FormerField, Integer> idsByName = new LinkedHashMap<>();
         metadata.schemas().stream()
                 .sorted(Comparator.comparingInt(Schema::schemaId))

@@ -1,6 +1,7 @@
 package io.epochsink.system;
 
 import static io.epochsink.system.TestCluster.TIMEOUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -50,12 +51,22 @@ class KafkaFormatsIT {
                             + writeJob(
                                     broker,
                                     "protobuf",
-                                    "fail",
-                                    "topic: protobuf, format: protobuf, schema_file: scan.proto")));
+                                    "dead_letter",
+                                    "topic: protobuf, format: protobuf, schema_file: scan.proto, mapping: {k: key}")));
             sendValue(producer, "avro", FakeRegistry.prependHeader(schemaId, new byte[] {2}));
             sendValue(producer, "protobuf", new byte[] {8, 7});
             waitForRows(cluster, "avro", "Record(1, avro)");
-            waitForRows(cluster, "protobuf", "Record(7)");
+            waitForRows(cluster, "protobuf", "Record(7, key)");
+
+            sendValue(producer, "protobuf", new byte[] {8, 9, 16, 1});
+            await().atMost(TIMEOUT)
+                    .until(() -> cluster.readValues("protobuf_dead_letters").size() == 1);
+            Files.writeString(
+                    directory.resolve("scan.proto"),
+                    "syntax = 'proto3'; message Scan { int64 id = 1; bool late = 2; }");
+            cluster.updateJob("protobuf");
+            assertThat(cluster.replayDeadLetters("protobuf")).contains("Saved 1 dead letters");
+            waitForRows(cluster, "protobuf", "Record(7, key, null)", "Record(9, key, true)");
 
             registry.setAvailable(false);
             cluster.restartWriters();
@@ -115,7 +126,7 @@ class KafkaFormatsIT {
     }
 
     private static void sendValue(Producer<byte[], byte[]> producer, String topic, byte[] value) throws Exception {
-        producer.send(new ProducerRecord<>(topic, value)).get();
+        producer.send(new ProducerRecord<>(topic, "key".getBytes(UTF_8), value)).get();
     }
 
     private static void waitForRows(TestCluster cluster, String job, String... expectedRows) {

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.exceptions.CommitFailedException;
@@ -111,6 +112,13 @@ final class TestCluster implements AutoCloseable {
         return runLauncher("job", "update", getJobFile(job).toString(), getCoordinatorsArgument());
     }
 
+    String replayDeadLetters(String job, String... options) throws IOException {
+        return runLauncher(Stream.concat(
+                        Stream.of("job", "replay-dead-letters", job, getCoordinatorsArgument(), getCatalogArgument()),
+                        Stream.of(options))
+                .toArray(String[]::new));
+    }
+
     void resumeJob(String job) throws IOException {
         runLauncher("job", "resume", job, getCoordinatorsArgument());
     }
@@ -146,7 +154,11 @@ final class TestCluster implements AutoCloseable {
             JsonNode status = getJobStatus(job);
             assertThat(status.get("saved_row_count").asLong()).as("%s", status).isGreaterThanOrEqualTo(expected.size());
         });
-        assertThat(readValues(job)).containsExactlyInAnyOrderElementsOf(expected);
+        assertExactRows(job);
+    }
+
+    void assertExactRows(String job) throws IOException {
+        assertThat(readValues(job)).containsExactlyInAnyOrderElementsOf(appendedValues.get(job));
     }
 
     String waitForFailure(String job) {

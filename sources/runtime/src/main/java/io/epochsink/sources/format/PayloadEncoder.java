@@ -73,9 +73,17 @@ public final class PayloadEncoder {
                         .orElse(null);
             }
         }
-        return metadata.isEmpty()
-                ? Payload.ofSourceDefined(bytes, start, length)
-                : prependMetadata(record, bytes, start, length);
+        if (metadata.isEmpty() || length > Payload.MAX_BYTES) {
+            return Payload.ofSourceDefined(bytes, start, length);
+        }
+        byte[] payload = prependMetadata(record, bytes, start, length);
+        return payload.length > Payload.MAX_BYTES
+                ? Payload.ofRejected(
+                        "The record has " + payload.length + " bytes; the limit is " + Payload.MAX_BYTES,
+                        bytes,
+                        start,
+                        length)
+                : Payload.ofSourceDefined(payload, 0, payload.length);
     }
 
     /** Returns why records of schema {@code id} are bad records, if they are. */
@@ -100,8 +108,26 @@ public final class PayloadEncoder {
         return rejection;
     }
 
-    private Payload prependMetadata(
-            ConsumerRecord<ByteBuffer, ByteBuffer> record, byte[] bytes, int start, int length) {
+    /**
+     * Blocks until the record's schema is known, and returns the bytes of its source-defined payload; nothing if the registry
+     * lacks that schema. Throws if the registry is unavailable.
+     */
+    public Optional<byte[]> encodeRecord(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+        byte[] value = new byte[record.value().remaining()];
+        record.value().duplicate().get(value);
+        if (format.registry() != null && RegistryHeader.isPresent(value, 0, value.length)) {
+            SchemaRegistry.Request request = format.registry().requestSchema(RegistryHeader.readSchemaId(value, 0));
+            if (request.schema().handle((schema, error) -> error != null).join()) {
+                if (request.findPermanentFailure(Instant.EPOCH).isPresent()) {
+                    return Optional.empty();
+                }
+                throw request.findFailure().orElseThrow();
+            }
+        }
+        return Optional.of(prependMetadata(record, value, 0, value.length));
+    }
+
+    private byte[] prependMetadata(ConsumerRecord<ByteBuffer, ByteBuffer> record, byte[] bytes, int start, int length) {
         @Nullable ByteBuffer[] items = new ByteBuffer[metadata.size()];
         long sizeBytes = length;
         for (int index = 0; index < items.length; index++) {
@@ -109,10 +135,7 @@ public final class PayloadEncoder {
             items[index] = item;
             sizeBytes += Integer.BYTES + (item == null ? 0L : item.remaining());
         }
-        if (sizeBytes > Payload.MAX_BYTES) {
-            return Payload.ofRejected(
-                    "The record has " + sizeBytes + " bytes; the limit is " + Payload.MAX_BYTES, bytes, start, length);
-        }
+
         byte[] payload = new byte[(int) sizeBytes];
         ByteBuffer output = ByteBuffer.wrap(payload).order(ByteOrder.LITTLE_ENDIAN);
         for (ByteBuffer item : items) {
@@ -123,7 +146,7 @@ public final class PayloadEncoder {
             }
         }
         output.put(bytes, start, length);
-        return Payload.ofSourceDefined(payload, 0, payload.length);
+        return payload;
     }
 
     private static @Nullable ByteBuffer getMetadata(

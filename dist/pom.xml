@@ -104,7 +104,7 @@
                 org.apache.ratis,org.bouncycastle,org.postgresql,org.snakeyaml,org.yaml,org.apache.hadoop,
                 org.scala-lang,com.typesafe,org.apache.logging,com.fasterxml.woodstox,org.codehaus.woodstox,
                 commons-validator,commons-beanutils,commons-digester,commons-collections,io.netty,net.sourceforge,
-                net.sf,org.bitbucket,com.yammer,com.dynatrace,org.pcollections,com.google.re2j
+                net.sf,com.yammer,com.dynatrace,org.pcollections,com.google.re2j
               </excludeGroupIds>
               <excludeArtifactIds>
                 epochsink-coordinator,epochsink-table,epochsink-admin,epochsink-compaction,epochsink-harness,

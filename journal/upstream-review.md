@@ -28,7 +28,7 @@ Each test failed on the code before its fix, unless it is marked (new), which me
 | SDK uploads fail on a bucket with Object Lock (read) | They had no checksum | `Content-MD5` | `S3ResponsesTest` |
 | Unclear errors, or none | 403 for a missing object without `s3:ListBucket`; a bucket in another region; a directory bucket | A hint; `s3.cross-region-access-enabled`; a refusal | `S3ResponsesTest` |
 | One dead address of the S3 host fails every attempt, and a busy connection never follows DNS (read) | Only the first address was used | The next address after a failure; a connection lifetime. Made with [the non-blocking client](epoch-close.md). | |
-| A recreated topic goes unnoticed on brokers without topic ids; a failed copy of a stopped job's offsets is not repeated; `check.crcs=false` is obeyed | | A refusal; a retry; an override | None |
+| A recreated topic goes unnoticed on brokers without topic ids; a failed copy of a stopped job's offsets is not repeated; `check.crcs=false` is obeyed | | A refusal; a retry; an override | `KafkaSourceTest`, added later |
 
 ## Assumptions that held
 
@@ -42,9 +42,6 @@ Each test failed on the code before its fix, unless it is marked (new), which me
 
 ## Not changed
 
-- A truncation is missed if it starts within the last 2 s of a partition's saved records, the partition's owner ends before it has
-  mirrored them, and the partition grows past the saved offset before the next owner fetches. It also needs Kafka to lose
-  acknowledged records.
 - Ratis syncs no directory after a rename or a new segment. The vote gate covers what a node loses that way, and the table what a
   single node loses.
 - A single node does not start with a torn log tail, because it cannot tell that from the corruption of a committed entry.

@@ -14,8 +14,10 @@ import io.epochsink.writer.Writer;
 import io.epochsink.writer.WriterClient;
 import io.epochsink.writer.WriterListener;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Connects this process's writers of one job to the job's source, which it opens at the first assignment. */
@@ -25,6 +27,7 @@ final class HostedJob implements AutoCloseable {
     private final String jobName;
     private final SourceFactory factory;
     private final @Nullable HistoryFile history;
+    private final Map<String, Listener> listenersByWriterId = new ConcurrentHashMap<>();
     private volatile @Nullable OpenSource openSource;
     private volatile boolean isClosed;
 
@@ -38,6 +41,7 @@ final class HostedJob implements AutoCloseable {
         Listener listener = new Listener(Optional.ofNullable(history).map(file -> file.forWriter(jobName, writerId)));
         Writer writer = client.startWriter(jobName, writerId, listener);
         listener.writer.complete(writer);
+        listenersByWriterId.put(writerId, listener);
         factory.getStatusLoop().addTask(listener::publishSourceError);
         return writer;
     }
@@ -88,7 +92,9 @@ final class HostedJob implements AutoCloseable {
                             .flatMap(source -> source.findError(writer.join()))
                             .or(() -> unreadSlice)
                             .orElse(""));
-            return isClosed ? PollResult.FINISHED : PollResult.IDLE;
+            // A pool starts a new writer under the id of one that it has closed.
+            boolean isReplaced = !equals(listenersByWriterId.get(writer.join().getWriterId()));
+            return isClosed || isReplaced ? PollResult.FINISHED : PollResult.IDLE;
         }
 
         @Override

@@ -29,7 +29,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.apache.iceberg.types.TypeUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the payloads of {@link PayloadEncoder}. Every call must pass the same row builder. */
@@ -146,7 +148,11 @@ final class SourceDecoder implements RecordDecoder {
     private ValueReader compileJsonReader(RowBuilder row, Target root) {
         JsonMapper mapper = new JsonMapper(input, row, spec, root);
         JsonDecoder decoder = new JsonDecoder(spec);
-        ValueReader reader = format.options().mappings().isEmpty() && layout.getFormerFieldsCount() == 0
+        Set<Integer> fieldIds =
+                TypeUtil.indexById(row.getRoot().type.asStructType()).keySet();
+        boolean hasRenamedColumn =
+                layout.getFormerFieldsList().stream().anyMatch(field -> fieldIds.contains(field.getFieldId()));
+        ValueReader reader = format.options().mappings().isEmpty() && !hasRenamedColumn
                 ? () -> decoder.decodeRecord(input.bytes, input.position, input.end - input.position, row)
                 : mapper::readRecord;
         return !addsColumns()

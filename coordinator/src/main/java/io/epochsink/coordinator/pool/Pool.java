@@ -1,5 +1,6 @@
 package io.epochsink.coordinator.pool;
 
+import java.util.Objects;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.Proposer;
 import io.epochsink.coordinator.state.ReplicatedLog;
@@ -45,7 +46,7 @@ final class Pool {
     /** By name, in the order of arrival. */
     private final Map<String, PoolProcess> processes = new LinkedHashMap<>();
 
-    private final SortedMap<String, PoolJob> jobs = new TreeMap<>();
+    private final Map<String, PoolJob> jobs = new TreeMap<>();
     private final Map<String, Proposer> proposersByJob = new HashMap<>();
     private boolean placing;
     private long rank;
@@ -118,6 +119,7 @@ final class Pool {
         PoolProcess process = processes.get(processName);
         if (process != null && process.stream.equals(stream)) {
             processes.remove(processName);
+            process.plannedCounts.keySet().stream().map(jobs::get).filter(Objects::nonNull).forEach(job -> job.hasLostWriters = true);
             if (placing && !process.plannedCounts.isEmpty()) {
                 LOG.info("Process {} has left pool {} with the writers {}", processName, name, process.plannedCounts);
             }

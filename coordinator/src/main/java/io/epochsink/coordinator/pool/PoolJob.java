@@ -36,6 +36,9 @@ final class PoolJob {
     /** The names of the processes of the last relocation, which are used only if there is no other. */
     final Set<String> avoidedNames = new HashSet<>();
 
+    /** Whether the job's missing writers were lost, so that their replacements start with a backlog. */
+    boolean hasLostWriters;
+
     private final Autoscaler autoscaler = new Autoscaler();
     private JobState state;
     private int writerCount;
@@ -51,6 +54,7 @@ final class PoolJob {
         name = state.getSpec().getName();
         writerCount = state.getSpec().getWriterCount();
         loadCores = INITIAL_JOB_CORES + INITIAL_WRITER_CORES * writerCount;
+        hasLostWriters = state.getCommitted().getEpoch() > 0;
         commitNanos = nowNanos;
         recordChange(nowNanos);
     }

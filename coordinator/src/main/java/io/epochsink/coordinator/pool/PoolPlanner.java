@@ -35,6 +35,12 @@ final class PoolPlanner {
     /** Stands for the memory of an idle writer, so that a process does not get any number of them. */
     private static final double MIN_WRITER_CORES = 0.0002;
 
+    /**
+     * Lost writers are replaced in parts of this load on different processes, which read and stage the backlog in parallel.
+     * The parts are merged later; see journal/writer-pool.md.
+     */
+    private static final double TAKEOVER_PART_CORES = 0.15;
+
     private final List<PoolProcess> processes;
     private final Map<String, PoolJob> jobs;
     private final long nowNanos;
@@ -64,6 +70,7 @@ final class PoolPlanner {
                 .filter(job -> countMissingWriters(job) > 0)
                 .sorted(Comparator.comparingDouble(PoolJob::getLoadCores).reversed())
                 .forEachOrdered(this::addMissingWriters);
+        jobs.values().forEach(job -> job.hasLostWriters &= countMissingWriters(job) > 0);
     }
 
     /** Moves writers that are running: away from processes that are overloaded or fail, and onto fewer processes. */
@@ -96,8 +103,12 @@ final class PoolPlanner {
     private void addMissingWriters(PoolJob job) {
         double writerCores = Math.max(MIN_WRITER_CORES, job.getLoadCores() / job.getWriterCount());
         int missingCount = countMissingWriters(job);
+        double partCount = job.hasLostWriters ? Math.ceil(missingCount * writerCores / TAKEOVER_PART_CORES) : 1;
+        int partWriterCount = (int) Math.ceil(missingCount / partCount);
         while (missingCount > 0) {
-            PoolProcess target = selectTarget(job, missingCount * writerCores, null);
+            PoolProcess target = partCount > 1
+                    ? selectFromAll(job, partWriterCount * writerCores, null)
+                    : selectTarget(job, missingCount * writerCores, null);
             if (target == null) {
                 return;
             }
@@ -106,7 +117,7 @@ final class PoolPlanner {
                 // The pool is full. The rest is divided in parts, each of which goes to the least loaded process.
                 count = (int) Math.ceil((1 - TARGET_UTILIZATION) * target.capacityCores / writerCores);
             }
-            count = Math.min(count, missingCount);
+            count = Math.min(count, Math.min(partWriterCount, missingCount));
             addWriters(job, target, count, writerCores);
             missingCount -= count;
         }
@@ -161,8 +172,12 @@ final class PoolPlanner {
                 return process;
             }
         }
-        Set<String> usedZones =
-                job.processes.stream().map(process -> process.zone).collect(Collectors.toSet());
+        return selectFromAll(job, cores, source);
+    }
+
+    /** Like {@link #selectTarget}, without a preference for the processes that already run the job. */
+    private @Nullable PoolProcess selectFromAll(PoolJob job, double cores, @Nullable PoolProcess source) {
+        Set<String> usedZones = job.processes.stream().map(process -> process.zone).collect(Collectors.toSet());
         PoolProcess best = null;
         for (PoolProcess process : processes) {
             if (!process.equals(source)

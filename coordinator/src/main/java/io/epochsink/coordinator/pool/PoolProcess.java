@@ -20,7 +20,7 @@ final class PoolProcess {
     final PoolStream stream;
 
     /** By job name. A process starts with what it already runs, so a new placer moves nothing. */
-    final SortedMap<String, Integer> plannedCounts = new TreeMap<>();
+    final Map<String, Integer> plannedCounts = new TreeMap<>();
 
     double capacityCores;
 

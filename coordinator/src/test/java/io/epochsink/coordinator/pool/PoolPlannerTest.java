@@ -34,6 +34,20 @@ class PoolPlannerTest {
     }
 
     @Test
+    void lostWritersAreReplacedOnSeveralProcessesAndMergedLater() {
+        pool.addProcesses(10, "", job -> true);
+        pool.addJob("parcels", 400, 0.4);
+        pool.runSeconds(10);
+
+        pool.processes.removeAll(pool.listProcesses("parcels"));
+        pool.runSeconds(1);
+
+        assertThat(pool.listProcesses("parcels")).map(process -> process.getPlannedCount("parcels")).containsExactly(134, 134, 132);
+        assertThat(pool.runSeconds(300)).isEqualTo(1);
+        assertThat(pool.listProcesses("parcels")).hasSize(1);
+    }
+
+    @Test
     void sliceThatFillsAProcessEndsUpAlone() {
         pool.addProcesses(10, "", job -> true);
         pool.addJob("parcels", 40, 0.2);

@@ -29,10 +29,10 @@ class FullDiskIT {
             cluster.appendRows(JOB, 0, "coordinator-full", 50);
             await().atMost(TestCluster.TIMEOUT)
                     .untilAsserted(
-                            () -> assertThat(fetchPage(cluster, "/api/cluster").body())
+                            () -> assertThat(cluster.fetchPage("/api/cluster").body())
                                     .contains("is full or not writable"));
-            assertThat(fetchPage(cluster, "/readyz").statusCode()).isEqualTo(503);
-            assertThat(fetchPage(cluster, "/api/jobs/" + JOB).body()).contains("is full or not writable");
+            assertThat(cluster.fetchPage("/readyz").statusCode()).isEqualTo(503);
+            assertThat(cluster.fetchPage("/api/jobs/" + JOB).body()).contains("is full or not writable");
             setFileSizeLimit(cluster.getProcess("c0"), "unlimited");
             cluster.waitForExactRows(JOB);
 
@@ -48,11 +48,5 @@ class FullDiskIT {
     private static void setFileSizeLimit(ProcessHandle process, String limit) throws Exception {
         Process prlimit = new ProcessBuilder("prlimit", "--pid=" + process.pid(), "--fsize=" + limit + ":").start();
         assertThat(prlimit.waitFor()).isZero();
-    }
-
-    private static HttpResponse<String> fetchPage(TestCluster cluster, String path) throws Exception {
-        URI uri = URI.create("http://" + cluster.getStatusPageAddress() + path);
-        return HttpClient.newHttpClient()
-                .send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
     }
 }

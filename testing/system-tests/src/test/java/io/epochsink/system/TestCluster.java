@@ -1,5 +1,8 @@
 package io.epochsink.system;
 
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpClient;
 import static io.epochsink.harness.cluster.Processes.createLauncherCommand;
 import static io.epochsink.harness.cluster.Processes.isRunning;
 import static io.epochsink.harness.cluster.Processes.runLauncher;
@@ -93,6 +96,11 @@ final class TestCluster implements AutoCloseable {
 
     String getStatusPageAddress() {
         return "127.0.0.1:" + description.get("ports").get("c0-http").asInt();
+    }
+
+    HttpResponse<String> fetchPage(String path) throws IOException, InterruptedException {
+        URI uri = URI.create("http://" + getStatusPageAddress() + path);
+        return HttpClient.newHttpClient().send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
     }
 
     String runClusterDown() throws IOException {

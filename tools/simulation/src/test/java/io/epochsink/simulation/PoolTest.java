@@ -20,7 +20,7 @@ class PoolTest {
     }
 
     @Test
-    void jobOfALostZoneMovesWholeInOneRound() {
+    void jobOfALostZoneMovesInOneRound() {
         cluster.runEachStep(40, (scenario, step) -> {
             scenario.runEvents(10 * step);
             WriterMachine host = getOnlyHost(scenario);
@@ -32,7 +32,7 @@ class PoolTest {
             scenario.runSeconds(2);
             scenario.waitForSavedEpochs(3);
 
-            assertThat(getOnlyHost(scenario).getZone()).isNotEqualTo(host.getZone());
+            assertThat(listHosts(scenario)).map(WriterMachine::getZone).isNotEmpty().doesNotContain(host.getZone());
             assertThat(scenario.getJob().getRound().getNumber()).isEqualTo(roundNumber + 1);
             assertThat(scenario.getJob().getMembersCount()).isEqualTo(12);
         });
@@ -49,7 +49,8 @@ class PoolTest {
             host.getProcess().resume();
             scenario.runSeconds(5);
 
-            assertThat(getOnlyHost(scenario)).isNotSameAs(host);
+            assertThat(listHosts(scenario)).doesNotContain(host);
+assertThat(scenario.listWriterStatistics()).hasSize(12);
             assertThat(scenario.getJob().getRound()).isEqualTo(round);
         });
     }
@@ -115,11 +116,15 @@ class PoolTest {
     }
 
     private static WriterMachine getOnlyHost(Scenario scenario) {
-        List<WriterMachine> hosts = scenario.world.writers.stream()
-                .filter(machine ->
-                        machine.isRunning() && !machine.getApplications().isEmpty())
-                .toList();
+        List<WriterMachine> hosts = listHosts(scenario);
         assertThat(hosts).hasSize(1);
         return hosts.get(0);
+    }
+
+    private static List<WriterMachine> listHosts(Scenario scenario) {
+        return scenario.world.writers.stream()
+                .filter(machine ->
+                        machine.isRunning() && !machine.getApplications().isEmpty())
+.toList();
     }
 }

@@ -20,9 +20,8 @@ class PoolIT {
             cluster.startJobs(2, jobs.toArray(String[]::new));
             assertThat(cluster.fetchPage("/metrics").body()).contains("epochsink_pool_spare_cores{pool=\"main\"}");
 
-            for (String id : List.of("w0", "w1", "w2")) {
-                cluster.killProcess(id);
-            }
+            String writerId = cluster.getJobStatus("parcels").at("/writers/0/writer_id").asText();
+            cluster.killProcess(writerId.substring(0, writerId.indexOf('-')));
 
             for (String job : jobs) {
                 cluster.appendRows(job, 0, "later", 50);

@@ -21,9 +21,9 @@ import java.util.stream.IntStream;
  * by one thread at a time, and the methods that cut block on the disk.
  */
 final class GroupCutter {
-    // The limit doubles with each epoch, so that a round which lasts only seconds still saves part of a large backlog.
-    private static final long INITIAL_BYTES_PER_LOG = 4 << 20;
-    private static final long MAX_INITIAL_BYTES = 16 << 20;
+    // The limit grows with each epoch, so that a round saves part of a large backlog within seconds, even on one core.
+    private static final long INITIAL_BYTES = 4 << 20;
+    private static final int GROWTH_FACTOR = 3;
     private static final long MAX_BYTES = 64 << 20;
 
     /** The log of one member is unreadable or corrupt. */
@@ -47,13 +47,12 @@ final class GroupCutter {
     private long maxBytesPerLog = MAX_BYTES;
 
     private int shortenedFileCount;
-    private long maxBytes;
+    private long maxBytes = INITIAL_BYTES;
 
     GroupCutter(List<EpochCutter> cutters, Duration idleTimeout) {
         this.cutters = cutters;
         this.idleTimeout = idleTimeout;
         backlogRecordCounts = new long[cutters.size()];
-        maxBytes = Math.min(INITIAL_BYTES_PER_LOG * cutters.size(), MAX_INITIAL_BYTES);
     }
 
     boolean hasPendingBytes() {
@@ -76,7 +75,7 @@ final class GroupCutter {
             remainingBytes -= epochs[index].getInput().payloadBytes();
             remainingCount--;
         }
-        maxBytes = Math.min(2 * maxBytes, MAX_BYTES);
+        maxBytes = Math.min(GROWTH_FACTOR * maxBytes, MAX_BYTES);
         return List.of(epochs);
     }
 

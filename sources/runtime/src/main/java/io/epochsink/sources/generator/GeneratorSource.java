@@ -26,6 +26,9 @@ public final class GeneratorSource implements Source {
      */
     public static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+    /** Batches start small and double, so that every slice has records in the first epoch of a backlog. */
+    private static final int INITIAL_BATCH_EVENTS = 16;
+
     private static final int MAX_BATCH_EVENTS = 2_000;
 
     private final EventModel model;
@@ -80,6 +83,7 @@ public final class GeneratorSource implements Source {
         private final SliceWriter slice;
         private long offset;
         private long dueMicros;
+        private int batchEventCount = INITIAL_BATCH_EVENTS;
 
         EventReader(SliceWriter slice) {
             this.slice = slice;
@@ -92,7 +96,8 @@ public final class GeneratorSource implements Source {
             Instant now = clock.instant();
             long nowMicros = now.getEpochSecond() * 1_000_000 + now.getNano() / 1_000;
             for (int count = 0; dueMicros <= nowMicros; count++) {
-                if (count == MAX_BATCH_EVENTS) {
+                if (count == batchEventCount) {
+batchEventCount = Math.min(2 * batchEventCount, MAX_BATCH_EVENTS);
                     return ReadResult.MORE_AVAILABLE;
                 }
                 if (slice.tryAppend(offset, createPayload(slice.getSlice(), offset)) != AppendResult.APPENDED) {

@@ -60,9 +60,12 @@ public final class PolledSlices implements AutoCloseable {
         tasksByWriter.put(writer, tasks);
     }
 
-    /** Reads one batch of each slice of {@code writer} on the calling thread, also under backpressure. */
+    /**
+     * Reads one batch of each slice of {@code writer} on the calling thread, also under backpressure. A slice that is
+     * reading a backlog is left to the loop, because that work would only delay the caller.
+     */
     public void pollNow(Writer writer) {
-        tasksByWriter.getOrDefault(writer, List.of()).forEach(task -> task.readBatch(true));
+        tasksByWriter.getOrDefault(writer, List.of()).stream().filter(task -> !task.hasBacklog).forEach(task -> task.readBatch(true));
     }
 
     public Optional<String> findError(Writer writer) {
@@ -82,6 +85,7 @@ public final class PolledSlices implements AutoCloseable {
         final SliceWriter slice;
         final SliceReader reader;
         volatile boolean isStopped;
+        volatile boolean hasBacklog;
 
         @Nullable
         CompletableFuture<Void> writable;
@@ -116,7 +120,8 @@ public final class PolledSlices implements AutoCloseable {
                 if (result == ReadResult.CAUGHT_UP) {
                     slice.markCaughtUp();
                 }
-                return result == ReadResult.MORE_AVAILABLE ? PollResult.BUSY : PollResult.IDLE;
+                hasBacklog = result == ReadResult.MORE_AVAILABLE;
+                return hasBacklog ? PollResult.BUSY : PollResult.IDLE;
             } catch (RuntimeException e) {
                 stop();
                 JobFailures.failJob(writer, e);

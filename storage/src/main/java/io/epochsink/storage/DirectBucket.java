@@ -1,5 +1,6 @@
 package io.epochsink.storage;
 
+import io.epochsink.runtime.Futures;
 import io.epochsink.storage.HttpEndpoint.Request;
 import io.epochsink.storage.HttpEndpoint.Response;
 import io.epochsink.storage.S3Settings.AccessKeys;
@@ -102,7 +103,7 @@ final class DirectBucket {
                     }
                     Throwable cause = failure == null
                             ? new IOException("HTTP status " + response.status())
-                            : IoFutures.unwrapFailure(failure);
+                            : Futures.unwrapError(failure);
                     if (!(cause instanceof IOException)) {
                         result.completeExceptionally(cause);
                     } else if (attemptIndex + 1 == S3Timeouts.MAX_ATTEMPTS) {

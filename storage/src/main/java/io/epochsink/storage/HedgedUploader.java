@@ -1,5 +1,6 @@
 package io.epochsink.storage;
 
+import io.epochsink.runtime.Futures;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -144,7 +145,7 @@ public final class HedgedUploader implements AutoCloseable {
                     }
                     result.complete(null);
                 } else {
-                    handleFailure(IoFutures.unwrapFailure(failure), isHedge);
+                    handleFailure(Futures.unwrapError(failure), isHedge);
                 }
             });
         }

@@ -1,5 +1,6 @@
 package io.epochsink.storage;
 
+import io.epochsink.runtime.Futures;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
@@ -69,7 +70,7 @@ final class HttpEndpoint {
             return sendOnNewConnection(request);
         }
         return exchangeMessages(reused, request)
-                .exceptionallyCompose(failure -> IoFutures.unwrapFailure(failure) instanceof SocketTimeoutException
+                .exceptionallyCompose(failure -> Futures.unwrapError(failure) instanceof SocketTimeoutException
                         ? CompletableFuture.failedFuture(failure)
                         : sendOnNewConnection(request));
     }

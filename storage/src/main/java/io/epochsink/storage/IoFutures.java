@@ -1,5 +1,6 @@
 package io.epochsink.storage;
 
+import io.epochsink.runtime.Futures;
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -40,18 +41,10 @@ final class IoFutures {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("Interrupted while waiting for a response");
         } catch (ExecutionException e) {
-            Throwable cause = unwrapFailure(e);
+            Throwable cause = Futures.unwrapError(e);
             Throwables.throwIfInstanceOf(cause, IOException.class);
             Throwables.throwIfUnchecked(cause);
             throw new IOException(cause);
         }
-    }
-
-    /** Returns the exception with which a future, or the future that it depends on, was completed. */
-    static Throwable unwrapFailure(Throwable failure) {
-        return (failure instanceof CompletionException || failure instanceof ExecutionException)
-                        && failure.getCause() != null
-                ? failure.getCause()
-                : failure;
     }
 }

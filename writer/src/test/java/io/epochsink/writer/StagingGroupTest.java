@@ -107,7 +107,7 @@ class StagingGroupTest implements WriterListener {
 
         fixture.sendProgress(1, 1, 0);
 
-        assertThat(owner.getLastReport().getRanges(0).getRecordCount()).isEqualTo(8);
+        assertThat(owner.getLastReport().getRanges(0).getRecordCount()).isEqualTo(4);
         assertThat(owner.getLastReport().getPeerReports(0).getRanges(0).getRecordCount())
                 .isEqualTo(1);
     }

@@ -119,7 +119,6 @@ final class Pool {
         PoolProcess process = processes.get(processName);
         if (process != null && process.stream.equals(stream)) {
             processes.remove(processName);
-            process.plannedCounts.keySet().stream().map(jobs::get).filter(Objects::nonNull).forEach(job -> job.hasLostWriters = true);
             if (placing && !process.plannedCounts.isEmpty()) {
                 LOG.info("Process {} has left pool {} with the writers {}", processName, name, process.plannedCounts);
             }

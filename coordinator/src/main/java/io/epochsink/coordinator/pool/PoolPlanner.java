@@ -51,7 +51,11 @@ final class PoolPlanner {
         this.processes = List.copyOf(processes);
         this.jobs = jobs;
         this.nowNanos = nowNanos;
-        jobs.values().forEach(job -> job.processes.clear());
+        Set<PoolProcess> present = Set.copyOf(processes);
+        for (PoolJob job : jobs.values()) {
+            job.hasLostWriters |= !present.containsAll(job.processes);
+            job.processes.clear();
+        }
         for (PoolProcess process : processes) {
             process.plannedCounts.keySet().removeIf(job -> !jobs.containsKey(job) || !process.stream.canWriteJob(job));
             process.plannedCores = 0;

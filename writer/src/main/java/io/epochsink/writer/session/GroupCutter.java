@@ -21,9 +21,8 @@ import java.util.stream.IntStream;
  * by one thread at a time, and the methods that cut block on the disk.
  */
 final class GroupCutter {
-    // The limit grows with each epoch, so that a round saves part of a large backlog within seconds, even on one core.
+    // The limit doubles with each epoch, so that a round saves part of a large backlog within seconds, even on one core.
     private static final long INITIAL_BYTES = 4 << 20;
-    private static final int GROWTH_FACTOR = 3;
     private static final long MAX_BYTES = 64 << 20;
 
     /** The log of one member is unreadable or corrupt. */
@@ -75,7 +74,7 @@ final class GroupCutter {
             remainingBytes -= epochs[index].getInput().payloadBytes();
             remainingCount--;
         }
-        maxBytes = Math.min(GROWTH_FACTOR * maxBytes, MAX_BYTES);
+        maxBytes = Math.min(2 * maxBytes, MAX_BYTES);
         return List.of(epochs);
     }
 

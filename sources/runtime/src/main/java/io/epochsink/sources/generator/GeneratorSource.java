@@ -26,7 +26,7 @@ public final class GeneratorSource implements Source {
      */
     public static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
-    /** Batches start small and double, so that every slice has records in the first epoch of a backlog. */
+    /** For a reader that starts with a backlog. It doubles, so that every slice has records in the first epoch. */
     private static final int INITIAL_BATCH_EVENTS = 16;
 
     private static final int MAX_BATCH_EVENTS = 2_000;
@@ -83,12 +83,13 @@ public final class GeneratorSource implements Source {
         private final SliceWriter slice;
         private long offset;
         private long dueMicros;
-        private int batchEventCount = INITIAL_BATCH_EVENTS;
+        private int batchEventCount;
 
         EventReader(SliceWriter slice) {
             this.slice = slice;
             this.offset = slice.getNextOffset();
             this.dueMicros = model.getScheduledMicros(slice.getSlice(), offset);
+            this.batchEventCount = dueMicros < clock.millis() * 1_000 ? INITIAL_BATCH_EVENTS : MAX_BATCH_EVENTS;
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.epochsink.sources.kafka;
 
+import io.epochsink.runtime.Futures;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -58,9 +59,7 @@ final class PositionLoader {
                         } else {
                             handleFailure(
                                     slices,
-                                    error instanceof CompletionException
-                                            ? Objects.requireNonNull(error.getCause())
-                                            : error);
+                                    Futures.unwrapError(error));
                         }
                     });
         } catch (RuntimeException e) {

@@ -1,12 +1,11 @@
 package io.epochsink.storage;
 
-import io.epochsink.runtime.Futures;
 import com.google.common.base.Throwables;
+import io.epochsink.runtime.Futures;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;

@@ -1,6 +1,5 @@
 package io.epochsink.coordinator.pool;
 
-import java.util.Objects;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.Proposer;
 import io.epochsink.coordinator.state.ReplicatedLog;
@@ -16,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;

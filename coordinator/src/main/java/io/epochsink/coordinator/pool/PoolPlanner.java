@@ -181,7 +181,8 @@ final class PoolPlanner {
 
     /** Like {@link #selectTarget}, without a preference for the processes that already run the job. */
     private @Nullable PoolProcess selectFromAll(PoolJob job, double cores, @Nullable PoolProcess source) {
-        Set<String> usedZones = job.processes.stream().map(process -> process.zone).collect(Collectors.toSet());
+        Set<String> usedZones =
+                job.processes.stream().map(process -> process.zone).collect(Collectors.toSet());
         PoolProcess best = null;
         for (PoolProcess process : processes) {
             if (!process.equals(source)

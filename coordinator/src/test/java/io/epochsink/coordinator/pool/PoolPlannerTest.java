@@ -42,7 +42,9 @@ class PoolPlannerTest {
         pool.processes.removeAll(pool.listProcesses("parcels"));
         pool.runSeconds(1);
 
-        assertThat(pool.listProcesses("parcels")).map(process -> process.getPlannedCount("parcels")).containsExactly(134, 134, 132);
+        assertThat(pool.listProcesses("parcels"))
+                .map(process -> process.getPlannedCount("parcels"))
+                .containsExactly(134, 134, 132);
         assertThat(pool.runSeconds(300)).isEqualTo(1);
         assertThat(pool.listProcesses("parcels")).hasSize(1);
     }

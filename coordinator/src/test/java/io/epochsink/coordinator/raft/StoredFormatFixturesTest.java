@@ -12,40 +12,46 @@ import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.LogRecord;
 import io.epochsink.protocol.v1.cluster.LogBatch;
 import java.io.IOException;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Later releases must read the checked-in log entry and snapshot of each format version. */
 class StoredFormatFixturesTest {
-    @Test
-    void version1LogEntryIsRead() throws IOException {
-        LogBatch batch = LogBatch.parseFrom(readFixture("log-entry-v1.bin"));
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void logEntryIsRead(int version) throws IOException {
+        LogBatch batch = LogBatch.parseFrom(readFixture("log-entry-v" + version + ".bin"));
 
         StoredFormats.checkBatch(batch);
         assertThat(batch)
-                .isEqualTo(TextFormat.parse(new String(readFixture("log-entry-v1.txtpb"), UTF_8), LogBatch.class));
+                .isEqualTo(TextFormat.parse(
+                        new String(readFixture("log-entry-v" + version + ".txtpb"), UTF_8), LogBatch.class));
     }
 
-    @Test
-    void version1SnapshotIsRead() throws IOException {
-        assertThat(StoredFormats.decodeSnapshot(readFixture("snapshot-v1.bin"))).isEqualTo(readExpectedState());
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void snapshotIsRead(int version) throws IOException {
+        assertThat(StoredFormats.decodeSnapshot(readFixture("snapshot-v" + version + ".bin")))
+                .isEqualTo(readExpectedState(version));
     }
 
     /** Nodes of different releases would diverge if the effect of a record changed within its version. */
-    @Test
-    void version1RecordsKeepTheirEffect() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void recordsKeepTheirEffect(int version) throws IOException {
         ClusterState state = FormatVersions.EMPTY_LOG_STATE;
-        for (LogRecord record :
-                LogBatch.parseFrom(readFixture("log-entry-v1.bin")).getRecordsList()) {
+        for (LogRecord record : LogBatch.parseFrom(readFixture("log-entry-v" + version + ".bin"))
+                .getRecordsList()) {
             Transition transition = ClusterTransitions.apply(state, record);
             assertThat(transition.result().getRejection()).as("%s", record).isEmpty();
             state = transition.state();
         }
 
-        assertThat(state).isEqualTo(readExpectedState());
+        assertThat(state).isEqualTo(readExpectedState(version));
     }
 
-    private static ClusterState readExpectedState() throws IOException {
-        return TextFormat.parse(new String(readFixture("snapshot-v1.txtpb"), UTF_8), ClusterState.class);
+    private static ClusterState readExpectedState(int version) throws IOException {
+        return TextFormat.parse(new String(readFixture("snapshot-v" + version + ".txtpb"), UTF_8), ClusterState.class);
     }
 
     private static byte[] readFixture(String name) throws IOException {

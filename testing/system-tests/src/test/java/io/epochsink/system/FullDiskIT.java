@@ -3,10 +3,6 @@ package io.epochsink.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -28,9 +24,8 @@ class FullDiskIT {
             setFileSizeLimit(cluster.getProcess("c0"), "0");
             cluster.appendRows(JOB, 0, "coordinator-full", 50);
             await().atMost(TestCluster.TIMEOUT)
-                    .untilAsserted(
-                            () -> assertThat(cluster.fetchPage("/api/cluster").body())
-                                    .contains("is full or not writable"));
+                    .untilAsserted(() ->
+                            assertThat(cluster.fetchPage("/api/cluster").body()).contains("is full or not writable"));
             assertThat(cluster.fetchPage("/readyz").statusCode()).isEqualTo(503);
             assertThat(cluster.fetchPage("/api/jobs/" + JOB).body()).contains("is full or not writable");
             setFileSizeLimit(cluster.getProcess("c0"), "unlimited");

@@ -1,14 +1,12 @@
 package io.epochsink.system;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.net.http.HttpClient;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Jobs on a pool of real processes. */
 class PoolIT {
@@ -20,7 +18,8 @@ class PoolIT {
             cluster.startJobs(2, jobs.toArray(String[]::new));
             assertThat(cluster.fetchPage("/metrics").body()).contains("epochsink_pool_spare_cores{pool=\"main\"}");
 
-            String writerId = cluster.getJobStatus("parcels").at("/writers/0/writer_id").asText();
+            String writerId =
+                    cluster.getJobStatus("parcels").at("/writers/0/writer_id").asText();
             cluster.killProcess(writerId.substring(0, writerId.indexOf('-')));
 
             for (String job : jobs) {
@@ -28,7 +27,9 @@ class PoolIT {
                 cluster.waitForExactRows(job);
             }
             assertThat(cluster.fetchPage("/metrics").body())
-                    .contains("epochsink_pool_processes{pool=\"main\"} 1.0", "epochsink_pool_missing_writers{pool=\"main\"} 0.0");
+                    .contains(
+                            "epochsink_pool_processes{pool=\"main\"} 1.0",
+                            "epochsink_pool_missing_writers{pool=\"main\"} 0.0");
         }
     }
 }

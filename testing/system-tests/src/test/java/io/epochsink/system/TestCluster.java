@@ -1,8 +1,5 @@
 package io.epochsink.system;
 
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.net.http.HttpClient;
 import static io.epochsink.harness.cluster.Processes.createLauncherCommand;
 import static io.epochsink.harness.cluster.Processes.isRunning;
 import static io.epochsink.harness.cluster.Processes.runLauncher;
@@ -16,6 +13,9 @@ import io.epochsink.tablesim.api.Latency;
 import io.epochsink.tablesim.api.TableSimClient;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -100,7 +100,8 @@ final class TestCluster implements AutoCloseable {
 
     HttpResponse<String> fetchPage(String path) throws IOException, InterruptedException {
         URI uri = URI.create("http://" + getStatusPageAddress() + path);
-        return HttpClient.newHttpClient().send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
+        return HttpClient.newHttpClient()
+                .send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
     }
 
     String runClusterDown() throws IOException {

@@ -32,7 +32,10 @@ class PoolTest {
             scenario.runSeconds(2);
             scenario.waitForSavedEpochs(3);
 
-            assertThat(listHosts(scenario)).map(WriterMachine::getZone).isNotEmpty().doesNotContain(host.getZone());
+            assertThat(listHosts(scenario))
+                    .map(WriterMachine::getZone)
+                    .isNotEmpty()
+                    .doesNotContain(host.getZone());
             assertThat(scenario.getJob().getRound().getNumber()).isEqualTo(roundNumber + 1);
             assertThat(scenario.getJob().getMembersCount()).isEqualTo(12);
         });
@@ -50,7 +53,7 @@ class PoolTest {
             scenario.runSeconds(5);
 
             assertThat(listHosts(scenario)).doesNotContain(host);
-assertThat(scenario.listWriterStatistics()).hasSize(12);
+            assertThat(scenario.listWriterStatistics()).hasSize(12);
             assertThat(scenario.getJob().getRound()).isEqualTo(round);
         });
     }
@@ -125,6 +128,6 @@ assertThat(scenario.listWriterStatistics()).hasSize(12);
         return scenario.world.writers.stream()
                 .filter(machine ->
                         machine.isRunning() && !machine.getApplications().isEmpty())
-.toList();
+                .toList();
     }
 }

@@ -21,7 +21,8 @@ import java.util.stream.IntStream;
  * by one thread at a time, and the methods that cut block on the disk.
  */
 final class GroupCutter {
-    // The limit doubles with each epoch, so that a round saves part of a large backlog within seconds, even on one core.
+    // The limit doubles with each epoch, so that a round saves part of a large backlog within seconds, even on one
+    // core.
     private static final long INITIAL_BYTES = 4 << 20;
     private static final long MAX_BYTES = 64 << 20;
 

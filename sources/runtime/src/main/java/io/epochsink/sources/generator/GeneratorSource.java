@@ -83,13 +83,12 @@ public final class GeneratorSource implements Source {
         private final SliceWriter slice;
         private long offset;
         private long dueMicros;
-        private int batchEventCount;
+        private int batchEventCount = INITIAL_BATCH_EVENTS;
 
         EventReader(SliceWriter slice) {
             this.slice = slice;
             this.offset = slice.getNextOffset();
             this.dueMicros = model.getScheduledMicros(slice.getSlice(), offset);
-            this.batchEventCount = dueMicros < clock.millis() * 1_000 ? INITIAL_BATCH_EVENTS : MAX_BATCH_EVENTS;
         }
 
         @Override
@@ -98,7 +97,7 @@ public final class GeneratorSource implements Source {
             long nowMicros = now.getEpochSecond() * 1_000_000 + now.getNano() / 1_000;
             for (int count = 0; dueMicros <= nowMicros; count++) {
                 if (count == batchEventCount) {
-batchEventCount = Math.min(2 * batchEventCount, MAX_BATCH_EVENTS);
+                    batchEventCount = Math.min(2 * batchEventCount, MAX_BATCH_EVENTS);
                     return ReadResult.MORE_AVAILABLE;
                 }
                 if (slice.tryAppend(offset, createPayload(slice.getSlice(), offset)) != AppendResult.APPENDED) {
@@ -106,6 +105,7 @@ batchEventCount = Math.min(2 * batchEventCount, MAX_BATCH_EVENTS);
                 }
                 dueMicros = model.getScheduledMicros(slice.getSlice(), ++offset);
             }
+            batchEventCount = MAX_BATCH_EVENTS;
             return ReadResult.CAUGHT_UP;
         }
     }

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -57,9 +56,7 @@ final class PositionLoader {
                         if (error == null) {
                             startSlices(slices, offsets);
                         } else {
-                            handleFailure(
-                                    slices,
-                                    Futures.unwrapError(error));
+                            handleFailure(slices, Futures.unwrapError(error));
                         }
                     });
         } catch (RuntimeException e) {

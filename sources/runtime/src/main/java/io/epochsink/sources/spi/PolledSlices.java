@@ -65,7 +65,9 @@ public final class PolledSlices implements AutoCloseable {
      * reading a backlog is left to the loop, because that work would only delay the caller.
      */
     public void pollNow(Writer writer) {
-        tasksByWriter.getOrDefault(writer, List.of()).stream().filter(task -> !task.hasBacklog).forEach(task -> task.readBatch(true));
+        tasksByWriter.getOrDefault(writer, List.of()).stream()
+                .filter(task -> !task.hasBacklog)
+                .forEach(task -> task.readBatch(true));
     }
 
     public Optional<String> findError(Writer writer) {

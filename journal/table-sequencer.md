@@ -29,6 +29,14 @@ It was meant to make the code smaller, and did not. `table` and `coordinator.tab
 Files that exist only for the fixes, the parallel sweep and status hold about 800 of the added lines. The rest is the
 boundary: a table model without Iceberg's types, its conversion, and asynchronous steps in place of blocking loops.
 
+Freshness did not change. `steady` for 60 s, both commits at once on a busy 32-core machine, p50 / p99 in ms, with no violation:
+
+| Seed | Before | After |
+|---|---|---|
+| 71 | 1,052 / 1,843 | 1,050 / 1,725 |
+| 72 | 1,094 / 1,905 | 1,075 / 2,075 |
+| 73 | 1,038 / 1,803 | 1,045 / 1,782 |
+
 ## Whose file is it?
 
 A staged file's location held a job's UUID, which a table shares with its dead-letter table and with its copies.

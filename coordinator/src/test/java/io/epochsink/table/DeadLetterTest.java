@@ -156,7 +156,9 @@ class DeadLetterTest extends SimulatedTableTest {
                 .expireOlderThan(Long.MAX_VALUE)
                 .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
                 .commit();
-        SequencedTableTest.enableMaintenance(successor);
+        // A table with one snapshot deletes nothing, because its catalog may hide the others.
+successor.newFastAppend().commit();
+SequencedTableTest.enableMaintenance(successor);
         TableFixture.waitUntil("orphans are removed", () -> !fixture.hasObject(expiredList));
 
         assertThat(TableFixture.readColumn(IcebergGenerics.read(fixture.externalCatalog.loadTable(archive)), "epoch"))

@@ -47,14 +47,14 @@ class ExternalCommitTest extends MaintainedTableTest {
                     new byte[1]);
         }
 
-        waitForPause(true);
-        waitForPause(false);
+        TableFixture.repeatUntil("a pause has started", committer::loadTable, () -> getPlanners().getPauseCount() > 0);
+waitForPause(false);
 
         for (int epoch = 0; epoch < 20; epoch++) {
             committer.commitEpoch(job);
-            assertThat(getPlanners().isExternalCommitWaiting()).isFalse();
-        }
-    }
+            assertThat(getPlanners().isExternalCommitWaiting()).isFalse(); }
+assertThat(getPlanners().getPauseCount()).isEqualTo(1);
+}
 
     private void waitForPause(boolean expected) {
         TableFixture.repeatUntil(

@@ -32,6 +32,8 @@ public final class PlannedStore implements TableStore {
     private final CatalogCapabilities capabilities;
     private final RequestComposer composer;
     private @Nullable TableView latestView;
+private boolean wasPaused;
+private int pauseCount;
 
     private record Request(TableView base, List<CommitIntent> intents, BuildResult.Built built)
             implements CommitRequest {}
@@ -57,7 +59,10 @@ public final class PlannedStore implements TableStore {
         return callOnLoop(maintenance::isExternalCommitWaiting);
     }
 
-    public BuildResult buildMaintenanceRequest() {
+    /** Returns how many pauses have started, also between two calls of the test. */
+public int getPauseCount() { return callOnLoop(() -> pauseCount); }
+
+public BuildResult buildMaintenanceRequest() {
         TableView base = loadTable().join();
         return buildIntents(base, callOnLoop(() -> composer.composeMaintenanceRequest(base)))
                 .join();
@@ -120,6 +125,9 @@ public final class PlannedStore implements TableStore {
         if (latestView != null) {
             latestView.findVersion().ifPresent(capabilities::observeVersion);
             maintenance.advanceState(latestView, "");
+boolean isPaused = maintenance.isExternalCommitWaiting();
+pauseCount += isPaused && !wasPaused ? 1 : 0;
+wasPaused = isPaused;
         }
     }
 

@@ -157,8 +157,8 @@ class DeadLetterTest extends SimulatedTableTest {
                 .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
                 .commit();
         // A table with one snapshot deletes nothing, because its catalog may hide the others.
-successor.newFastAppend().commit();
-SequencedTableTest.enableMaintenance(successor);
+        successor.newFastAppend().commit();
+        SequencedTableTest.enableMaintenance(successor);
         TableFixture.waitUntil("orphans are removed", () -> !fixture.hasObject(expiredList));
 
         assertThat(TableFixture.readColumn(IcebergGenerics.read(fixture.externalCatalog.loadTable(archive)), "epoch"))

@@ -47,14 +47,16 @@ class ExternalCommitTest extends MaintainedTableTest {
                     new byte[1]);
         }
 
-        TableFixture.repeatUntil("a pause has started", committer::loadTable, () -> getPlanners().getPauseCount() > 0);
-waitForPause(false);
+        TableFixture.repeatUntil(
+                "a pause has started", committer::loadTable, () -> getPlanners().getPauseCount() > 0);
+        waitForPause(false);
 
         for (int epoch = 0; epoch < 20; epoch++) {
             committer.commitEpoch(job);
-            assertThat(getPlanners().isExternalCommitWaiting()).isFalse(); }
-assertThat(getPlanners().getPauseCount()).isEqualTo(1);
-}
+            assertThat(getPlanners().isExternalCommitWaiting()).isFalse();
+        }
+        assertThat(getPlanners().getPauseCount()).isEqualTo(1);
+    }
 
     private void waitForPause(boolean expected) {
         TableFixture.repeatUntil(

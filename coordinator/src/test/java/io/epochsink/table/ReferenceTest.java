@@ -6,6 +6,7 @@ import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CommitRequest;
+import io.epochsink.tablesim.api.Fault;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -56,6 +57,17 @@ class ReferenceTest extends MaintainedTableTest {
         assertThat(tag.maxRefAgeMs()).isEqualTo(86_400_000);
         assertThat(fixture.readIds(tag.snapshotId())).containsExactlyInAnyOrderElementsOf(targetIds);
         assertTableHolds(job);
+    }
+
+    @Test
+    void truncatedReadOfAnEarlierVersionLosesNoTag() throws Exception {
+        var fault = fixture.simulator.addFault(Fault.truncate().forSubstring(".metadata.json"));
+        loseReference((change, id) -> change.createTag(NAME, id));
+        committer.loadTable();
+        fault.waitUntilTriggered(1, TableFixture.TIMEOUT);
+        fault.close();
+
+        assertThat(fixture.readIds(commitUntilRestored().snapshotId())).containsExactlyInAnyOrderElementsOf(targetIds);
     }
 
     @Test

@@ -3,10 +3,12 @@ package io.epochsink.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochsink.protocol.v1.CatalogCapability;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitRequest;
+import io.epochsink.table.commit.StagedFileVerifier;
 import io.epochsink.table.metadata.Summaries;
 import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.Target;
@@ -76,6 +78,26 @@ class SequencerTest extends SequencedTableTest {
         fixture.loadDeadLetterTable().updateProperties().set(key, watermark).commit();
         waitForDeadLetters(4);
         assertThat(readDeadLetterEpochs()).containsExactlyInAnyOrder(1L, 1L, 2L, 2L);
+    }
+
+    @Test
+    void truncatedReadOfAManifestLosesNoDeadLetter() {
+        var fault = fixture.simulator.addFault(Fault.truncate().forSubstring("_dead_letters/metadata/epochsink/"));
+        restartNode(() -> {
+            committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
+            Uninterruptibles.sleepUninterruptibly(StagedFileVerifier.MAX_UNVERIFIED_AGE);
+        });
+        TableFixture.waitUntil(
+                "the status names the manifest",
+                () -> node.getTableStatus()
+                        .getDeadLetterTable()
+                        .getBlockedBy()
+                        .contains(job.getState().getUuid()));
+
+        fault.close();
+
+        waitForDeadLetters(2);
+        assertThat(readDeadLetterEpochs()).containsExactly(1L, 1L);
     }
 
     @Test

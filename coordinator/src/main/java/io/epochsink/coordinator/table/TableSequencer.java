@@ -168,7 +168,7 @@ final class TableSequencer {
 
     private void onUnbuilt(BuildResult result) {
         if (result instanceof BuildResult.Unrestorable reference) {
-            maintenance.abandonRestoration(reference);
+            maintenance.recordFailedRestoration(reference);
         } else {
             planner.onUnbuilt(result);
         }

@@ -32,8 +32,8 @@ public final class PlannedStore implements TableStore {
     private final CatalogCapabilities capabilities;
     private final RequestComposer composer;
     private @Nullable TableView latestView;
-private boolean wasPaused;
-private int pauseCount;
+    private boolean wasPaused;
+    private int pauseCount;
 
     private record Request(TableView base, List<CommitIntent> intents, BuildResult.Built built)
             implements CommitRequest {}
@@ -60,9 +60,11 @@ private int pauseCount;
     }
 
     /** Returns how many pauses have started, also between two calls of the test. */
-public int getPauseCount() { return callOnLoop(() -> pauseCount); }
+    public int getPauseCount() {
+        return callOnLoop(() -> pauseCount);
+    }
 
-public BuildResult buildMaintenanceRequest() {
+    public BuildResult buildMaintenanceRequest() {
         TableView base = loadTable().join();
         return buildIntents(base, callOnLoop(() -> composer.composeMaintenanceRequest(base)))
                 .join();
@@ -125,9 +127,9 @@ public BuildResult buildMaintenanceRequest() {
         if (latestView != null) {
             latestView.findVersion().ifPresent(capabilities::observeVersion);
             maintenance.advanceState(latestView, "");
-boolean isPaused = maintenance.isExternalCommitWaiting();
-pauseCount += isPaused && !wasPaused ? 1 : 0;
-wasPaused = isPaused;
+            boolean isPaused = maintenance.isExternalCommitWaiting();
+            pauseCount += isPaused && !wasPaused ? 1 : 0;
+            wasPaused = isPaused;
         }
     }
 

@@ -11,7 +11,7 @@ public sealed interface BuildResult {
     /** The job's epoch can never be committed to this table. */
     record Uncommittable(String job, String reason) implements BuildResult {}
 
-    /** The tag or branch {@code name} can never be restored. */
+    /** The tag or branch {@code name} cannot be restored, because a file that it needs is missing or was read damaged. */
     record Unrestorable(String name, String reason) implements BuildResult {}
 
     /** The intents add no snapshot, because no rewrite among them is valid on this base. */

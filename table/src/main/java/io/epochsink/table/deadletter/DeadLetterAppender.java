@@ -8,13 +8,16 @@ import io.epochsink.table.commit.RequestBuilder;
 import io.epochsink.table.commit.SnapshotChange;
 import io.epochsink.table.commit.StagedFileVerifier;
 import io.epochsink.table.ledger.Ledger;
+import io.epochsink.table.metadata.DamagedFileException;
 import io.epochsink.table.metadata.JobWatermark;
 import io.epochsink.table.v1.EntryReference;
 import io.epochsink.table.v1.EpochManifest;
+import io.epochsink.table.v1.ManifestInfo;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import org.apache.iceberg.Snapshot;
 import org.slf4j.Logger;
@@ -109,6 +112,14 @@ public final class DeadLetterAppender {
                         : verifier.findMissingFile(
                                 epoch.manifest().getManifest(),
                                 base.getMetadata().specsById());
+        ManifestInfo manifest = epoch.manifest().getManifest();
+        // To skip them is final, so a read that failed its checks is not enough: storage must lack the file or its
+        // bytes.
+        if (missing.equals(Optional.of(manifest.getLocation()))
+                && storage.getObjectSize(manifest.getLocation()).equals(OptionalLong.of(manifest.getSizeBytes()))) {
+            throw new DamagedFileException(
+                    manifest.getLocation(), "it has its recorded size, but a read returned other content");
+        }
         missing.ifPresent(location -> LOG.error(
                 "Job {}: the dead letters of epoch {} are lost, because another client deleted {}",
                 job,

@@ -4,6 +4,7 @@ import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.RemovedReference;
+import io.epochsink.table.metadata.DamagedFileException;
 import io.epochsink.table.metadata.ManifestLists;
 import io.epochsink.table.v1.ManifestInfo;
 import java.util.List;
@@ -53,6 +54,11 @@ public final class MetadataFiles {
         try {
             return Optional.of(TableMetadataParser.read(new InMemoryInputFile(location, content)));
         } catch (RuntimeException e) {
+            long storedBytes = storage.getObjectSize(location).orElse(content.length);
+            if (storedBytes != content.length) {
+                throw new DamagedFileException(
+                        location, "a read returned %d of its %d bytes".formatted(content.length, storedBytes));
+            }
             // A commit that failed can leave a partial file.
             return Optional.empty();
         }

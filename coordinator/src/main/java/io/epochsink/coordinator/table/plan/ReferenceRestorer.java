@@ -10,6 +10,7 @@ import io.epochsink.table.api.CommitIntent.RestoreReference;
 import io.epochsink.table.api.MaintenanceSettings;
 import io.epochsink.table.api.SnapshotInfo;
 import io.epochsink.table.api.TableVersion;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,11 @@ final class ReferenceRestorer {
     /** How many earlier versions a new sequencer compares, to find what its predecessor's last requests removed. */
     private static final int INITIAL_VERSION_COUNT = 8;
 
+    /** A read can be damaged although the file is intact, so one failure does not abandon a reference. */
+    private static final int MAX_ATTEMPTS = 6;
+
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
+
     /** The part of one version of the table's metadata that is compared. {@code ownHead} is its head, if it is ours. */
     private record Version(
             String location, long lastSequenceNumber, Optional<SnapshotInfo> ownHead, List<String> names) {
@@ -47,7 +53,7 @@ final class ReferenceRestorer {
         }
     }
 
-    private record Removal(RestoreReference intent, long unixMillis) {}
+    private record Removal(RestoreReference intent, long unixMillis, int failureCount, long retryNanos) {}
 
     private final PlannerContext context;
     private final CallSlot reads;
@@ -82,7 +88,10 @@ final class ReferenceRestorer {
     List<RestoreReference> listIntents(TableVersion base) {
         // An uncompared version may have held the reference again, until its owner dropped it.
         return isCompared(base)
-                ? removals.values().stream().map(Removal::intent).toList()
+                ? removals.values().stream()
+                        .filter(removal -> context.loop().getNanoTime() - removal.retryNanos() >= 0)
+                        .map(Removal::intent)
+                        .toList()
                 : List.of();
     }
 
@@ -90,9 +99,14 @@ final class ReferenceRestorer {
         return removals.keySet().stream().findFirst();
     }
 
-    void abandonReference(BuildResult.Unrestorable reference) {
+    void recordFailure(BuildResult.Unrestorable reference) {
         LOG.warn("Table {}: cannot restore {}: {}", context.table(), reference.name(), reference.reason());
-        removals.remove(reference.name());
+        long retryNanos = context.loop().getNanoTime() + RETRY_DELAY.toNanos();
+        removals.computeIfPresent(
+                reference.name(),
+                (name, removal) ->
+                        new Removal(removal.intent(), removal.unixMillis(), removal.failureCount() + 1, retryNanos));
+        removals.values().removeIf(removal -> removal.failureCount() >= MAX_ATTEMPTS);
     }
 
     String getError() {
@@ -144,7 +158,10 @@ final class ReferenceRestorer {
                             removals.put(
                                     name,
                                     new Removal(
-                                            new RestoreReference(name, previous.location()), head.timestampMillis()));
+                                            new RestoreReference(name, previous.location()),
+                                            head.timestampMillis(),
+                                            0,
+                                            context.loop().getNanoTime()));
                         }));
     }
 }

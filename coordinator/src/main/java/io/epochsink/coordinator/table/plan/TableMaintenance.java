@@ -109,8 +109,8 @@ public final class TableMaintenance {
         return isPlannable(base) ? planners.history().findExpiry() : Optional.empty();
     }
 
-    public void abandonRestoration(BuildResult.Unrestorable reference) {
-        planners.references().abandonReference(reference);
+    public void recordFailedRestoration(BuildResult.Unrestorable reference) {
+        planners.references().recordFailure(reference);
     }
 
     /** {@code expiryBlocker} says why the catalog removes no snapshot; it is empty if it does. */

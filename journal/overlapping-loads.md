@@ -18,7 +18,8 @@ The simulation had not reported it.
 |---|---|
 | Drop every reply whose load overlapped an accepted one | Views only advance, but a catalog whose loads take 5 s gives a view every 5 s instead of every second. Not built. |
 | Order views by the table's sequence number | It restarts when a table is recreated, which the committer must notice. Not built. |
-| **`Adoption` waits for a load that started after it knew the base** | Chosen. One more load per adoption, beside its fence call. The model holds, and `AdoptionTest` replays the counterexample. |
+| `Adoption` waits for a load that started after it knew the base | Holds only while every load is fresh. A lagging replica shows an old change of the head late. |
+| **`Adoption` waits for a head that its own request made** | Chosen. The model holds with stale loads too, and no longer needs replies to be ordered. `AdoptionTest` replays both counterexamples. |
 
 The other users of a view were already safe from an older one: a request on it is refused, a commit is recorded only
 forwards, and a missing epoch must be confirmed by a later load.

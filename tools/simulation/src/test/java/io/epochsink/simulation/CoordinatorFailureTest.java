@@ -24,11 +24,11 @@ class CoordinatorFailureTest {
     private final Scenario.Builder cluster = new Scenario.Builder();
 
     @Test
-    void roundIdsDoNotRepeatWhenOneBackupIsRestoredTwice() {
+    void roundIdsDoNotRepeatWhenOneBackupIsRestoredRepeatedly() {
         cluster.runEachStep(20, (scenario, step) -> {
             ClusterState backup = scenario.world.getLog().getState();
             List<RoundId> rounds = new ArrayList<>();
-            for (int restore = 0; restore < 2; restore++) {
+            for (int restore = 0; restore < 4; restore++) {
                 scenario.world.replaceClusterState(backup);
                 scenario.runSeconds(10);
                 rounds.add(scenario.getJob().getRound());

@@ -154,7 +154,7 @@ final class RequestEncoder {
                 removed.addAll(Rewrite.getLocations(rewrite.task().getInputsList()));
             }
         }
-        if (!added.isEmpty()) {
+        if (!removed.isEmpty()) {
             request.rewriteSnapshots().add(extendMain(added, removed));
         }
     }

@@ -36,3 +36,9 @@ With half of the loads from a lagging replica, two loads a second apart stopped 
 The lineage cannot tell lost rows from deleted ones. But epochsink never expires another client's snapshot, so the audit
 requires retained snapshots that account for them. Where the history shows that another client has expired snapshots, it
 prints the number instead, because failing there would fail every table with a past `DELETE`.
+
+## A truncated response is not a damaged object
+
+A chaos run with truncated responses stopped a job for good: a ledger entry that did not match its digest counted as a permanent
+error. Every mismatch is now retried. An epoch is discarded, and the audit reports damage, only if a HEAD request shows that the
+read was complete. The simulation cannot find this kind of fault, because it replaces the code that classifies I/O errors.

@@ -85,7 +85,7 @@ class AuditTest extends SimulatedTableTest {
         committer.commitEpoch(job);
 
         fixture.storage.putObject(location, Ledger.encodeEntry(LedgerEntry.getDefaultInstance()));
-        assertDiscrepancy("epoch 2 at " + location + ": it does not match its digest");
+        assertDiscrepancy(location + " is damaged: the ledger entry of epoch 2 does not match its digest");
         fixture.storage.deleteObjects(List.of(location));
         assertDiscrepancy("epoch 2 at " + location + ": it is missing");
     }

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.TableView;
+import io.epochsink.table.api.Watermark;
 import io.epochsink.table.ledger.Ledger;
+import io.epochsink.table.metadata.DamagedFileException;
 import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.metadata.MarkerFiles;
 import io.epochsink.table.v1.CollectionMarker;
 import io.epochsink.table.v1.ManifestInfo;
+import io.epochsink.tablesim.api.Fault;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.iceberg.Table;
@@ -18,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Avro's reader takes a truncated file for one with fewer records, so every read must be verified. */
 class DamagedMetadataTest extends SimulatedTableTest {
@@ -86,6 +91,41 @@ class DamagedMetadataTest extends SimulatedTableTest {
             assertThatThrownBy(committer.store().getMaintenanceStore().readReferencedFiles(view, List.of())::join)
                     .hasMessageContaining(location + " is damaged");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".pb.gz", "/floor"})
+    void truncatedReadOfTheLedgerDoesNotStopAnAdoption(String name) {
+        TestJob job = startJob();
+        committer.commitEpoch(job);
+        Watermark watermark = committer.loadWatermark(job);
+        Ledger.openAt(fixture.storage, watermark.ledgerLocation()).writeFloor(1);
+        fixture.simulator.addFault(Fault.truncate().forSubstring(name).withMaxCount(1));
+
+        assertThatThrownBy(committer.store().readPosition(watermark, job.getCheckpoint())::join)
+                .hasCauseInstanceOf(DamagedFileException.class);
+        assertThat(committer
+                        .store()
+                        .readPosition(watermark, job.getCheckpoint())
+                        .join()
+                        .checkpoint())
+                .isEqualTo(job.getCheckpoint());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".pb.gz", ".avro"})
+    void truncatedReadIsNeitherAMissingFileNorADiscrepancy(String extension) {
+        TestJob job = startJob();
+        CommitIntent oldEpoch =
+                job.toBatch(job.prepareEpoch().toBuilder().setClosedAtUnixMs(0).build());
+        fixture.simulator.addFault(Fault.truncate().forSubstring(extension));
+        assertThatThrownBy(() -> committer.buildResult(oldEpoch)).hasRootCauseInstanceOf(DamagedFileException.class);
+        fixture.simulator.clearFaults();
+        committer.commitBatch(oldEpoch);
+
+        fixture.simulator.addFault(Fault.truncate().forSubstring(extension).withMaxCount(1));
+        assertThatThrownBy(fixture::auditTable).hasMessageContaining("is damaged");
+        assertTableHolds(job);
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.Watermark;
 import io.epochsink.table.ledger.PositionReader;
+import io.epochsink.table.metadata.DamagedFileException;
 import io.epochsink.table.metadata.JobWatermark;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -30,7 +31,7 @@ class StoredRecordFuzzTest extends SimulatedTableTest {
             fixture.storage.putObject(watermark.ledgerLocation(), mutateBytes(original));
             assertThatThrownBy(() ->
                             PositionReader.readPosition(fixture.storage, watermark, Checkpoint.getDefaultInstance()))
-                    .isInstanceOf(InvalidJobException.class)
+                    .isInstanceOf(DamagedFileException.class)
                     .hasMessageContaining("does not match its digest");
         }
     }

@@ -1,6 +1,7 @@
 package io.epochsink.table.audit;
 
 import com.google.common.base.Throwables;
+import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.metadata.DamagedFileException;
 import java.util.Optional;
@@ -14,11 +15,11 @@ final class DiscrepancyException extends RuntimeException {
         super(message);
     }
 
-    /** Returns the damage that {@code failure} shows; nothing if the catalog or the storage was only unreachable. */
-    static Optional<String> findDiscrepancy(Throwable failure) {
+    /** Returns the damage that {@code failure} shows; nothing if only a request has failed. */
+    static Optional<String> findDiscrepancy(Throwable failure, ObjectStorage storage) {
         return Throwables.getCausalChain(failure).stream()
                 .filter(cause -> cause instanceof DiscrepancyException
-                        || cause instanceof DamagedFileException
+                        || (cause instanceof DamagedFileException damage && damage.isStoredObjectDamaged(storage))
                         || cause instanceof InvalidJobException
                         || cause instanceof NotFoundException)
                 .findFirst()

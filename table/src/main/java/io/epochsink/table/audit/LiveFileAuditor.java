@@ -68,7 +68,8 @@ final class LiveFileAuditor {
                     throw new DiscrepancyException("retained snapshot %d: %s"
                             .formatted(
                                     snapshot.snapshotId(),
-                                    DiscrepancyException.findDiscrepancy(e).orElseThrow(() -> e)));
+                                    DiscrepancyException.findDiscrepancy(e, storage)
+                                            .orElseThrow(() -> e)));
                 }
             }
         }

@@ -53,7 +53,7 @@ public final class TableAuditor {
             auditBothTables(name, options, executor);
             return Optional.empty();
         } catch (RuntimeException e) {
-            return Optional.of(DiscrepancyException.findDiscrepancy(e).orElseThrow(() -> e));
+            return Optional.of(DiscrepancyException.findDiscrepancy(e, storage).orElseThrow(() -> e));
         } finally {
             executor.shutdownNow();
         }

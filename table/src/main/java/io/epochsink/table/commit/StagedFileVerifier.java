@@ -55,8 +55,10 @@ public final class StagedFileVerifier {
         try {
             entry = Ledger.openAt(storage, entryLocation)
                     .readEntry(Ledger.createReference(checkpoint.getEpoch(), checkpoint.getDigest()));
-        } catch (InvalidJobException missingOrDamaged) {
+        } catch (InvalidJobException missing) {
             return Optional.of(entryLocation);
+        } catch (DamagedFileException e) {
+            return confirmDamage(e, entryLocation);
         }
         Optional<String> missing = entry.hasData()
                 ? findMissingFile(
@@ -77,8 +79,10 @@ public final class StagedFileVerifier {
                     new ObjectStorageFileIO(storage),
                     specs,
                     file -> files.add(new ExpectedFile(file.location(), file.fileSizeInBytes())));
-        } catch (NotFoundException | DamagedFileException e) {
+        } catch (NotFoundException e) {
             return Optional.of(manifest.getLocation());
+        } catch (DamagedFileException e) {
+            return confirmDamage(e, manifest.getLocation());
         }
         List<CompletableFuture<Optional<ExpectedFile>>> checks =
                 Lists.partition(files, files.size() / PARALLELISM + 1).stream()
@@ -90,6 +94,14 @@ public final class StagedFileVerifier {
                 .flatMap(Optional::stream)
                 .map(ExpectedFile::location)
                 .findFirst();
+    }
+
+    /** Throws {@code damage} if only the read was truncated, so that the check is repeated. */
+    private Optional<String> confirmDamage(DamagedFileException damage, String location) {
+        if (!damage.isStoredObjectDamaged(storage)) {
+            throw damage;
+        }
+        return Optional.of(location);
     }
 
     private boolean isMissing(ExpectedFile file) {

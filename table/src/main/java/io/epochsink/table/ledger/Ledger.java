@@ -3,9 +3,11 @@ package io.epochsink.table.ledger;
 import com.google.common.base.Strings;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.metadata.DamagedFileException;
 import io.epochsink.table.metadata.StoredMessages;
 import io.epochsink.table.v1.EntryReference;
 import io.epochsink.table.v1.LedgerEntry;
@@ -115,7 +117,7 @@ public final class Ledger {
         return name.matches() ? OptionalLong.of(Long.parseLong(name.group(1))) : OptionalLong.empty();
     }
 
-    /** Throws {@link InvalidJobException} if the entry is missing or does not match its digest. */
+    /** Throws {@link InvalidJobException} if the entry is missing, and {@link DamagedFileException} if the read does not match its digest. */
     public LedgerEntry readEntry(EntryReference reference) {
         String location = getEntryLocation(reference);
         String description = "the ledger entry of epoch " + reference.getEpoch() + " at " + location;
@@ -126,7 +128,10 @@ public final class Ledger {
             throw new InvalidJobException("Cannot read " + description + ": it is missing");
         }
         if (!computeDigest(content).equals(reference.getDigest())) {
-            throw new InvalidJobException("Cannot read " + description + ": it does not match its digest");
+            throw new DamagedFileException(
+                    location,
+                    content,
+                    "the ledger entry of epoch " + reference.getEpoch() + " does not match its digest");
         }
         return decodeEntry(description, content);
     }
@@ -155,20 +160,24 @@ public final class Ledger {
     /** Returns the first epoch whose entry must exist. */
     public long readFloor() {
         String location = directory + FLOOR_NAME;
+        byte[] content;
         try {
-            long firstEpoch = StoredMessages.parseMessage(
-                            location,
-                            ByteString.copyFrom(storage.getObject(location)),
-                            LedgerFloor.parser(),
-                            LedgerFloor::getFormatVersion)
-                    .getFirstEpoch();
-            if (firstEpoch == 0) {
-                throw new InvalidJobException("Cannot parse " + location + ": first_epoch is missing");
-            }
-            return firstEpoch;
+            content = storage.getObject(location);
         } catch (NotFoundException e) {
             return 1;
         }
+        LedgerFloor floor;
+        try {
+            floor = LedgerFloor.parseFrom(content);
+        } catch (InvalidProtocolBufferException e) {
+            throw new DamagedFileException(location, content, e.toString());
+        }
+        if (floor.getFirstEpoch() == 0 && floor.getFormatVersion() <= StoredMessages.FORMAT_VERSION) {
+            throw new DamagedFileException(location, content, "first_epoch is missing");
+        }
+        return StoredMessages.parseMessage(
+                        location, floor.toByteString(), LedgerFloor.parser(), LedgerFloor::getFormatVersion)
+                .getFirstEpoch();
     }
 
     public void writeFloor(long firstEpoch) {

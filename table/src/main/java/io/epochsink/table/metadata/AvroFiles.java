@@ -86,7 +86,7 @@ final class AvroFiles {
         if (!Arrays.equals(
                 content, headerEnd - syncBytes, headerEnd, content, content.length - syncBytes, content.length)) {
             throw new DamagedFileException(
-                    location, "its %d bytes do not end with the Avro sync marker".formatted(content.length));
+                    location, content, "its %d bytes do not end with the Avro sync marker".formatted(content.length));
         }
     }
 
@@ -95,7 +95,7 @@ final class AvroFiles {
                 new DataFileReader<>(new SeekableByteArrayInput(content), new GenericDatumReader<>())) {
             return extractor.apply(reader);
         } catch (IOException | RuntimeException e) {
-            throw new DamagedFileException(location, e);
+            throw new DamagedFileException(location, content, e.toString());
         }
     }
 }

@@ -41,6 +41,7 @@ public final class VerifiedManifest {
             if (content.length != info.getSizeBytes()) {
                 throw new DamagedFileException(
                         info.getLocation(),
+                        content,
                         "it has %d bytes, expected %d".formatted(content.length, info.getSizeBytes()));
             }
             return new VerifiedManifest(info, content);

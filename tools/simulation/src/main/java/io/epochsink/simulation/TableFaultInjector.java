@@ -128,9 +128,12 @@ final class TableFaultInjector {
                 });
             }
             case TRUNCATE_OBJECT ->
-                drawElement(state.findSnapshot(TableState.MAIN).stream()
-                                .flatMap(Snapshot::streamLocations)
-                                .limit(4))
+                drawElement(Stream.concat(
+                                state.getVersion().watermarks().values().stream()
+                                        .map(Watermark::ledgerLocation),
+                                state.findSnapshot(TableState.MAIN).stream()
+                                        .flatMap(Snapshot::streamLocations)
+                                        .limit(4)))
                         .ifPresent(location -> {
                             world.objects.setTruncated(location, true);
                             repairLater.accept(() -> world.objects.setTruncated(location, false));

@@ -46,7 +46,7 @@
   file: JobCoordinator
   guard: '.setIncarnation(<<job.getOwner().getIncarnation()>>)'
   replacement: '""'
-  test: 'simulation.CoordinatorFailureTest#roundIdsDoNotRepeatWhenOneBackupIsRestoredTwice'
+  test: 'simulation.CoordinatorFailureTest#roundIdsDoNotRepeatWhenOneBackupIsRestoredRepeatedly'
 
 - mechanism: the window bounds unsaved epochs
   file: job/EpochPipeline

@@ -118,7 +118,8 @@ public final class SimulatedWarehouse implements Warehouse {
                 if (!objects.hasObject(watermark.ledgerLocation())) {
                     throw new InvalidJobException("The ledger entry " + watermark.ledgerLocation() + " is missing");
                 }
-                CompletedEpoch entry = objects.getLedgerEntry(watermark.digest());
+                CompletedEpoch entry = objects.readObject(watermark.ledgerLocation(), LedgerRecord.class)
+                        .epoch();
                 Checkpoint checkpoint = entry.checkpoint();
                 while (checkpoint.getEpoch() > ancestor.getEpoch()) {
                     checkpoint = objects.getLedgerEntry(checkpoint.getDigest()).previous();

@@ -17,7 +17,7 @@ table's log. It then parses the metadata in the response, which we may not trust
 storage credentials are not used. Writers never call the catalog, so they could not use them anyway. Other catalogs get the
 same request through Iceberg's `CatalogHandlers`.
 
-**Epoch manifests are encoded straight from the reports.** A profile of `writeEpoch` put 69% of its Java samples in building
+**Epoch manifests were at first encoded straight from the reports.** A profile of `writeEpoch` put 69% of its Java samples in building
 and walking Iceberg's statistics maps. CPU for one manifest of 400 files and 10 columns, warm:
 
 | Encoder | Codec | CPU | Size | Commit |
@@ -32,6 +32,17 @@ at 1 Gbit/s, and these manifests are replaced within seconds. zstd was not chose
 are mandatory for an Avro reader. Rewritten manifests are off the commit path, and keep Iceberg's writer and deflate.
 
 The test that compares both encoders found that a string partition value could not be written at all, in either.
+
+**With few files per epoch, Iceberg's writer replaced that encoder.** Mean CPU time of 290 calls, and size:
+
+| Files, columns | Direct, uncompressed | Iceberg's writer, deflate 1 |
+|---|---|---|
+| 8, 10 | 0.2 ms, 7 KB | 0.7 ms, 9 KB |
+| 8, 300 | 0.9 ms, 98 KB | 4.1 ms, 61 KB |
+| 400, 10 | 2.3 ms, 152 KB | 5.6 ms, 69 KB |
+
+Half a millisecond does not justify code that depends on the order of Avro fields. Manifest lists keep their own encoder,
+because Iceberg's is not public.
 
 **Manifests, ledger entries and manifest lists use the writers' hedged uploader,** because two PUTs in sequence are on the
 path. Its gain here was not measured separately.

@@ -28,6 +28,21 @@ random input, and runs against MinIO. It has not run against Amazon S3 itself.
 The body is protected by a signed CRC-32 instead of a signed SHA-256, because HotSpot's SHA intrinsics need C2. That
 choice was not measured by itself.
 
+## With one file per process
+
+The request rate no longer justifies the direct client, so both were measured again, one run each.
+
+| Writer process | Direct | SDK |
+|---|---|---|
+| One writer: CPU time from launch to the third saved epoch, two processes, loaded machine | 2.0, 2.1 s | 2.8, 2.9 s |
+| One writer: peak RSS after 50 s | 121 MB | 144 MB |
+| `steady` without inline rows, idle machine: peak RSS | 148 MB | 162 MB |
+| The same: cores of all 8 processes | 0.45 | 0.50 |
+| The same: close until the commit call, p50 | 160 ms | 173 ms |
+
+The direct client stays. The SDK takes 0.8 s of the 2 s in which a process should join on one core, and leaves 6 MB below the
+limit of 150 MB.
+
 ## Threads
 
 Direct requests no longer block (epoch-close.md); the following still holds for the SDK and for local files.

@@ -1,5 +1,6 @@
 """PyIceberg reads and alters a table while its job runs."""
 
+import time
 from datetime import datetime, timedelta
 
 import pytest
@@ -143,3 +144,15 @@ def test_table_source_time_follows_submission_retirement_and_reset(cluster: Clus
     cluster.append_rows("events.jsonl", [create_row(0, 2 * ROWS_PER_HOUR)])
     cluster.wait_for_rows(2)
     assert get_table_source_time() == "2027-01-07T02:00:00Z"
+
+
+def test_idle_job_commits_nothing_until_a_record_arrives(cluster: Cluster) -> None:
+    cluster.append_rows("events.jsonl", [create_row(0, 0)])
+    cluster.start(cluster.write_job(COLUMNS, epoch_interval="200ms", idle_epoch_interval="1h"))
+    first_epoch = get_watermark(cluster.wait_for_rows(1))["epoch"]
+
+    time.sleep(6)
+    cluster.append_rows("events.jsonl", [create_row(0, 1)])
+
+    # One empty epoch follows each epoch that has a record.
+    assert get_watermark(cluster.wait_for_rows(2))["epoch"] - first_epoch <= 3

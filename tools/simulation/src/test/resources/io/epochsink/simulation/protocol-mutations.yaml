@@ -113,3 +113,9 @@
   guard: 'unconfirmedRollback.isConfirmed()'
   replacement: 'true'
   violation: 'The job stopped'
+
+- mechanism: metadata of drafts is used only if the reports equal them
+  file: EpochDraft
+  guard: 'Iterables.elementsEqual(reportsByMember.values(), actualReports)'
+  replacement: 'true'
+  violation: 'P2|missing'

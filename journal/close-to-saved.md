@@ -38,7 +38,9 @@ that was not measured apart on an idle machine: decoding the epoch in the writer
 | **In phase, commit at the end of the burst** | 1,039 / 1,796 | 543 | 164 | 201 |
 | Also hedging 30% of PUTs | 1,015 / 1,718 | 512 | 160 | 235 |
 
-(a) NOPHASE
+(a) This run reported 1,202 violations, whose text was not kept. The probable cause is that the checker then took the history
+guard's parentless snapshot for a commit to `main`. A repeat with the corrected checker, on a loaded machine, had none, and gave
+1,174 / 2,001.
 
 commit-scheduling.md rejected this because 24,000 uploads would start at once; there are now a few per job. I expected one commit a
 second, and got two: some job misses nearly every burst, and its 1.7% of the events set the p99. It waited half an interval

@@ -1,5 +1,8 @@
 package io.epochsink.table;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
@@ -38,6 +41,8 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
     private final EpochWriter epochWriter;
     private final LocalRewriteExecutor localRewrites;
     private final SharedResources resources;
+    private final Cache<String, CompletableFuture<Void>> storageChecksByTable =
+            CacheBuilder.newBuilder().maximumSize(Limits.MAX_JOBS).build();
 
     private IcebergWarehouse(Map<String, String> catalogProperties, UnaryOperator<RewriteExecutor> selectExecutor) {
         catalog = new CatalogClient(catalogProperties);
@@ -100,7 +105,8 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
 
     @Override
     public CompletableFuture<PreparedEpoch> writeEpoch(CompletedEpoch epoch, Consumer<PreparedEpoch> onEncoded) {
-        return calls.submitCall(() -> epochWriter.writeEpoch(epoch, onEncoded));
+        return calls.submitCall(() -> epochWriter.writeEpoch(epoch, onEncoded))
+                .thenCombine(verifyStorage(epoch.job().getSpec().getTable()), (written, verified) -> written);
     }
 
     @Override
@@ -136,6 +142,18 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
         resources.uploader().close();
         catalog.close();
         storage.close();
+    }
+
+    /**
+     * Reads the table's manifest list, once per process. A node with another object store than the table's committer
+     * would otherwise store an epoch without error, where no reader finds it.
+     */
+    private CompletableFuture<Void> verifyStorage(String table) {
+        return storageChecksByTable
+                .asMap()
+                .compute(
+                        table,
+                        (key, check) -> check == null || check.isCompletedExceptionally() ? probeTable(table) : check);
     }
 
     private SharedResources getTableResources(String table) {

@@ -6,12 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CommitIntent.JobEpochs;
+import io.epochsink.tablesim.TableSim;
 import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.Target;
+import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -72,6 +77,19 @@ class StagedFileCheckTest extends SimulatedTableTest {
         fixture.simulator.clearFaults();
 
         assertThat(committer.buildResult(batch)).isEqualTo(new BuildResult.MissingFile(stalledJob.getName(), removed));
+    }
+
+    @Test
+    void nodeWithAnotherObjectStorePreparesNoEpoch(@TempDir Path otherDirectory) throws Exception {
+        try (TableSim otherStore = TableSim.start(otherDirectory)) {
+            Map<String, String> properties = new HashMap<>(otherStore.getCatalogProperties());
+            properties.put("uri", fixture.properties.get("uri"));
+            try (IcebergWarehouse warehouse = IcebergWarehouse.open(properties)) {
+                assertThatThrownBy(warehouse.writeEpoch(stalledJob.stageEpoch(1, false))::join)
+                        .hasMessageContaining(
+                                fixture.loadTable().currentSnapshot().manifestListLocation());
+            }
+        }
     }
 
     private static JobEpochs prepareOldEpoch(TestJob job) {

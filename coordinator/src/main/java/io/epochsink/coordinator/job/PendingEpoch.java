@@ -35,7 +35,7 @@ final class PendingEpoch {
     final long number;
     final long closedNanos;
     final ReportMemory.Reservation reservation;
-    final EpochDraft draft;
+    final DraftReports draft;
     private final EventLoop loop;
     private final long scheduledNanos;
     private final long closedUnixMillis;
@@ -58,7 +58,7 @@ final class PendingEpoch {
         this.number = number;
         this.scheduledNanos = scheduledNanos;
         this.memberCount = memberCount;
-        draft = new EpochDraft(memberCount);
+        draft = new DraftReports(memberCount);
         closedNanos = loop.getNanoTime();
         closedUnixMillis = loop.getUnixMillis();
         Duration delay = loop.getElapsed(scheduledNanos);

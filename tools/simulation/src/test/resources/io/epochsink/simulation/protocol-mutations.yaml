@@ -115,7 +115,13 @@
   violation: 'The job stopped'
 
 - mechanism: metadata of drafts is used only if the reports equal them
-  file: EpochDraft
+  file: DraftReports
   guard: 'Iterables.elementsEqual(reportsByMember.values(), actualReports)'
   replacement: 'true'
-  violation: 'P2|missing'
+  test: 'coordinator.job.DraftReportTest#reportThatDiffersFromItsDraftIsWrittenAgain'
+
+- mechanism: a prebuilt request is sent only for a prepared epoch
+  file: CallScheduler
+  guard: 'intents.contains(started.expected())'
+  replacement: 'true'
+  test: 'simulation.PrebuiltRequestTest'

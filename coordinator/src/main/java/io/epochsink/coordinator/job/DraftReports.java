@@ -16,12 +16,12 @@ import org.jspecify.annotations.Nullable;
  * The reports that an epoch is expected to get, and the upload of the manifest and ledger entry that follow from them.
  * That upload overlaps the writers' own. It is used only if the actual reports are equal to the expected ones.
  */
-final class EpochDraft {
+final class DraftReports {
     private final int memberCount;
     private final SortedMap<Integer, Report> reportsByMember = new TreeMap<>();
     private @Nullable CompletableFuture<PreparedEpoch> write;
 
-    EpochDraft(int memberCount) {
+    DraftReports(int memberCount) {
         this.memberCount = memberCount;
     }
 

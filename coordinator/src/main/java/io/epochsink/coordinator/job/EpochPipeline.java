@@ -36,6 +36,11 @@ final class EpochPipeline {
 
     /** With fewer processes, combining their rows saves at most one file of each partition. */
     private static final int MIN_COMBINED_PROCESS_COUNT = 3;
+    /**
+     * The inline limit grows with the process count. A few processes upload large outputs sooner than one coordinator
+     * encodes them, and at nearly the same price; see journal/inline-rows.md.
+     */
+    private static final int INLINE_BYTES_PER_PROCESS = 32 << 10;
 
     private final JobContext context;
     private final RoundId round;
@@ -300,7 +305,9 @@ final class EpochPipeline {
                 .sum();
         int maxInlinePartitionBytes = groupsByStream.size() < MIN_COMBINED_PROCESS_COUNT
                 ? 0
-                : context.environment.settings().maxInlineBytes();
+                : Math.min(
+                        INLINE_BYTES_PER_PROCESS * groupsByStream.size(),
+                        context.environment.settings().maxInlineBytes());
         groupsByStream.values().stream()
                 .filter(group -> group.isDeclared)
                 .forEach(group -> group.grantBudget(epoch.reservation, recordCount, maxInlinePartitionBytes));

@@ -89,7 +89,7 @@ final class CoordinatorOptions {
             names = "--max-inline-bytes",
             paramLabel = "BYTES",
             description =
-                    "A writer process with at most this many uncompressed bytes for a partition sends them to the job's coordinator, which"
+                    "The most uncompressed bytes of a partition that a writer process may send to the job's coordinator, which"
                             + " stores those of all processes as one file. With 0, no row passes through a coordinator (default: ${DEFAULT-VALUE}).")
     private int maxInlineBytes = JobSettings.DEFAULTS.maxInlineBytes();
 

@@ -43,5 +43,6 @@ single runs on a shared 32-core machine at a load average of 35 to 90, which inf
 | The same with C2 | 274,000 | 241,000 |
 | 16 KiB, 66,000 events | 5,080 | 4,740 |
 
-A flight recording of the Avro run is flat: no Java method has 5% of the samples, and the largest are buffer growth and
-Parquet's statistics, ahead of UTF-8 validation. C2 gained nothing in a run of this length.
+The goal is missed on that machine, and no idle one was measured. By async-profiler, Avro decoding with its column writes is 18% of
+the CPU. The rest is common to all formats: Parquet pages and zstd 14%, the Kafka client 12%, appending to the log 10%, reading it back and
+batching rows 10%, garbage collection 8%, and JIT compilation 8%. So a faster decoder alone cannot close the gap.

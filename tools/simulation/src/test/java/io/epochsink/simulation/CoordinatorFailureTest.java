@@ -28,7 +28,7 @@ class CoordinatorFailureTest {
         cluster.runEachStep(20, (scenario, step) -> {
             ClusterState backup = scenario.world.getLog().getState();
             List<RoundId> rounds = new ArrayList<>();
-            for (int restore = 0; restore < 4; restore++) {
+            for (int restore = 0; restore < 12; restore++) {
                 scenario.world.replaceClusterState(backup);
                 scenario.runSeconds(10);
                 rounds.add(scenario.getJob().getRound());

@@ -51,4 +51,23 @@ class ScenarioIT {
                 .isPositive()
                 .isEqualTo(report.get("events_sent").asLong());
     }
+
+    @Test
+    void smallOutputsOfFourProcessesAreSentInlineAndSavedOnce() throws IOException {
+        Path reportFile = directory.resolve("report.json");
+        runLauncher(
+                "bench",
+                "steady",
+                "--duration=15s",
+                "--set=warmup=0s",
+                "--set=events_per_second=1000",
+                "--set=coordinators=1",
+                "--set=writer_processes=4",
+                "--dir=" + directory.resolve("run"),
+                "--report=" + reportFile);
+        JsonNode report = Json.readFile(reportFile, JsonNode.class);
+        assertThat(report.get("violations")).isEmpty();
+        assertThat(report.get("inline_bytes_per_second").asDouble()).isPositive();
+        assertThat(report.get("events_in_table")).isEqualTo(report.get("events_sent"));
+    }
 }

@@ -24,6 +24,8 @@ hardest case for ownership. Grace periods are 2 to 10 s, so that a run of 30 s h
 | In the same run, the failing read of all manifests was retried every 0.3 s, because the calls before it reset the backoff | Seen in its log | Its own backoff |
 | Without chained snapshots, rewrites took every maintenance request, so the guard tag was never set and no snapshot expired | 1 of 3,000 | Tags go first |
 | An exception interrupted the close of a pool's writer, and the placement returned. The writer stayed a member with its appends stopped, and the job was healthy | 1 of 1,200 | The close is repeated |
+| A catalog ignored the move of an existing guard tag, which counted as accepted, so an idle table got three commit calls a second | 1 of 40,000 | The tag must be on an empty snapshot afterwards |
+| In the same run, a rollback was never confirmed: only loads that the job itself had requested counted, and polls always came first | Seen in its status | Every load counts |
 
 ## Limits that it showed
 
@@ -36,6 +38,7 @@ The checks exempt these cases.
 | Restored coordinator state is verified by one load. If that is older than the backup, writers rewind too far for one round (3 of 2,500 seeds) | It needs a backup younger than the replica's lag, and the table stays correct. A fence in every term would add a commit to every failover. |
 | Another client's expiry deletes a reference's files while the request that restores it is in flight | No requirement of a request can assert that a file exists. |
 | A record larger than its slice's reserved share of a log waits for the other slices' backlog (1 of 3,000, with 4 KB logs) | The slice continues when the log drains. |
+| With a budget of one file, a slice whose records alternate between partitions saves about one per epoch, and the other slices of its group wait (3 of 40,000) | The job progresses. The simulation's budget is 2,000 times below the default. |
 
 ## Mutations
 

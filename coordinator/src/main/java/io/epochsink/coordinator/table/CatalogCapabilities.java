@@ -1,5 +1,8 @@
 package io.epochsink.coordinator.table;
 
+import io.epochsink.table.api.SnapshotInfo;
+import java.util.Optional;
+
 import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Sets;
 import com.google.common.math.IntMath;
@@ -180,7 +183,8 @@ final class CatalogCapabilities {
         if (intent instanceof CommitIntent.RestoreReference reference) {
             return !version.references().containsKey(reference.name());
         }
-        return intent instanceof CommitIntent.GuardTag && !version.references().containsKey(CommitIntent.GuardTag.TAG);
+        // The tag may have stayed on the snapshot from which the request was to move it.
+return intent instanceof CommitIntent.GuardTag && Optional.ofNullable(version.references().get(CommitIntent.GuardTag.TAG)).map(tag -> version.snapshots().get(tag.snapshotId())).filter(tagged -> tagged.origin() == SnapshotInfo.Origin.GUARD).isEmpty();
     }
 
     private void recordResult(Feature feature, boolean isAccepted) {

@@ -61,6 +61,8 @@ final class TableLoader {
         return loop.getElapsed(viewStartNanos);
     }
 
+long getViewNumber() { return viewNumber; }
+
     /** Returns whether the view comes from the load with this number or a later one. */
     boolean hasLoaded(long number) {
         return viewNumber >= number;

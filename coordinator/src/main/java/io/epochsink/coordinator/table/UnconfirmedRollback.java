@@ -18,7 +18,8 @@ final class UnconfirmedRollback {
     private final CommitContext context;
     private final long startNanos;
     private int loadCount;
-    private long confirmingLoadNumber;
+    private long countedLoadNumber;
+private boolean isConfirmed;
     private String reason = "";
 
     UnconfirmedRollback(CommitContext context) {
@@ -29,20 +30,17 @@ final class UnconfirmedRollback {
     /** Records that the current view lacks the epoch too, and requests the next load if it is due. */
     void recordView(Comparison.TableBehind comparison) {
         reason = comparison.reason();
-        if (context.loader.requestPeriodicLoad(LOAD_INTERVAL)) {
-            loadCount++;
-            Duration minDuration = comparison.isEarlierVersion() ? MAX_REPLICA_LAG : MIN_DURATION;
-            if (confirmingLoadNumber == 0
-                    && loadCount >= MIN_LOAD_COUNT
-                    && context.loop.getElapsed(startNanos).compareTo(minDuration) >= 0) {
-                confirmingLoadNumber = context.loader.requestLoad();
-            }
-        }
-    }
+context.loader.requestPeriodicLoad(LOAD_INTERVAL);
+// Every load counts, whoever requested it.
+if (countedLoadNumber != context.loader.getViewNumber()) {
+countedLoadNumber = context.loader.getViewNumber();
+Duration minDuration = comparison.isEarlierVersion() ? MAX_REPLICA_LAG : MIN_DURATION;
+Duration untilLoadStart = context.loop.getElapsed(startNanos).minus(context.loader.getViewAge());
+isConfirmed = ++loadCount > MIN_LOAD_COUNT && untilLoadStart.compareTo(minDuration) >= 0;
+}
+}
 
-    boolean isConfirmed() {
-        return confirmingLoadNumber > 0 && context.loader.hasLoaded(confirmingLoadNumber);
-    }
+boolean isConfirmed() { return isConfirmed; }
 
     /** Returns an empty string until a second load agrees, because a view is often older than the replicated state. */
     String describeDelay() {

@@ -51,9 +51,9 @@ final class HealthChecker {
         world.scheduler.countBranch("healthy status checked");
         SimulatedSource source = world.getChecker(jobName).getSource();
         for (int slice = 0; slice < initial.getEndOffsetsCount(); slice++) {
-            // A record that exceeds its slice's reserved share of a log waits for the backlog of the other slices.
-            if (current.getTotalRowCount() > initial.getTotalRowCount()
-                    && source.hadBackpressureAfter(slice, initialNanos)) {
+            // A slice that is being read can wait for log space, or for the file budget, while other slices are saved.
+if (current.getTotalRowCount() > initial.getTotalRowCount()
+                    && source.wasReadAfter(slice, initialNanos)) {
                 continue;
             }
             Map.Entry<Long, Long> waiting = source.getRecords(slice).ceilingEntry(initial.getEndOffsets(slice));

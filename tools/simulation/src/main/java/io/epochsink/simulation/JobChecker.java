@@ -115,6 +115,8 @@ final class JobChecker {
         }
     }
 
+long getTableRowCount() { return tableRowCount; }
+
     boolean isFailureExpected() {
         return failureExpected;
     }

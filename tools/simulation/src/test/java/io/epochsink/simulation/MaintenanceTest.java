@@ -1,5 +1,8 @@
 package io.epochsink.simulation;
 
+import io.epochsink.simulation.store.CatalogLimitation;
+import io.epochsink.table.api.CommitIntent;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.protocol.v1.AlterJob;
@@ -75,6 +78,20 @@ class MaintenanceTest {
                 3, table -> table.getExternalClient().setProperty(TableSettings.GC_ENABLED, "false"), table -> {});
     }
 
+@Test
+void idleTableGetsFewCommitsIfTheCatalogIgnoresTheMoveOfTheGuardTag() {
+cluster.run(scenario -> {
+scenario.getTable().getExternalClient().setReference(CommitIntent.GuardTag.TAG, pauseUntilCompacted(scenario), true);
+scenario.getTable().addLimitation(CatalogLimitation.IGNORES_TAGS);
+long versionNumber = scenario.getTable().getState().getVersionNumber();
+
+scenario.runSeconds(300);
+
+assertThat(scenario.getTable().getState().getVersionNumber() - versionNumber).isBetween(1L, 12L);
+scenario.world.alterJob(AlterJob.newBuilder().setJob(Scenario.JOB).setPaused(false));
+});
+}
+
     /** Another sequencer deletes a marker before the manifests of its snapshots. */
     @Test
     void passWhoseMarkerIsDeletedDoesNotSweep() {
@@ -102,7 +119,7 @@ class MaintenanceTest {
 
     @Test
     void deleteFileIsNotDroppedAfterItsPurgeWasRolledBack() {
-        cluster.run(scenario -> {
+        cluster.runEachStep(10, (scenario, step) -> {
             pauseUntilCompacted(scenario);
             scenario.getTable().getExternalClient().deleteRow(false);
             Snapshot beforePurge = getHead(scenario);

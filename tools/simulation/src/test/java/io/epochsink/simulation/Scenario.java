@@ -24,11 +24,12 @@ import java.util.stream.IntStream;
 final class Scenario {
     static final String JOB = "job0";
 
-    /** The sizes of a scenario. Job i writes to table i. */
+    /** The sizes of a scenario. Job i writes to table i, unless all share table 0. */
     static final class Builder {
         final Map<String, String> tableProperties = new TreeMap<>();
         BadRecordPolicy badRecordPolicy = BadRecordPolicy.BAD_RECORD_POLICY_FAIL;
-        int jobCount = 1;
+int jobCount = 1;
+boolean sharesTable;
         int idleEpochIntervalMillis;
         int processCount = 3;
         int writersPerProcess = 2;
@@ -74,7 +75,7 @@ final class Scenario {
             List<JobSpec> jobs = IntStream.range(0, jobCount)
                     .mapToObj(index -> JobSpec.newBuilder()
                             .setName("job" + index)
-                            .setTable("table" + index)
+                            .setTable("table" + (sharesTable ? 0 : index))
                             .setPool(pool)
                             .setAutoscale(autoscale)
                             .setWriterCount(autoscale ? 1 : processCount * writersPerProcess)

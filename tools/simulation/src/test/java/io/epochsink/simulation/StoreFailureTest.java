@@ -1,5 +1,8 @@
 package io.epochsink.simulation;
 
+import io.epochsink.simulation.store.Snapshot;
+import io.epochsink.simulation.store.TableState;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.simulation.runtime.Network;
@@ -140,6 +143,21 @@ class StoreFailureTest {
                     .contains("rolled back", "epochs " + savedEpoch + " to " + savedEpoch);
         });
     }
+
+@Test
+void rollbackStopsAllJobsOfASharedTableTogether() {
+cluster.jobCount = 4;
+cluster.sharesTable = true;
+cluster.run(scenario -> {
+Snapshot earlier = scenario.getTable().getState().findSnapshot(TableState.MAIN).orElseThrow();
+scenario.runSeconds(10);
+scenario.getTable().getExternalClient().setReference(TableState.MAIN, earlier, false);
+
+scenario.runSeconds(9);
+
+assertThat(scenario.world.getLog().getState().getJobsMap().values()).allMatch(job -> job.getFailure().contains("rolled back"));
+});
+}
 
     @ParameterizedTest
     @ValueSource(ints = {2, 60})

@@ -90,12 +90,13 @@ public final class SimulatedApplication implements WriterListener {
                 .keySet()) {
             AppendResult result = slice.tryAppend(offset, Payload.ofJson(encodePayload(slice.getSlice(), offset)));
             if (result == AppendResult.LOG_FULL) {
-                source.recordBackpressure(slice.getSlice());
+                source.recordRead(slice.getSlice());
             }
             if (result != AppendResult.APPENDED) {
                 return;
             }
         }
-        slice.markCaughtUp();
+source.recordRead(slice.getSlice());
+slice.markCaughtUp();
     }
 }

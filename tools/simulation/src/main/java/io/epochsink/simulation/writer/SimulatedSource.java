@@ -16,7 +16,7 @@ public final class SimulatedSource {
     private final Scheduler scheduler;
     private final boolean discovered;
     private final List<NavigableMap<Long, Long>> arrivalNanosBySlice = new ArrayList<>();
-    private final Map<Integer, Long> logFullNanosBySlice = new HashMap<>();
+    private final Map<Integer, Long> readNanosBySlice = new HashMap<>();
     private boolean stopped;
     private long recordCount;
 
@@ -52,13 +52,13 @@ public final class SimulatedSource {
         startProducing(recordsPerSecond, 1);
     }
 
-    /** Returns whether a full log has refused a record of {@code slice} after {@code nanos}. */
-    public boolean hadBackpressureAfter(int slice, long nanos) {
-        return logFullNanosBySlice.getOrDefault(slice, Long.MIN_VALUE) > nanos;
+    /** Returns whether a reader has reached the end of {@code slice}, or has filled its log, after {@code nanos}. */
+    public boolean wasReadAfter(int slice, long nanos) {
+        return readNanosBySlice.getOrDefault(slice, Long.MIN_VALUE) > nanos;
     }
 
-    void recordBackpressure(int slice) {
-        logFullNanosBySlice.put(slice, scheduler.getNowNanos());
+    void recordRead(int slice) {
+        readNanosBySlice.put(slice, scheduler.getNowNanos());
     }
 
     public void addSlice() {

@@ -1,8 +1,5 @@
 package io.epochsink.coordinator.table;
 
-import io.epochsink.table.api.SnapshotInfo;
-import java.util.Optional;
-
 import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Sets;
 import com.google.common.math.IntMath;
@@ -10,6 +7,7 @@ import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.runtime.EventLoop;
 import io.epochsink.runtime.ExponentialBackoff;
 import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.SnapshotInfo;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
 import java.time.Duration;
@@ -20,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -184,7 +183,11 @@ final class CatalogCapabilities {
             return !version.references().containsKey(reference.name());
         }
         // The tag may have stayed on the snapshot from which the request was to move it.
-return intent instanceof CommitIntent.GuardTag && Optional.ofNullable(version.references().get(CommitIntent.GuardTag.TAG)).map(tag -> version.snapshots().get(tag.snapshotId())).filter(tagged -> tagged.origin() == SnapshotInfo.Origin.GUARD).isEmpty();
+        return intent instanceof CommitIntent.GuardTag
+                && Optional.ofNullable(version.references().get(CommitIntent.GuardTag.TAG))
+                        .map(tag -> version.snapshots().get(tag.snapshotId()))
+                        .filter(tagged -> tagged.origin() == SnapshotInfo.Origin.GUARD)
+                        .isEmpty();
     }
 
     private void recordResult(Feature feature, boolean isAccepted) {

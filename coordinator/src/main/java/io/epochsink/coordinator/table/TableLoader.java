@@ -61,7 +61,9 @@ final class TableLoader {
         return loop.getElapsed(viewStartNanos);
     }
 
-long getViewNumber() { return viewNumber; }
+    long getViewNumber() {
+        return viewNumber;
+    }
 
     /** Returns whether the view comes from the load with this number or a later one. */
     boolean hasLoaded(long number) {

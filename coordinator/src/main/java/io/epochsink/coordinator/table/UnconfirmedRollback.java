@@ -19,7 +19,7 @@ final class UnconfirmedRollback {
     private final long startNanos;
     private int loadCount;
     private long countedLoadNumber;
-private boolean isConfirmed;
+    private boolean isConfirmed;
     private String reason = "";
 
     UnconfirmedRollback(CommitContext context) {
@@ -30,17 +30,19 @@ private boolean isConfirmed;
     /** Records that the current view lacks the epoch too, and requests the next load if it is due. */
     void recordView(Comparison.TableBehind comparison) {
         reason = comparison.reason();
-context.loader.requestPeriodicLoad(LOAD_INTERVAL);
-// Every load counts, whoever requested it.
-if (countedLoadNumber != context.loader.getViewNumber()) {
-countedLoadNumber = context.loader.getViewNumber();
-Duration minDuration = comparison.isEarlierVersion() ? MAX_REPLICA_LAG : MIN_DURATION;
-Duration untilLoadStart = context.loop.getElapsed(startNanos).minus(context.loader.getViewAge());
-isConfirmed = ++loadCount > MIN_LOAD_COUNT && untilLoadStart.compareTo(minDuration) >= 0;
-}
-}
+        context.loader.requestPeriodicLoad(LOAD_INTERVAL);
+        // Every load counts, whoever requested it.
+        if (countedLoadNumber != context.loader.getViewNumber()) {
+            countedLoadNumber = context.loader.getViewNumber();
+            Duration minDuration = comparison.isEarlierVersion() ? MAX_REPLICA_LAG : MIN_DURATION;
+            Duration untilLoadStart = context.loop.getElapsed(startNanos).minus(context.loader.getViewAge());
+            isConfirmed = ++loadCount > MIN_LOAD_COUNT && untilLoadStart.compareTo(minDuration) >= 0;
+        }
+    }
 
-boolean isConfirmed() { return isConfirmed; }
+    boolean isConfirmed() {
+        return isConfirmed;
+    }
 
     /** Returns an empty string until a second load agrees, because a view is often older than the replicated state. */
     String describeDelay() {

@@ -115,7 +115,9 @@ final class JobChecker {
         }
     }
 
-long getTableRowCount() { return tableRowCount; }
+    long getTableRowCount() {
+        return tableRowCount;
+    }
 
     boolean isFailureExpected() {
         return failureExpected;

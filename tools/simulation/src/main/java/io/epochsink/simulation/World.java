@@ -44,7 +44,7 @@ final class World {
     final List<CoordinatorMachine> coordinators = new ArrayList<>();
     final List<WriterMachine> writers = new ArrayList<>();
     private SimulatedLog log;
-private boolean areSourcesStopped;
+    private boolean areSourcesStopped;
     private double messageFaultProbability;
 
     World(Scheduler scheduler, Configuration configuration) {
@@ -87,7 +87,7 @@ private boolean areSourcesStopped;
     }
 
     void stopSources() {
-areSourcesStopped = true;
+        areSourcesStopped = true;
         checkers.values().forEach(checker -> checker.getSource().stopProducing());
     }
 
@@ -114,7 +114,7 @@ areSourcesStopped = true;
 
     /** Reports a violation unless maintenance removes the present orphans and snapshots. */
     void awaitGarbageRemoval() {
-areSourcesStopped = false;
+        areSourcesStopped = false;
         // Only commits expire snapshots and end leases, and a job with an idle interval commits only records.
         checkers.values().forEach(checker -> checker.getSource().resumeProducing(2));
         coordinators.forEach(machine -> machine.getProcess().setClockSkew(Duration.ZERO));
@@ -136,10 +136,12 @@ areSourcesStopped = false;
             if (scheduler.getNowNanos() >= deadlineNanos) {
                 scheduler.reportViolation("No progress without faults: " + work.get());
             }
-long savedRowCount = countSavedRows();
-runFor(POLL_INTERVAL);
-// Epochs that a small file budget shortens can take longer than the timeout to save a backlog.
-if (areSourcesStopped && countSavedRows() > savedRowCount) { deadlineNanos = scheduler.getNowNanos() + CONVERGENCE_TIMEOUT.toNanos(); }
+            long savedRowCount = countSavedRows();
+            runFor(POLL_INTERVAL);
+            // Epochs that a small file budget shortens can take longer than the timeout to save a backlog.
+            if (areSourcesStopped && countSavedRows() > savedRowCount) {
+                deadlineNanos = scheduler.getNowNanos() + CONVERGENCE_TIMEOUT.toNanos();
+            }
         }
     }
 
@@ -202,7 +204,11 @@ if (areSourcesStopped && countSavedRows() > savedRowCount) { deadlineNanos = sch
         return Long.toHexString(scheduler.getRandom().nextLong());
     }
 
-private long countSavedRows() { return checkers.values().stream().mapToLong(JobChecker::getTableRowCount).sum(); }
+    private long countSavedRows() {
+        return checkers.values().stream()
+                .mapToLong(JobChecker::getTableRowCount)
+                .sum();
+    }
 
     private SimulatedTable createTable(JobSpec job, String suffix) {
         SimulatedTable table = new SimulatedTable(

@@ -1,18 +1,17 @@
 package io.epochsink.simulation;
 
-import io.epochsink.simulation.store.CatalogLimitation;
-import io.epochsink.table.api.CommitIntent;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.protocol.v1.AlterJob;
 import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.simulation.check.TableSettings;
+import io.epochsink.simulation.store.CatalogLimitation;
 import io.epochsink.simulation.store.SimulatedRequest;
 import io.epochsink.simulation.store.SimulatedTable;
 import io.epochsink.simulation.store.Snapshot;
 import io.epochsink.simulation.store.TableListener;
 import io.epochsink.simulation.store.TableState;
+import io.epochsink.table.api.CommitIntent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -78,19 +77,22 @@ class MaintenanceTest {
                 3, table -> table.getExternalClient().setProperty(TableSettings.GC_ENABLED, "false"), table -> {});
     }
 
-@Test
-void idleTableGetsFewCommitsIfTheCatalogIgnoresTheMoveOfTheGuardTag() {
-cluster.run(scenario -> {
-scenario.getTable().getExternalClient().setReference(CommitIntent.GuardTag.TAG, pauseUntilCompacted(scenario), true);
-scenario.getTable().addLimitation(CatalogLimitation.IGNORES_TAGS);
-long versionNumber = scenario.getTable().getState().getVersionNumber();
+    @Test
+    void idleTableGetsFewCommitsIfTheCatalogIgnoresTheMoveOfTheGuardTag() {
+        cluster.run(scenario -> {
+            scenario.getTable()
+                    .getExternalClient()
+                    .setReference(CommitIntent.GuardTag.TAG, pauseUntilCompacted(scenario), true);
+            scenario.getTable().addLimitation(CatalogLimitation.IGNORES_TAGS);
+            long versionNumber = scenario.getTable().getState().getVersionNumber();
 
-scenario.runSeconds(300);
+            scenario.runSeconds(300);
 
-assertThat(scenario.getTable().getState().getVersionNumber() - versionNumber).isBetween(1L, 12L);
-scenario.world.alterJob(AlterJob.newBuilder().setJob(Scenario.JOB).setPaused(false));
-});
-}
+            assertThat(scenario.getTable().getState().getVersionNumber() - versionNumber)
+                    .isBetween(1L, 12L);
+            scenario.world.alterJob(AlterJob.newBuilder().setJob(Scenario.JOB).setPaused(false));
+        });
+    }
 
     /** Another sequencer deletes a marker before the manifests of its snapshots. */
     @Test
@@ -182,6 +184,10 @@ scenario.world.alterJob(AlterJob.newBuilder().setJob(Scenario.JOB).setPaused(fal
         scenario.getTable().setDroppingAll(true);
         scenario.runSeconds(20);
         scenario.getTable().getExternalClient().setReference(TableState.MAIN, target, false);
+        // No new purge can then finish and share the pending rewrite's snapshot.
+        target.manifests()
+                .forEach(manifest ->
+                        manifest.files().forEach(file -> scenario.world.objects.setTruncated(file.location(), true)));
         scenario.getTable().setDroppingAll(false);
         scenario.runSeconds(30);
 

@@ -28,8 +28,8 @@ final class Scenario {
     static final class Builder {
         final Map<String, String> tableProperties = new TreeMap<>();
         BadRecordPolicy badRecordPolicy = BadRecordPolicy.BAD_RECORD_POLICY_FAIL;
-int jobCount = 1;
-boolean sharesTable;
+        int jobCount = 1;
+        boolean sharesTable;
         int idleEpochIntervalMillis;
         int processCount = 3;
         int writersPerProcess = 2;

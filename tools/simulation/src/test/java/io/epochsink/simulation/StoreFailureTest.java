@@ -1,12 +1,11 @@
 package io.epochsink.simulation;
 
-import io.epochsink.simulation.store.Snapshot;
-import io.epochsink.simulation.store.TableState;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.simulation.runtime.Network;
+import io.epochsink.simulation.store.Snapshot;
 import io.epochsink.simulation.store.StoreProfile;
+import io.epochsink.simulation.store.TableState;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -144,20 +143,22 @@ class StoreFailureTest {
         });
     }
 
-@Test
-void rollbackStopsAllJobsOfASharedTableTogether() {
-cluster.jobCount = 4;
-cluster.sharesTable = true;
-cluster.run(scenario -> {
-Snapshot earlier = scenario.getTable().getState().findSnapshot(TableState.MAIN).orElseThrow();
-scenario.runSeconds(10);
-scenario.getTable().getExternalClient().setReference(TableState.MAIN, earlier, false);
+    @Test
+    void rollbackStopsAllJobsOfASharedTableTogether() {
+        cluster.jobCount = 4;
+        cluster.sharesTable = true;
+        cluster.run(scenario -> {
+            Snapshot earlier =
+                    scenario.getTable().getState().findSnapshot(TableState.MAIN).orElseThrow();
+            scenario.runSeconds(10);
+            scenario.getTable().getExternalClient().setReference(TableState.MAIN, earlier, false);
 
-scenario.runSeconds(9);
+            scenario.runSeconds(9);
 
-assertThat(scenario.world.getLog().getState().getJobsMap().values()).allMatch(job -> job.getFailure().contains("rolled back"));
-});
-}
+            assertThat(scenario.world.getLog().getState().getJobsMap().values())
+                    .allMatch(job -> job.getFailure().contains("rolled back"));
+        });
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {2, 60})

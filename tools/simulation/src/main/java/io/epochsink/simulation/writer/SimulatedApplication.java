@@ -96,7 +96,7 @@ public final class SimulatedApplication implements WriterListener {
                 return;
             }
         }
-source.recordRead(slice.getSlice());
-slice.markCaughtUp();
+        source.recordRead(slice.getSlice());
+        slice.markCaughtUp();
     }
 }

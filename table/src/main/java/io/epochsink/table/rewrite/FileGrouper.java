@@ -1,5 +1,6 @@
 package io.epochsink.table.rewrite;
 
+import org.apache.iceberg.DataFile;
 import io.epochsink.table.api.ManifestLevels;
 import io.epochsink.table.v1.RewriteTask;
 import java.util.LinkedHashMap;
@@ -26,10 +27,18 @@ final class FileGrouper {
 
     private static final double MIN_INTERMEDIATE_GROWTH = 4;
 
+    /** A task's time follows its rows, so a file of very small rows is full at this count. */
+    private static final double MAX_ROWS_PER_FILE = 100e6;
+
     private final RewriteTask task;
 
     FileGrouper(RewriteTask task) {
         this.task = task;
+    }
+
+    /** Returns the file's size, or more if it is nearer to the limit on rows than to the target size. */
+    static long computeWeightBytes(DataFile file, RewriteTask task) {
+        return Math.max(file.fileSizeInBytes(), (long) (file.recordCount() * getMinBytesPerRow(task)));
     }
 
     static boolean isFinalSize(long sizeBytes, RewriteTask task) {
@@ -51,8 +60,8 @@ final class FileGrouper {
     /** Returns the size that the file's rows are expected to have in a final file. */
     long estimateFinalBytes(LiveFile live) {
         return live.isPlain() && task.getFinalBytesPerRow() > 0
-                ? Math.min(live.getSizeBytes(), (long) (live.file().recordCount() * task.getFinalBytesPerRow()))
-                : live.getSizeBytes();
+                ? Math.min(live.weightBytes(), (long) (live.file().recordCount() * Math.max(task.getFinalBytesPerRow(), getMinBytesPerRow(task))))
+                : live.weightBytes();
     }
 
     private Stream<List<LiveFile>> groupPartition(List<LiveFile> files) {
@@ -72,14 +81,14 @@ final class FileGrouper {
     private Stream<List<LiveFile>> groupSmallFiles(List<LiveFile> files) {
         return packFiles(
                         files.stream()
-                                .filter(file -> !isFinalSize(file.getSizeBytes(), task))
+                                .filter(file -> !isFinalSize(file.weightBytes(), task))
                                 .toList(),
-                        LiveFile::getSizeBytes)
+                        LiveFile::weightBytes)
                 .map(group -> dropDominantFiles(group, MIN_GROWTH));
     }
 
     private List<LiveFile> restrictActiveGroup(List<LiveFile> group) {
-        long totalBytes = LiveFile.sumBytes(group);
+        long totalBytes = sumWeights(group);
         if (isFinalSize(totalBytes, task) || isNegligible(totalBytes)) {
             return group;
         }
@@ -94,13 +103,13 @@ final class FileGrouper {
     }
 
     private List<LiveFile> dropDominantFiles(List<LiveFile> group, double minGrowth) {
-        long[] sizes = group.stream().mapToLong(LiveFile::getSizeBytes).sorted().toArray();
-        long totalBytes = LiveFile.sumBytes(group);
+        long[] sizes = group.stream().mapToLong(LiveFile::weightBytes).sorted().toArray();
+        long totalBytes = sumWeights(group);
         for (int index = sizes.length - 1; index > 0; index--) {
             long maxBytes = sizes[index];
             if (isNegligible(maxBytes) || totalBytes >= maxBytes * minGrowth) {
                 return group.stream()
-                        .filter(file -> file.getSizeBytes() <= maxBytes)
+                        .filter(file -> file.weightBytes() <= maxBytes)
                         .toList();
             }
             totalBytes -= maxBytes;
@@ -110,5 +119,13 @@ final class FileGrouper {
 
     private boolean isNegligible(long sizeBytes) {
         return sizeBytes <= task.getTargetFileBytes() * NEGLIGIBLE_SIZE_RATIO;
+    }
+
+    private static double getMinBytesPerRow(RewriteTask task) {
+        return task.getTargetFileBytes() / MAX_ROWS_PER_FILE;
+    }
+
+    private static long sumWeights(List<LiveFile> files) {
+        return files.stream().mapToLong(LiveFile::weightBytes).sum();
     }
 }

@@ -3,8 +3,12 @@ package io.epochsink.table.rewrite;
 import java.util.List;
 import org.apache.iceberg.DataFile;
 
-/** A data file of a task's input. */
-record LiveFile(DataFile file, Encoding encoding, long addingSnapshotId) {
+/**
+ * A data file of a task's input.
+ *
+ * @param weightBytes see {@link FileGrouper#computeWeightBytes}
+ */
+record LiveFile(DataFile file, Encoding encoding, long weightBytes, long addingSnapshotId) {
     enum Encoding {
         /** A staged file, or a concatenation of staged files. */
         PLAIN,

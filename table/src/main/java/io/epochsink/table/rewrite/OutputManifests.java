@@ -47,7 +47,7 @@ final class OutputManifests {
         long dataSequenceNumber = replacement.getDataSequenceNumber();
         for (DataFile file : replacement.added()) {
             addEntry(
-                    FileGrouper.isFinalSize(file.fileSizeInBytes(), task),
+                    FileGrouper.isFinalSize(FileGrouper.computeWeightBytes(file, task), task),
                     writer -> writer.add(file, dataSequenceNumber));
             result.setAddedBytes(result.getAddedBytes() + file.fileSizeInBytes());
         }
@@ -66,7 +66,7 @@ final class OutputManifests {
             if (!assignedFiles.contains(live)) {
                 addEntry(
                         live.encoding() == LiveFile.Encoding.FOREIGN
-                                || FileGrouper.isFinalSize(live.getSizeBytes(), task),
+                                || FileGrouper.isFinalSize(live.weightBytes(), task),
                         createExistingEntry(live));
             }
         }

@@ -40,6 +40,11 @@ public final class OutputFormat {
         properties = new HashMap<>(tableProperties);
         properties.putIfAbsent(
                 TableProperties.PARQUET_COMPRESSION, TableProperties.PARQUET_COMPRESSION_DEFAULT_SINCE_1_4_0);
+        // By default a writer checks its buffers only every 10,000 rows, in which large rows would exhaust the heap.
+        if (!properties.containsKey(TableProperties.PARQUET_ROW_GROUP_CHECK_MIN_RECORD_COUNT)) {
+            properties.put(TableProperties.PARQUET_ROW_GROUP_CHECK_MIN_RECORD_COUNT, "1");
+            properties.putIfAbsent(TableProperties.PARQUET_ROW_GROUP_CHECK_MAX_RECORD_COUNT, "16");
+        }
         long rowGroupBytes = PropertyUtil.propertyAsLong(
                 properties,
                 TableProperties.PARQUET_ROW_GROUP_SIZE_BYTES,

@@ -166,12 +166,24 @@ class RowRewriterTest {
     void readsAndWritesLargeFilesInParts() throws IOException {
         List<StructLike> rows = createRows(200);
         for (StructLike row : rows) {
-            byte[] bytes = new byte[100_000];
-            random.nextBytes(bytes);
-            row.set(7, ByteBuffer.wrap(bytes));
+row.set(7, createRandomBytes(100_000));
         }
         assertThat(readFile(rewriteFiles(SortOrder.unsorted(), Map.of(), writeFile(rows)), SCHEMA))
                 .isEqualTo(rows);
+    }
+
+    @Test
+    void largeRowsAfterManySmallOnesDoNotOverfillARowGroup() throws IOException {
+        List<StructLike> rows = createRows(1_300);
+        for (StructLike row : rows.subList(1_000, 1_300)) {
+            row.set(7, createRandomBytes(50_000));
+        }
+
+        DataFile output = rewriteFiles(SortOrder.unsorted(), Map.of("write.parquet.row-group-size-bytes", "1000000"), writeFile(rows));
+
+        try (ParquetFileReader reader = ParquetFileReader.open(new StoredParquetFile(storage, output))) {
+            assertThat(reader.getRowGroups()).allMatch(rowGroup -> rowGroup.getTotalByteSize() < 2_000_000);
+        }
     }
 
     @Test
@@ -254,6 +266,12 @@ class RowRewriterTest {
                 drawValue(Map.of(), Map.of(1, new BigDecimal("2.50"))),
                 drawValue(createStruct(SCHEMA.findType("depot").asStructType(), drawValue(-1, 20_000))),
                 drawValue(0L, 86_399_999_999L));
+    }
+
+    private ByteBuffer createRandomBytes(int length) {
+        byte[] bytes = new byte[length];
+        random.nextBytes(bytes);
+        return ByteBuffer.wrap(bytes);
     }
 
     /** Returns null or one of {@code values}. */

@@ -15,7 +15,7 @@ failovers, with no stored state. Manifest merging is the same task without compa
 I first meant to omit the DELETED entries of the inputs. Other clients' validation looks for exactly those, so a position delete
 against a compacted file would have succeeded and deleted nothing. They go into a separate manifest, which the next snapshot drops.
 
-Deletes are never applied, only avoided: see `DeleteFiles`. Applying position deletes would need a general Parquet reader, and
+At first deletes were never applied, only avoided; [compaction-levels.md](compaction-levels.md) replaced that. Applying position deletes would need a general Parquet reader, and
 Iceberg's needs Hadoop. The cost is that a delete file with wide path bounds leaves the older files of its partition uncompacted.
 
 ## How a rewrite is committed

@@ -81,11 +81,13 @@ class Trino:
             "connector.name": "iceberg",
             "iceberg.catalog.type": "rest",
             "iceberg.rest-catalog.uri": catalog["uri"],
-            "hive.s3.endpoint": catalog["s3.endpoint"],
-            "hive.s3.region": catalog["s3.region"],
-            "hive.s3.aws-access-key": catalog["s3.access-key-id"],
-            "hive.s3.aws-secret-key": catalog["s3.secret-access-key"],
-            "hive.s3.path-style-access": "true",
+            # The older client asks for the rest of an object at each seek, and the simulator would charge all of it.
+            "fs.native-s3.enabled": "true",
+            "s3.endpoint": catalog["s3.endpoint"],
+            "s3.region": catalog["s3.region"],
+            "s3.aws-access-key": catalog["s3.access-key-id"],
+            "s3.aws-secret-key": catalog["s3.secret-access-key"],
+            "s3.path-style-access": "true",
         }
         write_properties(directory / "etc/config.properties", server_properties)
         write_properties(directory / "etc/catalog/lake.properties", catalog_properties)

@@ -1,4 +1,4 @@
-"""Measure queries of a table of generated events with Spark and Trino. See benchmarks/README.md."""
+"""Measure queries of a table of generated events with Spark and Trino. See README.md."""
 
 import argparse
 import json
@@ -53,8 +53,7 @@ def measure_planning(spark: Spark, trino: Trino, table: str, repeat_count: int) 
     check_answer(f"Trino's {query}", trino.run_query(query).rows, spark.run_query(query).rows)
 
 
-def write_spark_copy(spark: Spark, table: str, sort_by: str) -> str:
-    copy = f"{table}_spark"
+def write_spark_copy(spark: Spark, table: str, copy: str, sort_by: str) -> None:
     spark.run_query(f"DROP TABLE IF EXISTS {copy}")
     spark.run_query(f"CREATE TABLE {copy} USING iceberg AS SELECT * FROM {table} LIMIT 0")
     # The copy starts on the table's own files, which the rewrite replaces and does not delete.
@@ -66,14 +65,13 @@ def write_spark_copy(spark: Spark, table: str, sort_by: str) -> str:
     strategy = f"strategy => 'sort', sort_order => '{sort_by}'" if sort_by else "strategy => 'binpack'"
     options = "options => map('rewrite-all', 'true')"
     spark.run_query(f"CALL lake.system.rewrite_data_files(table => '{copy}', {strategy}, {options})")
-    return copy
 
 
 def compare_tables(
-    engines: tuple[Spark, Trino], catalog: Mapping[str, str], tables: tuple[str, str], repeat_count: int
+    engines: tuple[Spark, Trino], catalog: Mapping[str, str], tables: list[str], repeat_count: int
 ) -> None:
     """The store must have no other client, because its counters give the bytes that a query reads."""
-    spark, copy = engines[0], tables[1]
+    spark, copy = engines[0], tables[-1]
     for table in tables:
         totals = spark.run_query(f"SELECT count(*), sum(record_count), sum(file_size_in_bytes) FROM {table}.files")
         print("{}: {} files, {} rows, {} bytes".format(table, *totals.rows[0]))
@@ -108,6 +106,7 @@ def main() -> None:
     parser.add_argument("--table", required=True, help="NAMESPACE.NAME")
     parser.add_argument("--trino-home", type=Path, required=True, help="the directory with Trino's lib and plugin")
     parser.add_argument("--sort-by", default="entity_id", help="the order of Spark's copy; empty for none")
+    parser.add_argument("--copy", choices=["write", "reuse", "none"], default="write", help="Spark's sorted copy")
     parser.add_argument("--repeats", type=int, default=5)
     arguments = parser.parse_args()
     catalog = {
@@ -123,8 +122,10 @@ def main() -> None:
         if arguments.mode == "planning":
             measure_planning(*engines, table, arguments.repeats)
         else:
-            copy = write_spark_copy(engines[0], table, arguments.sort_by)
-            compare_tables(engines, catalog, (table, copy), arguments.repeats)
+            copy = f"{table}_spark"
+            if arguments.copy == "write":
+                write_spark_copy(engines[0], table, copy, arguments.sort_by)
+            compare_tables(engines, catalog, [table] if arguments.copy == "none" else [table, copy], arguments.repeats)
 
 
 if __name__ == "__main__":

@@ -1,9 +1,5 @@
 package io.epochsink.table;
 
-import io.epochsink.table.api.TableView;
-import io.epochsink.table.api.ManifestLevels;
-import io.epochsink.table.v1.RewriteTask;
-import io.epochsink.table.metadata.TableLocations;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,7 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.api.ManifestLevels;
 import io.epochsink.table.api.TableStore;
+import io.epochsink.table.api.TableView;
+import io.epochsink.table.metadata.TableLocations;
+import io.epochsink.table.v1.RewriteTask;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -64,16 +64,20 @@ class CatalogStorageSettingsTest extends SimulatedTableTest {
 
     @Test
     void rewriteTaskCarriesTheSettingsToACompactor() {
-        proxy.catalogOverrides.putAll(Map.of("s3.endpoint", proxy.getUri(), "s3.sse.type", "kms", "s3.sse.key", "key-1"));
+        proxy.catalogOverrides.putAll(
+                Map.of("s3.endpoint", proxy.getUri(), "s3.sse.type", "kms", "s3.sse.key", "key-1"));
         committer.commitEpochs(startJob(), 2);
         try (TableStore store = warehouse.openTable(TableFixture.TABLE)) {
             TableView view = store.loadTable().join();
-            RewriteTask.Builder task = RewriteTask.newBuilder().setLevel(ManifestLevels.FINAL).setTargetFileBytes(1 << 20);
+            RewriteTask.Builder task =
+                    RewriteTask.newBuilder().setLevel(ManifestLevels.FINAL).setTargetFileBytes(1 << 20);
             store.getMaintenanceStore().readManifests(view).join().forEach(manifest -> task.addInputs(manifest.info()));
 
             store.getMaintenanceStore().runRewrite(view, task.build()).join();
         }
-        assertThat(listUploadedPaths("key-1")).anyMatch(TableLocations::isFinalFileLocation).anyMatch(path -> path.endsWith(".avro"));
+        assertThat(listUploadedPaths("key-1"))
+                .anyMatch(TableLocations::isFinalFileLocation)
+                .anyMatch(path -> path.endsWith(".avro"));
         assertThat(listUploadedPaths("")).isEmpty();
     }
 

@@ -1,6 +1,5 @@
 package io.epochsink.table.rewrite;
 
-import org.apache.iceberg.DataFile;
 import io.epochsink.table.api.ManifestLevels;
 import io.epochsink.table.v1.RewriteTask;
 import java.util.LinkedHashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.util.BinPacking;
 import org.apache.iceberg.util.StructLikeWrapper;
@@ -60,7 +60,8 @@ final class FileGrouper {
     /** Returns the size that the file's rows are expected to have in a final file. */
     long estimateFinalBytes(LiveFile live) {
         return live.isPlain() && task.getFinalBytesPerRow() > 0
-                ? Math.min(live.weightBytes(), (long) (live.file().recordCount() * Math.max(task.getFinalBytesPerRow(), getMinBytesPerRow(task))))
+                ? Math.min(live.weightBytes(), (long)
+                        (live.file().recordCount() * Math.max(task.getFinalBytesPerRow(), getMinBytesPerRow(task))))
                 : live.weightBytes();
     }
 

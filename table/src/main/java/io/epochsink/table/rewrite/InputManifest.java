@@ -31,7 +31,7 @@ final class InputManifest {
                 .map(file -> new LiveFile(
                         file,
                         detectEncoding(context, file, level),
-FileGrouper.computeWeightBytes(file, context.task()),
+                        FileGrouper.computeWeightBytes(file, context.task()),
                         snapshotIds.isEmpty() ? info.getSnapshotId() : snapshotIds.get(Math.toIntExact(file.pos()))))
                 .toList();
     }

@@ -1,31 +1,32 @@
 package io.epochsink.table.rewrite;
 
-import java.util.UUID;
-import io.epochsink.storage.ObjectStorage;
-import org.apache.iceberg.PartitionSpec;
-import io.epochsink.table.api.ManifestLevels;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.Map;
-import java.nio.file.Path;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Iterables;
-import org.apache.iceberg.SchemaParser;
-import org.apache.iceberg.ManifestWriter;
 import io.epochsink.storage.DeadLetterTable;
-import org.apache.iceberg.PartitionSpecParser;
-import java.util.stream.Stream;
-import org.apache.iceberg.DataFile;
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.storage.ObjectStorageFileIO;
+import io.epochsink.table.api.ManifestLevels;
 import io.epochsink.table.metadata.Manifests;
-import io.epochsink.table.v1.RewriteTask;
+import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.RewriteResult;
-import java.util.function.Supplier;
-import org.junit.jupiter.api.Test;
+import io.epochsink.table.v1.RewriteTask;
 import java.io.IOException;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.epochsink.storage.ObjectStorageFileIO;
-import io.epochsink.table.metadata.TableLocations;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.ManifestWriter;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.SchemaParser;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Tasks that read no data file, so their manifests can list large files that do not exist. */
 class ManifestRewriterTest {
@@ -60,13 +61,22 @@ class ManifestRewriterTest {
         assertThat(manifest.getExistingFileCount()).isEqualTo(3);
     }
 
-    private RewriteResult rewriteThreeFiles(Supplier<String> fileLocations, long sizeBytes, long rowCount) throws IOException {
-        try (ObjectStorage storage = ObjectStorage.create(Map.of()); ManifestRewriter rewriter = new ManifestRewriter(storage)) {
+    private RewriteResult rewriteThreeFiles(Supplier<String> fileLocations, long sizeBytes, long rowCount)
+            throws IOException {
+        try (ObjectStorage storage = ObjectStorage.create(Map.of());
+                ManifestRewriter rewriter = new ManifestRewriter(storage)) {
             ManifestWriter<DataFile> writer = Manifests.createWriter(
-                    SPEC, new ObjectStorageFileIO(storage).newOutputFile(locations.createRewrittenManifestLocation(1, ManifestLevels.MERGED)));
+                    SPEC,
+                    new ObjectStorageFileIO(storage)
+                            .newOutputFile(locations.createRewrittenManifestLocation(1, ManifestLevels.MERGED)));
             try (writer) {
-                Stream.generate(fileLocations).limit(3).forEach(location -> writer.add(
-                        DataFiles.builder(SPEC).withPath(location).withFileSizeInBytes(sizeBytes).withRecordCount(rowCount).build()));
+                Stream.generate(fileLocations)
+                        .limit(3)
+                        .forEach(location -> writer.add(DataFiles.builder(SPEC)
+                                .withPath(location)
+                                .withFileSizeInBytes(sizeBytes)
+                                .withRecordCount(rowCount)
+                                .build()));
             }
             return rewriter.rewrite(RewriteTask.newBuilder()
                     .setFormatVersion(ManifestRewriter.TASK_FORMAT_VERSION)

@@ -166,7 +166,7 @@ class RowRewriterTest {
     void readsAndWritesLargeFilesInParts() throws IOException {
         List<StructLike> rows = createRows(200);
         for (StructLike row : rows) {
-row.set(7, createRandomBytes(100_000));
+            row.set(7, createRandomBytes(100_000));
         }
         assertThat(readFile(rewriteFiles(SortOrder.unsorted(), Map.of(), writeFile(rows)), SCHEMA))
                 .isEqualTo(rows);
@@ -179,7 +179,8 @@ row.set(7, createRandomBytes(100_000));
             row.set(7, createRandomBytes(50_000));
         }
 
-        DataFile output = rewriteFiles(SortOrder.unsorted(), Map.of("write.parquet.row-group-size-bytes", "1000000"), writeFile(rows));
+        DataFile output = rewriteFiles(
+                SortOrder.unsorted(), Map.of("write.parquet.row-group-size-bytes", "1000000"), writeFile(rows));
 
         try (ParquetFileReader reader = ParquetFileReader.open(new StoredParquetFile(storage, output))) {
             assertThat(reader.getRowGroups()).allMatch(rowGroup -> rowGroup.getTotalByteSize() < 2_000_000);

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class JsonKeys {
     private static final int MAX_CACHED_KEY_BYTES = 256;
+    /** Many producers omit null values, so the keys after the predicted one are tried too. */
+    private static final int MAX_SKIPPED_KEY_COUNT = 4;
+
     private static final int MAX_EXTRA_KEY_COUNT = 64;
 
     /** One spelling of a key. */
@@ -42,7 +45,13 @@ final class JsonKeys {
 
     Key readKey(Key previous, JsonReader reader) throws InvalidValueException {
         Key predicted = previous.predictedNext;
-        return predicted != null && reader.trySkipBytes(predicted.jsonBytes) ? predicted : lookUpKey(previous, reader);
+        for (int count = 0; predicted != null && count <= MAX_SKIPPED_KEY_COUNT; count++) {
+            if (reader.trySkipBytes(predicted.jsonBytes)) {
+                return predicted;
+            }
+            predicted = predicted.predictedNext;
+        }
+        return lookUpKey(previous, reader);
     }
 
     private Key lookUpKey(Key previous, JsonReader reader) throws InvalidValueException {

@@ -58,6 +58,14 @@ is missing is not enough, because the coordinators' state may be restored too. S
 descend from it, and a file must be settled by both. The first test of this passed on the old code: the restored version
 was still in the marker's metadata log. It fails there with `write.metadata.previous-versions-max=1`.
 
+Six of 40,000 simulated seeds then deleted a file too early, for three reasons:
+
+| Cause | Fix |
+|---|---|
+| After a stale load or a restore, a younger marker does not descend from an older one. The older one's sweep deleted its manifest lists, so its own sweep took its files for unreferenced before their grace period had passed. | A sweep keeps what every younger marker references, for about three times the reads. |
+| A marker of an old view was stored after sweeps by later versions. | A marker that is behind its predecessor is deleted without a sweep. |
+| A tag's restoration lapsed by the clock while its request was in flight. | It lapses by the time of the head, so only once `main` has moved. |
+
 ## Learning what a catalog supports
 
 Status codes were the first design. Catalogs refuse with 409 and 500, which also mean a lost race and a passing error, so each

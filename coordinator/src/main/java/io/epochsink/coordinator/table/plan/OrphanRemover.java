@@ -1,10 +1,12 @@
 package io.epochsink.coordinator.table.plan;
 
 import com.google.common.collect.Lists;
+import io.epochsink.runtime.Futures;
 import io.epochsink.table.api.MaintenanceSettings.Cleanup;
 import io.epochsink.table.api.MaintenanceStore;
 import io.epochsink.table.api.StoredFile;
 import io.epochsink.table.api.TableView;
+import io.epochsink.table.v1.CollectionMarker;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -34,6 +36,13 @@ final class OrphanRemover {
         void start(TableView view, Cleanup settings);
     }
 
+    /** The markers around that of {@code rule}. {@code previous} is the latest of the older ones, or empty. */
+    private record Markers(
+            List<String> olderLocations,
+            CollectionMarker previous,
+            DeletionRule rule,
+            List<CollectionMarker> younger) {}
+
     private final PlannerContext context;
     private final MaintenanceStore store;
     private final CallSlot calls;
@@ -51,6 +60,7 @@ final class OrphanRemover {
     private boolean isPassOutdated;
 
     private @Nullable Sweep sweep;
+    private long markerNanos;
     private long advancedNanos;
     private long deletedFileCount;
     private String sweepError = "";
@@ -71,6 +81,9 @@ final class OrphanRemover {
         if (!calls.isFree() || !referenceReads.isFree()) {
             return;
         }
+        // A pass that keeps failing gives way to the next, whose later markers supersede a damaged one.
+        hasStoredMarker &= calls.getFailureCount() == 0
+                || context.loop().getElapsed(markerNanos).compareTo(settings.getPassInterval()) < 0;
         Step step = nextStep;
         nextStep = null;
         if (sweep != null) {
@@ -101,6 +114,7 @@ final class OrphanRemover {
         if (markers.stream()
                 .allMatch(marker ->
                         Duration.between(marker.modifiedAt(), now).abs().compareTo(settings.getPassInterval()) >= 0)) {
+            markerNanos = context.loop().getNanoTime();
             calls.startCall(
                     store.writeMarker(view, DeletionRule.createMarker(view.getVersion())),
                     done -> hasStoredMarker = true);
@@ -121,29 +135,60 @@ final class OrphanRemover {
             return;
         }
         StoredFile selected = expiredMarkers.get(expiredMarkers.size() - 1);
+        Duration age = Duration.between(selected.modifiedAt(), now);
         List<String> older =
                 Lists.transform(expiredMarkers.subList(0, expiredMarkers.size() - 1), StoredFile::location);
+        // An older marker that is unreadable must not prevent its own deletion.
+        CompletableFuture<CollectionMarker> previous = older.isEmpty()
+                ? CompletableFuture.completedFuture(CollectionMarker.getDefaultInstance())
+                : store.readMarker(older.get(older.size() - 1))
+                        .exceptionally(failure -> CollectionMarker.getDefaultInstance());
+        CompletableFuture<List<CollectionMarker>> contents = Futures.collectResults(Stream.concat(
+                        Stream.of(selected),
+                        markers.stream().filter(marker -> marker.modifiedAt().isAfter(selected.modifiedAt())))
+                .map(marker -> store.readMarker(marker.location()))
+                .toList());
         startCall(
-                store.readMarker(selected.location()),
-                marker -> (view, current) -> deleteOlderMarkers(
-                        new DeletionRule(marker, selected, Duration.between(selected.modifiedAt(), now)),
-                        older,
-                        view,
-                        current));
+                contents.thenCombine(
+                        previous,
+                        (read, before) -> new Markers(
+                                older,
+                                before,
+                                new DeletionRule(read.get(0), selected, age),
+                                read.subList(1, read.size()))),
+                read -> (view, current) -> deleteOlderMarkers(read, view, current));
     }
 
     /** They go before their snapshots' files, so that a deposed sequencer which is reading those notices and stops. */
-    private void deleteOlderMarkers(DeletionRule rule, List<String> older, TableView view, Cleanup settings) {
-        if (continuePass(rule, view, settings)) {
-            startCall(store.deleteFiles(older), done -> (later, current) -> readReferences(rule, later, current));
+    private void deleteOlderMarkers(Markers markers, TableView view, Cleanup settings) {
+        DeletionRule rule = markers.rule();
+        if (rule.marker().getLastSequenceNumber() < markers.previous().getLastSequenceNumber()) {
+            // It is of a stale view, so an earlier sweep may have deleted the manifests that tell what it references.
+            calls.startCall(
+                    store.deleteFiles(Stream.concat(
+                                    markers.olderLocations().stream(),
+                                    Stream.of(rule.markerFile().location()))
+                            .toList()),
+                    done -> hasStoredMarker = false);
+        } else if (continuePass(rule, view, settings)) {
+            startCall(
+                    store.deleteFiles(markers.olderLocations()),
+                    done -> (later, current) -> readReferences(rule, markers.younger(), later, current));
         }
     }
 
-    private void readReferences(DeletionRule rule, TableView view, Cleanup settings) {
+    /** After a stale load or a restore, a younger marker does not descend from the rule's, and needs its files for its own sweep. */
+    private void readReferences(DeletionRule rule, List<CollectionMarker> younger, TableView view, Cleanup settings) {
         if (continuePass(rule, view, settings)) {
             isPassOutdated = false;
             referenceReads.startCall(
-                    store.readReferencedFiles(view, rule.marker().getManifestListsList()),
+                    store.readReferencedFiles(
+                            view,
+                            Stream.concat(
+                                            rule.marker().getManifestListsList().stream(),
+                                            younger.stream().flatMap(marker -> marker.getManifestListsList().stream()))
+                                    .distinct()
+                                    .toList()),
                     isReferenced -> nextStep = (later, current) -> confirmMarker(rule, isReferenced, view));
         }
     }

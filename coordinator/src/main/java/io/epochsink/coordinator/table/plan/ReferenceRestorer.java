@@ -79,8 +79,11 @@ final class ReferenceRestorer {
             versions.put(log.get(log.size() - 1), Optional.of(new Version(log.get(log.size() - 1), current)));
             compareVersions(log);
         }
-        long cutoffMillis = context.loop().getUnixMillis()
-                - settings.cleanup().gracePeriod().toMillis();
+        // By the time of the head, so that a removal lapses only once main has moved past every request that restores
+        // it.
+        long cutoffMillis =
+                current.findHead().map(SnapshotInfo::timestampMillis).orElse(0L)
+                        - settings.cleanup().gracePeriod().toMillis();
         removals.values().removeIf(removal -> removal.unixMillis() <= cutoffMillis);
     }
 

@@ -1,6 +1,6 @@
 package io.epochsink.table.audit;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.Iterables;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.table.api.ManifestCounts;
@@ -12,6 +12,7 @@ import io.epochsink.table.metadata.ManifestLists;
 import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.metadata.VerifiedManifest;
 import io.epochsink.table.v1.ManifestInfo;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,14 +21,17 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.io.FileIO;
 
 /** Checks the files of a table's snapshots: each exists with its size, and the head lists none twice and has the right row count. */
 final class LiveFileAuditor {
-    private static final int FILES_PER_TASK = 64;
+    private static final int MAX_PENDING_READS = 1_024;
 
     private final LoadedTable table;
     private final ObjectStorage storage;
@@ -57,8 +61,22 @@ final class LiveFileAuditor {
                 checkRowCount(table, rowCount));
     }
 
-    /** A snapshot that expires during the audit may lose its files, so {@code client} loads the table again after a failure. */
+    /** Checks all snapshots together, and one at a time only to attribute a failure. */
     void auditRetainedSnapshots(TableClient client) {
+        try {
+            Map<String, ManifestInfo> manifests = new TreeMap<>();
+            readInParallel(
+                    table.getMetadata().snapshots(),
+                    snapshot -> ManifestLists.readList(storage, snapshot),
+                    (snapshot, list) -> list.forEach(manifest -> manifests.put(manifest.getLocation(), manifest)));
+            checkFiles(List.copyOf(manifests.values()), location -> {});
+        } catch (RuntimeException e) {
+            auditEachSnapshot(client);
+        }
+    }
+
+    /** A snapshot that expires during the audit may lose its files, so {@code client} loads the table again after a failure. */
+    private void auditEachSnapshot(TableClient client) {
         for (Snapshot snapshot : table.getMetadata().snapshots()) {
             try {
                 checkFiles(ManifestLists.readList(storage, snapshot), location -> {});
@@ -77,32 +95,46 @@ final class LiveFileAuditor {
 
     private void checkFiles(List<ManifestInfo> manifests, Consumer<String> onDuplicate) {
         Map<String, Long> sizes = new TreeMap<>();
-        FileIO io = new ObjectStorageFileIO(storage);
-        Map<Integer, PartitionSpec> specs = table.getMetadata().specsById();
-        for (ManifestInfo manifest : manifests) {
-            if (intactLocations.contains(manifest.getLocation())) {
-                continue;
-            }
-            if (manifest.getHoldsDeleteFiles()) {
-                VerifiedManifest.download(manifest, io)
-                        .readDeleteFiles(specs)
-                        .forEach(file -> sizes.put(file.location(), file.fileSizeInBytes()));
-            } else {
-                Manifests.forEachDataFile(manifest, io, specs, file -> {
-                    if (sizes.put(file.location(), file.fileSizeInBytes()) != null) {
-                        onDuplicate.accept(file.location());
+        readInParallel(
+                Iterables.filter(manifests, manifest -> !intactLocations.contains(manifest.getLocation())),
+                this::readFileSizes,
+                (manifest, files) -> files.forEach(file -> {
+                    if (sizes.put(file.getKey(), file.getValue()) != null && !manifest.getHoldsDeleteFiles()) {
+                        onDuplicate.accept(file.getKey());
                     }
-                });
-            }
-        }
+                }));
         sizes.keySet().removeIf(intactLocations::contains);
-        List<CompletableFuture<Void>> checks = Lists.partition(List.copyOf(sizes.entrySet()), FILES_PER_TASK).stream()
-                .map(files -> CompletableFuture.runAsync(
-                        () -> files.forEach(file -> checkSize(storage, file.getKey(), file.getValue())), executor))
-                .toList();
-        checks.forEach(CompletableFuture::join);
+        readInParallel(
+                sizes.entrySet(),
+                file -> storage.getObjectSize(file.getKey()),
+                (file, size) -> checkSize(file.getKey(), size, file.getValue()));
         intactLocations.addAll(sizes.keySet());
         manifests.forEach(manifest -> intactLocations.add(manifest.getLocation()));
+    }
+
+    private List<Map.Entry<String, Long>> readFileSizes(ManifestInfo manifest) {
+        List<Map.Entry<String, Long>> sizes = new ArrayList<>();
+        FileIO io = new ObjectStorageFileIO(storage);
+        Map<Integer, PartitionSpec> specs = table.getMetadata().specsById();
+        Consumer<ContentFile<?>> addFile = file -> sizes.add(Map.entry(file.location(), file.fileSizeInBytes()));
+        if (manifest.getHoldsDeleteFiles()) {
+            VerifiedManifest.download(manifest, io).readDeleteFiles(specs).forEach(addFile);
+        } else {
+            Manifests.forEachDataFile(manifest, io, specs, addFile::accept);
+        }
+        return sizes;
+    }
+
+    /** Passes each input and its result to {@code consumer}, in order and on the calling thread. */
+    private <T, R> void readInParallel(Iterable<T> inputs, Function<T, R> reader, BiConsumer<T, R> consumer) {
+        for (List<T> batch : Iterables.partition(inputs, MAX_PENDING_READS)) {
+            List<CompletableFuture<R>> results = batch.stream()
+                    .map(input -> CompletableFuture.supplyAsync(() -> reader.apply(input), executor))
+                    .toList();
+            for (int index = 0; index < batch.size(); index++) {
+                consumer.accept(batch.get(index), results.get(index).join());
+            }
+        }
     }
 
     /** Compaction mixes epochs, so only the total can be compared. Each commit records what other clients changed. */
@@ -125,8 +157,7 @@ final class LiveFileAuditor {
         return rowCount - watermarkRowCount;
     }
 
-    private static void checkSize(ObjectStorage storage, String location, long expectedBytes) {
-        OptionalLong size = storage.getObjectSize(location);
+    private static void checkSize(String location, OptionalLong size, long expectedBytes) {
         if (size.isEmpty()) {
             throw new DiscrepancyException("data file " + location + " is missing");
         }

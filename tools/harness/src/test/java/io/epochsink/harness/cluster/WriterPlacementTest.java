@@ -19,10 +19,17 @@ class WriterPlacementTest {
 
     @Test
     void noProcessIsEmpty() {
-        for (Placement placement : Placement.values()) {
+        for (Placement placement : List.of(Placement.SPREAD, Placement.PACKED)) {
             assertThat(WriterPlacement.computeJobArguments(hostedWriters, 20, placement))
                     .hasSize(8)
                     .noneMatch(List::isEmpty);
         }
+    }
+
+    @Test
+    void poolHasEveryProcessInZonesInTurn() {
+        assertThat(WriterPlacement.computeJobArguments(hostedWriters, 4, Placement.POOL))
+                .map(arguments -> String.join(" ", arguments))
+                .containsExactly("--zone z0", "--zone z1", "--zone z2", "--zone z0");
     }
 }

@@ -19,8 +19,20 @@ are alike. The own encoder was chosen for its short cold path, and because its p
 needs (compaction-data-plane.md). The risk of writing a file format is covered by `RoundTripTest`: random nested schemas
 are read back by Iceberg's reader, and their statistics must equal those of Iceberg's writer.
 
-A record is decoded to an `Object[]` before any column sees it. Writing straight into the columns would save the boxing,
-but the partition, and so the file, is known only after decoding, and a bad record would need a rollback.
+Records are decoded straight into column buffers (writer-memory.md).
+
+## parquet-java again, with one file per process
+
+Files now have thousands of rows, so the library was measured again: `StagingBenchmark library` and `encode ROW`, ten
+columns, zstd level 1, C2 with reduced inlining, all at the same time on a loaded machine. The library gets ready-made
+objects, while our figure includes decoding typed rows. CPU microseconds per row, and file size:
+
+| Rows per file | Ours | Iceberg's writer, plain | With dictionaries |
+|---|---|---|---|
+| 4,150 | 1.25, 214 KB | 3.40, 216 KB | 5.60, 209 KB |
+| 50,000 | 1.09, 2,542 KB | 1.57, 2,563 KB | 3.82, 2,477 KB |
+
+Ours stays. The target for the whole path from Kafka is 2.86 us per event and is missed even so.
 
 ## Measurements
 
@@ -64,8 +76,5 @@ From a cold start under C1, with uploads to the simulator (`StagingBenchmark pac
 - **Dictionaries.** pyarrow rewrote a compacted file of 332,000 such rows with dictionaries and zstd level 3 in 16.76 MB
   against our 16.94 MB. Low-cardinality columns shrink to a quarter or a half, so a table that consists of them would gain
   more, and readers could skip row groups by dictionary.
-- **An own JSON parser.** JSON misses 500,000 rows a second per core. Its profile is flat: no method has more than 5%, and
-  most of the time is in Jackson, which converts bytes to characters that we convert back. A parser over bytes is the
-  next step; it was not worth giving up a well-tested library for 33,000 events a second.
-- **Decoding before the epoch closes** would take the encoder off the critical path, but it would hold every open epoch
-  in memory, and a rewind would have to discard it.
+
+writer-throughput.md has the JSON parser, and decoding before an epoch closes.

@@ -15,7 +15,7 @@ Processes of 50 writers, side by side against one coordinator; CPU in ms per sec
 
 | Flags | 10-25 s after launch | 40-65 s | RSS |
 |---|---|---|---|
-| C1 only (chosen for the `writer` command) | 102 | 80 | 147 MB |
+| C1 only (now only for one writer; see writer-throughput.md) | 102 | 80 | 147 MB |
 | Tiered, the JVM's default | 264 | 153, half of it in C2 | 211 MB |
 | Tiered, with C2 thresholds 25 to 40 times higher | 204 | 154 | 163 MB |
 

@@ -1,0 +1,42 @@
+# Recovery on saturated machines, and the restart of all coordinators
+
+## The cause
+
+Catching up caused session timeouts, new rounds and elections. `saturated-recovery` on 8 cores did not reproduce that with
+release 0.1.0; on 3 cores it did. The guess was busy event loops. The JVMs' safepoint logs showed pauses of up to 2.5 s, and
+the longest were not collections but the `Cleanup` safepoint that HotSpot can request every second. A safepoint waits until
+each runnable thread has been scheduled, and stops the heartbeat thread meanwhile. The pauses were not attributed to
+processes, and the harness's own JVM, which carries the proxied links, has the same flags, so some of the effect may be its.
+
+| Change | Evidence |
+|---|---|
+| The periodic safepoint every 60 s | The longest safepoint of any process fell from 2.55 to 0.37 s, with the other changes, on 3 shared cores. |
+| Only the C1 compiler in coordinators | With a restart of all three every 12 s, they used 1.9 cores instead of 4.2, with the other changes. `failover.md` found C2 a tenth cheaper over six minutes; that price is now accepted. |
+| A process that was just late, or returns after a timeout, has three times the timeout for 15 s | `RecoveryTest`: five pauses of 3 s open no round. If it is then lost, detection takes 4.5 s. |
+| Standbys that arrive within 1.5 s of each other are admitted together | `RecoveryTest`: five processes over 5 s take one round. |
+| A round's first epoch has at most 4 MB, and its close does not read a source's backlog | One cold core had needed over 10 s for it. Not measured alone. |
+| Lower priority for encoder threads | Rejected by reasoning: a safepoint would wait for them even longer. |
+
+## The restart of all coordinators
+
+| Delay | Change |
+|---|---|
+| Ratis uses its first election timeout until it has had a leader, and ours was a fixed 2 s, so that elections could be paused in time. | It is set to the normal range once they are paused. That also restores the bound on an election round that the vote gate assumes. |
+| A node refused streams until it was ready, so writers were in a backoff of up to 1 s. | It holds a stream for up to 4 s. |
+| The first table load connected to the catalog. | The node connects during the election. |
+
+## Results
+
+One run each, on cores of an otherwise idle 32-core machine, with other runs on the other cores. No run had a violation.
+The changes were not measured apart, and "now" also has staging groups.
+
+| Scenario | Figure | Release 0.1.0 | Now |
+|---|---|---|---|
+| `saturated-recovery`, 8 cores | Stall, including 15 s of faults | 22.7 s | 20.8 s |
+| | End of the faults until every earlier event is saved | 8.1 s | 5.3 s |
+| `saturated-recovery`, 3 cores | Stall, including 15 s of faults | 40.4 s | 26.1 s |
+| | End of the faults until every earlier event is saved | 25.8 s | 13.1 s |
+| | Session timeouts; rounds and leaders beyond the one that recovery needs | 14; 1 and 2 | 0; 0 and 0 |
+| Three coordinators of one job killed four times, 8 cores | Stall median / worst | 4.9 / 7.9 s | 3.6 / 5.8 s |
+
+In both versions the worst restart was the first. What remains of `saturated-recovery` includes the start of nine JVMs at once.

@@ -1,0 +1,49 @@
+# A pool of writer processes
+
+## Problem
+
+Each process was told its jobs, so a job whose few processes were lost waited for them beside an idle fleet.
+
+## Where the placement lives
+
+| Option | Result |
+|---|---|
+| In the replicated state | Rejected by reasoning: every process's arrival and loss would be a record, for a value that no promise depends on. |
+| Each job's coordinator chooses its processes | Rejected by reasoning: after the loss of a zone, all would choose the same idle processes. |
+| One node, from what the processes report | Chosen. A process already has a stream to every node, so a successor has the same reports and moves nothing. |
+
+The load is the CPU time of Java threads, because that of the process counts the compiler after each start. The writer count
+follows throughput instead: with shared files a writer costs little, and what it adds is a log.
+
+A small job is not split over zones. The loss of any one of its writers opens a round, so splitting would only double its
+files and its exposure. Jobs are spread over zones, and so are the processes of a job that needs several.
+
+`PlacementBenchmark`, with 1,000 processes and 1,000 jobs, the C1 compiler and a busy machine: 7 ms for a pass that changes
+nothing, 20 ms after the loss of a third of the processes, and 76 to 104 ms to place every job. The search for a target is
+linear, and was left so.
+
+## The stall of a takeover
+
+`pool-loss`, shortened: one job of 400 writers at 33,000 events/s, whose processes all fall silent.
+
+| Version | Machine | Faults | Stall median / worst (s) |
+|---|---|---|---|
+| All writers start on one cold process | shared, load average about 20 | 5 | 4.1 / 4.6 |
+| Idle processes run a private job first, and open their storage connections | shared, load average 70 to 126 | 7 | 4.3 / 4.8 |
+| Also: parts of 0.15 cores on several processes, and a first epoch of at most 4 MB | 8 idle cores, two seeds | 10 | 3.15 / 3.75 |
+
+The machines differ by more than the changes do, so no gain is established for any one change. The target of 2.5 / 3.5 s is
+missed. Placement is not the cause: in the first run it followed the session timeout by under 10 ms, and the round was aligned
+in about 0.15 s. The session timeout takes 1.5 to 1.8 s, the stall starts at the save before the fault, and the first epoch
+needs a commit. `machine-loss`, with warm survivors, took 2.3 / 3.3 s in 5 faults on the same idle cores.
+
+The first guess for the 1.0 s between the Align and the first report was class loading. After the warm-up it was still 0.8 to
+1.8 s. One process had to read and stage three seconds of the whole job before its first report, which led to the parts and
+the small first epoch. The warm-up stays for another reason too: the class data archive is recorded from the first process
+to start, which in a pool is usually idle.
+
+## Found by the simulation
+
+- A repeated old offer removed a job from those that its stream watched, and the writers never learned of the next owner.
+  Each offer now sets the watched jobs.
+- An exception while a placement was being accepted lost the process's only timer.

@@ -27,7 +27,7 @@ public final class Alarm {
     }
 
     /** Returns whether the deadline has passed. If it has not, the task runs again by then. */
-    public boolean checkDeadline(long deadlineNanos) {
+    public boolean checkOrArmDeadline(long deadlineNanos) {
         if (deadlineNanos - loop.getNanoTime() <= 0) {
             return true;
         }
@@ -35,9 +35,9 @@ public final class Alarm {
         return false;
     }
 
-    /** Returns whether {@code timeout} has passed since {@code startNanos}, like {@link #checkDeadline}. */
-    public boolean checkTimeout(long startNanos, Duration timeout) {
-        return checkDeadline(startNanos + timeout.toNanos());
+    /** Returns whether {@code timeout} has passed since {@code startNanos}, like {@link #checkOrArmDeadline}. */
+    public boolean checkOrArmTimeout(long startNanos, Duration timeout) {
+        return checkOrArmDeadline(startNanos + timeout.toNanos());
     }
 
     public void wakeAt(long nanos) {

@@ -128,8 +128,8 @@ final class Alignment implements Phase {
         JobSettings settings = context.environment.settings();
         if (joined.size() < context.job.getSpec().getMinWriterCount()
                 || !(hasEveryExpectedWriterJoined(joined.size())
-                        || context.alarm.checkTimeout(lastJoinNanos, getQuietPeriod(joined.size()))
-                        || context.alarm.checkTimeout(firstJoinNanos, settings.maxJoinPeriod()))) {
+                        || context.alarm.checkOrArmTimeout(lastJoinNanos, getQuietPeriod(joined.size()))
+                        || context.alarm.checkOrArmTimeout(firstJoinNanos, settings.maxJoinPeriod()))) {
             return null;
         }
         List<WriterSession> members = MemberSelection.selectMembers(

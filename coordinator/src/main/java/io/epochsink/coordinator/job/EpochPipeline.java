@@ -190,7 +190,7 @@ final class EpochPipeline {
             context.propose(round, CoordinatorRecord.newBuilder().setFailJob(String.valueOf(invalid.getMessage())));
             return;
         }
-        if (writing || !context.alarm.checkDeadline(nextWriteNanos)) {
+        if (writing || !context.alarm.checkOrArmDeadline(nextWriteNanos)) {
             return;
         }
         writing = true;
@@ -248,8 +248,8 @@ final class EpochPipeline {
         if (Jobs.getSliceCount(alignedJob) == 0
                 || hasUnpreparedEpoch()
                 || unsavedEpochs.size() >= getWindow()
-                || !context.alarm.checkDeadline(context.memberLimit.getRetryNanos())
-                || !context.alarm.checkDeadline(context.schedule.getDueNanos())) {
+                || !context.alarm.checkOrArmDeadline(context.memberLimit.getRetryNanos())
+                || !context.alarm.checkOrArmDeadline(context.schedule.getDueNanos())) {
             return false;
         }
         if (isIdle

@@ -50,6 +50,6 @@ final class FailureRequest {
     }
 
     boolean isDue() {
-        return confirmed || context.alarm.checkTimeout(receivedNanos, TIMEOUT);
+        return confirmed || context.alarm.checkOrArmTimeout(receivedNanos, TIMEOUT);
     }
 }

@@ -72,7 +72,7 @@ final class LagDetector {
 
     /** Returns whether the incomplete epoch has received no report for the shortest timeout. */
     boolean hasTimedOut() {
-        return context.alarm.checkTimeout(
+        return context.alarm.checkOrArmTimeout(
                 lastProgressNanos, context.environment.settings().reportTimeout());
     }
 
@@ -98,7 +98,7 @@ final class LagDetector {
                         ? listOverdueGroups(missing, epoch.closedNanos, UNEXPLAINED_TIMEOUT_FACTOR)
                                         .size()
                                 >= overdueGroups.size()
-                        : context.alarm.checkTimeout(epoch.closedNanos, getTimeout(UNEXPLAINED_TIMEOUT_FACTOR)));
+                        : context.alarm.checkOrArmTimeout(epoch.closedNanos, getTimeout(UNEXPLAINED_TIMEOUT_FACTOR)));
         if (isDue) {
             consecutiveTimeoutCount = Math.min(consecutiveTimeoutCount + 1, MAX_DOUBLING_COUNT);
             if (shouldExclude) {
@@ -110,15 +110,15 @@ final class LagDetector {
 
     /** Returns the groups of {@code missing} that have stalled, or all of them once the allowance has passed too. */
     private List<MemberGroup> listOverdueGroups(List<MemberGroup> missing, long startNanos, int factor) {
-        if (context.alarm.checkTimeout(startNanos, getTimeout(factor))) {
+        if (context.alarm.checkOrArmTimeout(startNanos, getTimeout(factor))) {
             return missing;
         }
         Duration stallTimeout =
                 context.environment.settings().reportTimeout().multipliedBy((long) factor << consecutiveTimeoutCount);
         return missing.stream()
                 .filter(group -> group.isDeclared
-                        && context.alarm.checkTimeout(startNanos, stallTimeout)
-                        && context.alarm.checkTimeout(group.getLastAdvanceNanos(), stallTimeout))
+                        && context.alarm.checkOrArmTimeout(startNanos, stallTimeout)
+                        && context.alarm.checkOrArmTimeout(group.getLastAdvanceNanos(), stallTimeout))
                 .toList();
     }
 

@@ -250,14 +250,15 @@ final class RunningRound implements Phase {
         if (context.sessions.getAll().size() <= membersByWriterId.size()
                 || membersByWriterId.size() >= context.memberLimit.getTargetMemberCount()
                 || pipeline.hasUnpreparedEpoch()
-                || !(pipeline.hasPreparedEpoch() || context.alarm.checkTimeout(alignedNanos, MAX_ADMISSION_DELAY))) {
+                || !(pipeline.hasPreparedEpoch()
+                        || context.alarm.checkOrArmTimeout(alignedNanos, MAX_ADMISSION_DELAY))) {
             return false;
         }
         long nowNanos = context.loop.getNanoTime();
         return arrivals.pollCompletion()
                 && context.sessions.listWithRole(Role.STANDBY).stream()
                         .anyMatch(session -> session.waiting
-                                && context.alarm.checkTimeout(
+                                && context.alarm.checkOrArmTimeout(
                                         nowNanos, context.exclusions.getRemainingTime(session.writerId)));
     }
 

@@ -32,7 +32,7 @@ final class StandbyArrivals {
     boolean pollCompletion() {
         return writerIds.isEmpty()
                 || context.sessions.getAll().size() >= context.job.getSpec().getWriterCount()
-                || context.alarm.checkTimeout(lastArrivalNanos, QUIET_PERIOD)
-                || context.alarm.checkTimeout(firstArrivalNanos, MAX_DELAY);
+                || context.alarm.checkOrArmTimeout(lastArrivalNanos, QUIET_PERIOD)
+                || context.alarm.checkOrArmTimeout(firstArrivalNanos, MAX_DELAY);
     }
 }

@@ -74,7 +74,7 @@ final class StoreProbe {
             awaitingSuccess = false;
             return;
         }
-        if (alarm.checkDeadline(nextProbeNanos)) {
+        if (alarm.checkOrArmDeadline(nextProbeNanos)) {
             startProbe();
         }
         StoreAccess recorded = state.getNodesOrThrow(nodeId).getStoreAccess();
@@ -110,7 +110,7 @@ final class StoreProbe {
     }
 
     private StoreAccess decideAccess(StoreAccess recorded) {
-        boolean failing = awaitingSuccess && alarm.checkTimeout(unansweredSinceNanos, FAILURE_TIMEOUT);
+        boolean failing = awaitingSuccess && alarm.checkOrArmTimeout(unansweredSinceNanos, FAILURE_TIMEOUT);
         boolean wasFailingAlone = failingAlone;
         failingAlone = failing && areMostOthersWorking();
         if (!failing) {
@@ -120,7 +120,7 @@ final class StoreProbe {
             failingAloneSinceNanos = loop.getNanoTime();
         }
         return recorded == StoreAccess.STORE_ACCESS_ISOLATED
-                        || (failingAlone && alarm.checkTimeout(failingAloneSinceNanos, ISOLATION_DELAY))
+                        || (failingAlone && alarm.checkOrArmTimeout(failingAloneSinceNanos, ISOLATION_DELAY))
                 ? StoreAccess.STORE_ACCESS_ISOLATED
                 : StoreAccess.STORE_ACCESS_FAILING;
     }

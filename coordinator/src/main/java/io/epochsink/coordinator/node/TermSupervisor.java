@@ -150,7 +150,7 @@ final class TermSupervisor<T> {
         Grant<T> current = grant;
         if (current == null
                 || machine != null
-                || !alarm.checkTimeout(failureNanos, RESTART_BACKOFF.getDelay(failureCount - 1))) {
+                || !alarm.checkOrArmTimeout(failureNanos, RESTART_BACKOFF.getDelay(failureCount - 1))) {
             return;
         }
         if (current.canEndTerm()) {

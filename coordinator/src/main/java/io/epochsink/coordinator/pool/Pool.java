@@ -153,14 +153,14 @@ final class Pool {
     private void advanceState() {
         if (!placing
                 || processes.isEmpty()
-                || !(alarm.checkTimeout(firstArrivalNanos, MAX_ARRIVAL_PERIOD)
-                        || alarm.checkTimeout(lastArrivalNanos, ARRIVAL_QUIET_PERIOD))
-                || !alarm.checkTimeout(lastPassNanos, MIN_PASS_INTERVAL)) {
+                || !(alarm.checkOrArmTimeout(firstArrivalNanos, MAX_ARRIVAL_PERIOD)
+                        || alarm.checkOrArmTimeout(lastArrivalNanos, ARRIVAL_QUIET_PERIOD))
+                || !alarm.checkOrArmTimeout(lastPassNanos, MIN_PASS_INTERVAL)) {
             return;
         }
         lastPassNanos = loop.getNanoTime();
         PoolPlanner planner = new PoolPlanner(processes.values(), jobs, lastPassNanos);
-        if (alarm.checkTimeout(lastSampleNanos, SAMPLE_INTERVAL)) {
+        if (alarm.checkOrArmTimeout(lastSampleNanos, SAMPLE_INTERVAL)) {
             lastSampleNanos = lastPassNanos;
             alarm.wakeAt(lastSampleNanos + SAMPLE_INTERVAL.toNanos());
             jobs.values().forEach(job -> job.sampleLoad(lastSampleNanos));

@@ -34,7 +34,7 @@ public final class Proposer {
 
     /** Appends {@code record}, unless the previous call appended the same record a moment ago. */
     public void propose(LogRecord record) {
-        if (Objects.equals(record, lastRecord) && !alarm.checkTimeout(lastAppendNanos, RETRY_DELAY)) {
+        if (Objects.equals(record, lastRecord) && !alarm.checkOrArmTimeout(lastAppendNanos, RETRY_DELAY)) {
             return;
         }
         lastRecord = record;

@@ -162,7 +162,7 @@ final class Adoption {
 
     /** Starts the current step's call, unless it is in flight or failed a moment ago. */
     private <T> void startCall(Supplier<CompletableFuture<T>> call, Consumer<T> onSuccess) {
-        if (callInFlight || !context.alarm.checkDeadline(nextCallNanos)) {
+        if (callInFlight || !context.alarm.checkOrArmDeadline(nextCallNanos)) {
             return;
         }
         callInFlight = true;

@@ -102,7 +102,7 @@ final class CallScheduler {
             error = "";
         } else if (current.callsInFlight > 0) {
             policy.findPollInterval().ifPresent(interval -> {
-                if (context.alarm.checkTimeout(current.startNanos, interval)
+                if (context.alarm.checkOrArmTimeout(current.startNanos, interval)
                         && context.loader.requestPeriodicLoad(interval)) {
                     policy.recordPoll();
                 }
@@ -165,19 +165,19 @@ final class CallScheduler {
     private boolean isCallDue(Attempt current) {
         return !current.building
                 && context.loader.hasLoaded(current.settlingLoadNumber)
-                && context.alarm.checkDeadline(throttledUntilNanos)
-                && context.alarm.checkDeadline(current.retryNanos)
+                && context.alarm.checkOrArmDeadline(throttledUntilNanos)
+                && context.alarm.checkOrArmDeadline(current.retryNanos)
                 && (current.callsInFlight == 0 ? isCatalogFree() : isHedgeDue(current));
     }
 
     private boolean isCatalogFree() {
         return policy.findBlockingCall()
-                .map(call -> context.alarm.checkTimeout(call.startNanos(), LOST_CALL_TIMEOUT))
+                .map(call -> context.alarm.checkOrArmTimeout(call.startNanos(), LOST_CALL_TIMEOUT))
                 .orElse(true);
     }
 
     private boolean isHedgeDue(Attempt current) {
-        return context.alarm.checkTimeout(
+        return context.alarm.checkOrArmTimeout(
                 current.lastCallNanos,
                 policy.findHedgeDelay(current.callsInFlight).orElse(LOST_CALL_TIMEOUT));
     }

@@ -85,9 +85,9 @@ final class CommitBatcher {
         boolean hasMajority = 2 * readyCount > expectedCount;
         boolean hasBurstEnded = readyCount == 0
                 || readyCount == expectedCount
-                || alarm.checkTimeout(
+                || alarm.checkOrArmTimeout(
                         lastReadyNanos, interval.dividedBy(hasMajority ? MAJORITY_GAP_DIVISOR : MINORITY_GAP_DIVISOR))
-                || alarm.checkTimeout(firstReadyNanos, interval.dividedBy(MAX_DELAY_DIVISOR));
-        return hasBurstEnded && alarm.checkTimeout(lastCommitNanos, interval.dividedBy(MAX_COMMITS_PER_INTERVAL));
+                || alarm.checkOrArmTimeout(firstReadyNanos, interval.dividedBy(MAX_DELAY_DIVISOR));
+        return hasBurstEnded && alarm.checkOrArmTimeout(lastCommitNanos, interval.dividedBy(MAX_COMMITS_PER_INTERVAL));
     }
 }

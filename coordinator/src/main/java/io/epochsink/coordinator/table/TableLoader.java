@@ -82,7 +82,7 @@ final class TableLoader {
 
     /** Requests a load and returns true, if none is pending and none has started within {@code interval}. */
     boolean requestPeriodicLoad(Duration interval) {
-        boolean due = hasLoaded(requestedNumber) && alarm.checkTimeout(lastStartNanos, interval);
+        boolean due = hasLoaded(requestedNumber) && alarm.checkOrArmTimeout(lastStartNanos, interval);
         if (due) {
             requestLoad();
         }
@@ -90,7 +90,7 @@ final class TableLoader {
     }
 
     void startRequestedLoad() {
-        if (hasLoaded(requestedNumber) || !alarm.checkDeadline(nextStartNanos)) {
+        if (hasLoaded(requestedNumber) || !alarm.checkOrArmDeadline(nextStartNanos)) {
             return;
         }
         long number = ++startedNumber;

@@ -34,7 +34,7 @@ public final class CallSlot {
 
     /** Returns whether a call may start. If not, the alarm rings when one may. */
     public boolean isFree() {
-        return !inFlight && context.alarm().checkDeadline(retryNanos);
+        return !inFlight && context.alarm().checkOrArmDeadline(retryNanos);
     }
 
     /** Returns whether a call may start, and the last one failed or started at least {@code interval} ago. */

@@ -82,7 +82,7 @@ final class RewriteScheduler {
         if (reads.isFree()
                 && (current == null
                         || (!current.view().equals(view)
-                                && context.alarm().checkTimeout(readNanos, getPlanningInterval(current))))) {
+                                && context.alarm().checkOrArmTimeout(readNanos, getPlanningInterval(current))))) {
             readHead(view, settings);
         }
         if (current != null

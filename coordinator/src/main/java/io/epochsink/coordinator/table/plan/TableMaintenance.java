@@ -67,7 +67,7 @@ public final class TableMaintenance {
      * @param blocker why no file may be deleted now, for a reason that {@code view} does not show; empty if none
      */
     public void advanceState(TableView view, String blocker) {
-        if (!plannerError.isEmpty() && !context.alarm().checkTimeout(plannerErrorNanos, RESTART_DELAY)) {
+        if (!plannerError.isEmpty() && !context.alarm().checkOrArmTimeout(plannerErrorNanos, RESTART_DELAY)) {
             return;
         }
         try {

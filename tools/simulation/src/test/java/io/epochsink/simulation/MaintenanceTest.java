@@ -1,5 +1,10 @@
 package io.epochsink.simulation;
 
+import io.epochsink.simulation.store.ObjectStore;
+import io.epochsink.table.api.StoredFile;
+import java.util.Set;
+import java.util.stream.Collectors;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.protocol.v1.AlterJob;
@@ -93,6 +98,26 @@ class MaintenanceTest {
             scenario.world.alterJob(AlterJob.newBuilder().setJob(Scenario.JOB).setPaused(false));
         });
     }
+
+@Test
+void oldRewriteWhoseOutputAnotherClientDeletedIsNotCommitted() {
+cluster.run(scenario -> {
+ObjectStore objects = scenario.world.objects;
+scenario.runSeconds(10);
+scenario.getTable().setDroppingAll(true);
+scenario.runSeconds(25);
+Set<String> retained = scenario.getTable().getState().getSnapshots().values().stream().flatMap(Snapshot::streamLocations).collect(Collectors.toSet());
+List<String> outputs = objects.listFiles("table0/data-", "").map(StoredFile::location).filter(location -> !retained.contains(location)).toList();
+assertThat(outputs).isNotEmpty();
+outputs.forEach(objects::deleteObject);
+scenario.runSeconds(45);
+
+scenario.getTable().setDroppingAll(false);
+scenario.runSeconds(30);
+
+assertThat(getHead(scenario).streamLocations()).allMatch(objects::hasObject);
+});
+}
 
     /** Another sequencer deletes a marker before the manifests of its snapshots. */
     @Test

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class SimulationTest {
     @Test
     void fixedSeedsKeepEveryPromiseAndReachTheRareBranches() {
-        List<Simulation.Result> results = LongStream.range(0, 1_500)
+        List<Simulation.Result> results = LongStream.range(0, 3_000)
                 .parallel()
                 .mapToObj(seed -> Simulation.runSeed(seed, false))
                 .toList();

@@ -275,3 +275,9 @@
   guard: 'context.loop().getElapsed(pause.startNanos()).compareTo(pause.maxDuration()) < 0'
   replacement: 'true'
   test: 'simulation.StoreFailureTest#sendsNoCallDuringAPauseForAnotherClientAndResumesAfterIt'
+
+- mechanism: an old rewrite is verified again
+  file: RewriteScheduler
+  guard: 'context.loop().getElapsed(verifiedNanos).compareTo(MAX_UNVERIFIED_AGE) < 0'
+  replacement: 'true'
+  test: 'simulation.MaintenanceTest#oldRewriteWhoseOutputAnotherClientDeletedIsNotCommitted'

@@ -26,6 +26,7 @@ hardest case for ownership. Grace periods are 2 to 10 s, so that a run of 30 s h
 | An exception interrupted the close of a pool's writer, and the placement returned. The writer stayed a member with its appends stopped, and the job was healthy | 1 of 1,200 | The close is repeated |
 | A catalog ignored the move of an existing guard tag, which counted as accepted, so an idle table got three commit calls a second | 1 of 40,000 | The tag must be on an empty snapshot afterwards |
 | In the same run, a rollback was never confirmed: only loads that the job itself had requested counted, and polls always came first | Seen in its status | Every load counts |
+| A group that had stopped ignored idle probes, so an idle job stayed healthy for 30 s while records waited | 1 of 100,000 | It asks for an epoch, whose missing report shows it |
 
 ## Limits that it showed
 

@@ -153,6 +153,20 @@ class StagingGroupTest implements WriterListener {
     }
 
     @Test
+    void stoppedGroupDoesNotPassForIdle() {
+        alignAndAppend(true, 0, 0);
+        var unused = peer.close(Duration.ZERO);
+        fixture.loop.runDueTasks();
+
+        owner.deliverJobMessage(CoordinatorMessage.newBuilder()
+                .setProgress(Progress.newBuilder()
+                        .setRound(ClientFixture.createRound(1))
+                        .setIsIdleProbe(true)));
+
+        assertThat(owner.received).anyMatch(WriterMessage::hasRecordsWaiting);
+    }
+
+    @Test
     void groupThatLacksAWriterOfItsAlignReportsNothing() {
         Align.Builder align = createAlign(1, List.of(0), List.of(1));
         var unused = peer.close(Duration.ZERO);

@@ -1,26 +1,25 @@
 package io.epochsink.simulation;
 
-import io.epochsink.simulation.store.ObjectStore;
-import io.epochsink.table.api.StoredFile;
-import java.util.Set;
-import java.util.stream.Collectors;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.protocol.v1.AlterJob;
 import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.simulation.check.TableSettings;
 import io.epochsink.simulation.store.CatalogLimitation;
+import io.epochsink.simulation.store.ObjectStore;
 import io.epochsink.simulation.store.SimulatedRequest;
 import io.epochsink.simulation.store.SimulatedTable;
 import io.epochsink.simulation.store.Snapshot;
 import io.epochsink.simulation.store.TableListener;
 import io.epochsink.simulation.store.TableState;
 import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.StoredFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** Races of maintenance that random runs reach too rarely, or whose outcome they cannot require. */
@@ -99,25 +98,30 @@ class MaintenanceTest {
         });
     }
 
-@Test
-void oldRewriteWhoseOutputAnotherClientDeletedIsNotCommitted() {
-cluster.run(scenario -> {
-ObjectStore objects = scenario.world.objects;
-scenario.runSeconds(10);
-scenario.getTable().setDroppingAll(true);
-scenario.runSeconds(25);
-Set<String> retained = scenario.getTable().getState().getSnapshots().values().stream().flatMap(Snapshot::streamLocations).collect(Collectors.toSet());
-List<String> outputs = objects.listFiles("table0/data-", "").map(StoredFile::location).filter(location -> !retained.contains(location)).toList();
-assertThat(outputs).isNotEmpty();
-outputs.forEach(objects::deleteObject);
-scenario.runSeconds(45);
+    @Test
+    void oldRewriteWhoseOutputAnotherClientDeletedIsNotCommitted() {
+        cluster.run(scenario -> {
+            ObjectStore objects = scenario.world.objects;
+            scenario.runSeconds(10);
+            scenario.getTable().setDroppingAll(true);
+            scenario.runSeconds(25);
+            Set<String> retained = scenario.getTable().getState().getSnapshots().values().stream()
+                    .flatMap(Snapshot::streamLocations)
+                    .collect(Collectors.toSet());
+            List<String> outputs = objects.listFiles("table0/data-", "")
+                    .map(StoredFile::location)
+                    .filter(location -> !retained.contains(location))
+                    .toList();
+            assertThat(outputs).isNotEmpty();
+            outputs.forEach(objects::deleteObject);
+            scenario.runSeconds(45);
 
-scenario.getTable().setDroppingAll(false);
-scenario.runSeconds(30);
+            scenario.getTable().setDroppingAll(false);
+            scenario.runSeconds(30);
 
-assertThat(getHead(scenario).streamLocations()).allMatch(objects::hasObject);
-});
-}
+            assertThat(getHead(scenario).streamLocations()).allMatch(objects::hasObject);
+        });
+    }
 
     /** Another sequencer deletes a marker before the manifests of its snapshots. */
     @Test

@@ -247,7 +247,12 @@ final class StagingGroup {
 
     /** A source error also needs an epoch, because only a report carries it. */
     private void answerIdleProbe() {
-        if (isStopped || cutter == null || isEpochInProgress) {
+        if (isStopped) {
+            // Silence would count as idleness. The coordinator notices a stopped group only by a missing report.
+            requestEpoch();
+            return;
+        }
+        if (cutter == null || isEpochInProgress) {
             return;
         }
         isEpochInProgress = true;
@@ -255,14 +260,18 @@ final class StagingGroup {
             if (hasRecords
                     || members.stream()
                             .anyMatch(member -> !member.session.getSourceError().isEmpty())) {
-                sender.accept(WriterMessage.newBuilder()
-                        .setRecordsWaiting(RecordsWaiting.newBuilder()
-                                .setWriterId(members.get(0).assignment.getWriterId())
-                                .setRound(align.getRound())));
+                requestEpoch();
             }
             isEpochInProgress = false;
             startDueEpoch();
         });
+    }
+
+    private void requestEpoch() {
+        sender.accept(WriterMessage.newBuilder()
+                .setRecordsWaiting(RecordsWaiting.newBuilder()
+                        .setWriterId(members.get(0).assignment.getWriterId())
+                        .setRound(align.getRound())));
     }
 
     /** Runs on the log executor. */

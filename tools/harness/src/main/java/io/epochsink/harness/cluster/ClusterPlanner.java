@@ -89,15 +89,9 @@ public final class ClusterPlanner {
         return planProcess(Role.WRITER, id, arguments);
     }
 
+    /** The compactor ignores the property {@code process-id}, which only makes its command line unique. */
     public ProcessEntry planCompactor(String id) {
-        return planProcess(
-                Role.COMPACTOR,
-                id,
-                List.of(
-                        "--coordinators",
-                        formatCoordinatorAddresses(),
-                        "--catalog-properties",
-                        getCatalogFile().toString()));
+        return planProcess(Role.COMPACTOR, id, List.of("--coordinators", formatCoordinatorAddresses(), "--catalog-properties", getCatalogFile().toString(), "--catalog", "process-id=" + id));
     }
 
     private String formatCoordinatorAddresses() {

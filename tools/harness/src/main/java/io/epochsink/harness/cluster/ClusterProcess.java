@@ -156,9 +156,10 @@ public final class ClusterProcess {
      * process, and the operating system may have reused its pid.
      */
     boolean matchesArguments(List<String> arguments) {
+        // A compactor has no data directory, so all its arguments count.
         List<String> expected = entry.command()
                 .subList(
-                        entry.command().indexOf(entry.dataDirectory()),
+                        Math.max(1, entry.command().indexOf(entry.dataDirectory())),
                         entry.command().size());
         return Collections.indexOfSubList(arguments, expected) >= 0;
     }

@@ -91,7 +91,16 @@ public final class ClusterPlanner {
 
     /** The compactor ignores the property {@code process-id}, which only makes its command line unique. */
     public ProcessEntry planCompactor(String id) {
-        return planProcess(Role.COMPACTOR, id, List.of("--coordinators", formatCoordinatorAddresses(), "--catalog-properties", getCatalogFile().toString(), "--catalog", "process-id=" + id));
+        return planProcess(
+                Role.COMPACTOR,
+                id,
+                List.of(
+                        "--coordinators",
+                        formatCoordinatorAddresses(),
+                        "--catalog-properties",
+                        getCatalogFile().toString(),
+                        "--catalog",
+                        "process-id=" + id));
     }
 
     private String formatCoordinatorAddresses() {

@@ -11,9 +11,30 @@ all its records and the watermark never moved back. None of the options was time
 | **Ignore future times and isolated spikes** | Chosen |
 
 A wrong date in a backfill need not be in the future. It is a spike if it is over an hour after the earlier records of its
-slice and after the next two. A spike at the very end of an epoch cannot be told from a gap, so it counts; the slice's next epoch
-replaces it, and it moves the watermark only if every slice that is not idle ends the same epoch that way. Ignoring a true time
-only delays the watermark.
+slice and after the next two. Ignoring a true time only delays the watermark; counting a wrong one makes an invoice wrong.
+
+## A jump at the end of an epoch
+
+Such a jump cannot be told from a gap. The first version counted it, and expected the slice's next epoch to replace it. That
+was wrong, because the job's source time never moves back: in a job with one slice at 09:10, one event 16 hours later and alone
+in its epoch left the source time 16 hours ahead.
+
+| Option | Assessment |
+|---|---|
+| Let the job's source time move back | A reader may have used the high value already |
+| Drop a jump that its epoch does not confirm | A slice with one record per epoch never passes a gap |
+| Count it after a timeout, or when the slice is idle | No record has confirmed it, and a quiet slice is where a spike ends an epoch |
+| **Carry it into the next epochs** | Chosen. A last single record after a real gap does not count until another arrives |
+
+`SliceEventTime` holds the rule. Staging does not know earlier epochs, so it keeps the first two times of each slice, and the
+session applies them to the carried jump. Saved and reported states are separate, so a record that is staged again does not
+confirm itself. An epoch that is over an hour before the slice's confirmed time replaces that time.
+
+Two cases still need `job reset-source-time` if they occur in every slice that is not idle: two wrong times that confirm each
+other, and a wrong time that is the first that a writer gets from a slice and alone in its epoch. The first time must count, or
+a slice with one record would have none, and the times of slices are kept only in the writer's memory.
+
+## Times in the future
 
 Writers allow one minute of clock skew, and 14 hours more for a column without a zone. The coordinator also drops a reported
 or stored value that is over 15 hours ahead, which repairs running jobs of version 0.1.0.

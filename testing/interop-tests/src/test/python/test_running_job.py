@@ -78,11 +78,21 @@ def test_publishes_the_source_time_of_the_slowest_slice(cluster: Cluster) -> Non
     cluster.start(cluster.write_job(COLUMNS, event_time_column="event_time"))
     assert get_source_time(cluster.wait_for_rows(3)) == START_TIME + timedelta(hours=2)
 
-    cluster.append_rows("slow.jsonl", [create_row(1, 9 * ROWS_PER_HOUR)])
-    table = cluster.wait_for_rows(4)
+    cluster.append_rows("slow.jsonl", [create_row(1, 9 * ROWS_PER_HOUR), create_row(1, 9 * ROWS_PER_HOUR + 1)])
+    table = cluster.wait_for_rows(5)
     assert get_source_time(table) == START_TIME + timedelta(hours=5)
     summaries = [snapshot.summary for snapshot in table.snapshots() if snapshot.summary]
     assert "2027-01-07T05:00:00Z" in [summary[f"epochsink.source-time.{JOB}"] for summary in summaries]
+
+
+def test_counts_a_jump_in_event_time_only_once_a_later_record_confirms_it(cluster: Cluster) -> None:
+    cluster.append_rows("events.jsonl", [create_row(0, 0)])
+    cluster.start(cluster.write_job(COLUMNS, event_time_column="event_time"))
+    assert get_source_time(cluster.wait_for_rows(1)) == START_TIME
+
+    for row_count, (event_hour, expected_hour) in enumerate([(16, 0), (1, 1), (2, 2), (17, 2), (18, 18)], start=2):
+        cluster.append_rows("events.jsonl", [create_row(0, event_hour * ROWS_PER_HOUR)])
+        assert get_source_time(cluster.wait_for_rows(row_count)) == START_TIME + timedelta(hours=expected_hour)
 
 
 def test_ignores_an_idle_slice_in_the_source_time(cluster: Cluster) -> None:

@@ -17,6 +17,7 @@ import io.epochsink.writer.session.SessionContext;
 import io.epochsink.writer.staging.EpochStager;
 import io.epochsink.writer.staging.RecordCursor;
 import io.epochsink.writer.staging.RecordEncoding;
+import io.epochsink.writer.staging.SliceEventTime;
 import io.epochsink.writer.staging.StagedEpoch;
 import io.epochsink.writer.staging.StagingRequest;
 import java.time.Duration;
@@ -44,6 +45,9 @@ final class ClientFixture implements WriterListener {
     final List<SliceWriter> revokedSlices = new ArrayList<>();
     final List<SavedEpoch> savedEpochs = new ArrayList<>();
     final List<Refusal> refusals = new ArrayList<>();
+    /** Event times of records. The default is the offset itself. */
+    final Map<Long, Long> eventMicrosByOffset = new HashMap<>();
+
     final WriterClient client;
     final Writer writer;
     EpochStager stager = request -> CompletableFuture.completedFuture(stageRecords(request));
@@ -155,23 +159,25 @@ final class ClientFixture implements WriterListener {
         }
     }
 
-    /** Reads the request's records into {@link #stagedRecords}. A record's event time is its offset. */
+    /** Reads the request's records into {@link #stagedRecords}. */
     StagedEpoch stageRecords(StagingRequest request) {
-        Map<Integer, Long> maxEventTimes = new HashMap<>();
+        Map<Integer, SliceEventTime> eventTimes = new HashMap<>();
         Map<Integer, Long> recordCounts = new HashMap<>();
         long rowCount = 0;
         try (RecordCursor cursor = request.openCursor()) {
             for (; rowCount < maxStagedRecordCount && cursor.next(); rowCount++) {
                 recordCounts.merge(cursor.getSlice(), 1L, Long::sum);
                 stagedRecords.add(new StagedRecord(cursor.getSlice(), cursor.getOffset(), cursor.getEncoding()));
-                maxEventTimes.put(cursor.getSlice(), cursor.getOffset());
+                eventTimes
+                        .computeIfAbsent(cursor.getSlice(), slice -> new SliceEventTime())
+                        .addTime(eventMicrosByOffset.getOrDefault(cursor.getOffset(), cursor.getOffset()));
             }
         }
         StagedFile file = StagedFile.newBuilder()
                 .setName(request.epoch() + "-" + request.align().getRound().getNumber())
                 .setRowCount(rowCount)
                 .build();
-        return new StagedEpoch(List.of(file), List.of(), maxEventTimes, recordCounts, Map.of());
+        return new StagedEpoch(List.of(file), List.of(), eventTimes, recordCounts, Map.of());
     }
 
     @Override

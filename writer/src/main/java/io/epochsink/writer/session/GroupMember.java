@@ -75,14 +75,14 @@ final class GroupMember {
                 .setMaxLogBytes(summary.log().maxBytes())
                 .setSourceError(Ascii.truncate(session.getSourceError(), maxSourceErrorChars, "..."));
         if (hasEventTime) {
-            times.addEpoch(assignment.getSlicesList(), staged.maxEventTimeMicros());
+            times.addEpoch(assignment.getSlicesList(), staged.eventTimes());
             times.getMinimum(summary).ifPresent(report::setSourceTimeMicros);
         }
         return report.build();
     }
 
     void recordSavedEpoch(LogEpoch records, Report report, StagedEpoch staged, Instant scheduledCloseTime) {
-        savedTimes.addEpoch(assignment.getSlicesList(), staged.maxEventTimeMicros());
+        savedTimes.addEpoch(assignment.getSlicesList(), staged.eventTimes());
         long deadLetterCount = 0;
         for (Integer slice : assignment.getSlicesList()) {
             deadLetterCount += staged.deadLetterCounts().getOrDefault(slice, 0L);

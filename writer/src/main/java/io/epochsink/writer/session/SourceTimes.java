@@ -2,36 +2,29 @@ package io.epochsink.writer.session;
 
 import io.epochsink.protocol.v1.SliceRange;
 import io.epochsink.writer.log.LogEpoch;
-import io.epochsink.writer.staging.EventTimeTracker;
+import io.epochsink.writer.staging.SliceEventTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
 
-/** The highest event time of each slice, up to some epoch. */
+/** The event time and any unconfirmed jump of each slice, up to some epoch. */
 final class SourceTimes {
-    private static final long MAX_SPIKE_MICROS = TimeUnit.MICROSECONDS.convert(EventTimeTracker.MAX_SPIKE);
-
-    private final Map<Integer, Long> microsBySlice = new HashMap<>();
+    /** The values are never modified, so copies share them. */
+    private final Map<Integer, SliceEventTime> timesBySlice = new HashMap<>();
 
     /** Returns a copy that holds only {@code slices}. */
     SourceTimes copySlices(List<Integer> slices) {
         SourceTimes copy = new SourceTimes();
-        for (Integer slice : slices) {
-            Long micros = microsBySlice.get(slice);
-            if (micros != null) {
-                copy.microsBySlice.put(slice, micros);
-            }
-        }
+        copy.addEpoch(slices, timesBySlice);
         return copy;
     }
 
-    void addEpoch(List<Integer> slices, Map<Integer, Long> maxEventTimeMicros) {
+    void addEpoch(List<Integer> slices, Map<Integer, SliceEventTime> eventTimes) {
         for (Integer slice : slices) {
-            Long micros = maxEventTimeMicros.get(slice);
-            if (micros != null) {
-                microsBySlice.merge(slice, micros, SourceTimes::mergeTimes);
+            SliceEventTime time = eventTimes.get(slice);
+            if (time != null) {
+                timesBySlice.merge(slice, time, SliceEventTime::appendEpoch);
             }
         }
     }
@@ -41,12 +34,8 @@ final class SourceTimes {
         return epoch.ranges().stream()
                 .map(SliceRange::getSlice)
                 .filter(slice -> !epoch.idleSlices().contains(slice))
-                .mapToLong(slice -> microsBySlice.getOrDefault(slice, Long.MIN_VALUE))
+                .map(timesBySlice::get)
+                .mapToLong(time -> time == null ? Long.MIN_VALUE : time.getMicros())
                 .min();
-    }
-
-    /** A much lower time replaces the previous one, which may have been a spike at the end of its epoch. */
-    private static long mergeTimes(long previousMicros, long micros) {
-        return micros < previousMicros - MAX_SPIKE_MICROS ? micros : Math.max(previousMicros, micros);
     }
 }

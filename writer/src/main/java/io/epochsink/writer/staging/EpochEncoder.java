@@ -37,7 +37,7 @@ final class EpochEncoder {
     private final EpochDraft draft;
     private final EncoderPool pool;
     private final Queue<StagingInput> remainingInputs;
-    private final Map<Integer, Long> maxEventTimeMicros = new HashMap<>();
+    private final Map<Integer, SliceEventTime> eventTimes = new HashMap<>();
     private final Map<Integer, Long> recordCounts = new HashMap<>();
     private final Map<Integer, Long> deadLetterCounts = new HashMap<>();
     private CompletableFuture<Void> otherDecoders = CompletableFuture.completedFuture(null);
@@ -91,7 +91,7 @@ final class EpochEncoder {
 
     /** Inputs hold disjoint slices, so the threads' summaries do too. */
     private synchronized void addSummary(StagedEpoch summary) {
-        maxEventTimeMicros.putAll(summary.maxEventTimeMicros());
+        eventTimes.putAll(summary.eventTimes());
         recordCounts.putAll(summary.recordCounts());
         deadLetterCounts.putAll(summary.deadLetterCounts());
     }
@@ -113,8 +113,7 @@ final class EpochEncoder {
                 .thenApply(ignored -> new EncodedEpoch(
                         files.subList(0, dataFileCount),
                         files.subList(dataFileCount, files.size()),
-                        new StagedEpoch(
-                                List.of(), List.of(), maxEventTimeMicros, recordCounts, deadLetterCounts, inlineRows)));
+                        new StagedEpoch(List.of(), List.of(), eventTimes, recordCounts, deadLetterCounts, inlineRows)));
     }
 
     private EncodedFile encodeFile(FileDraft file) {

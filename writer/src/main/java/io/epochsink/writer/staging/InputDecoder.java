@@ -96,7 +96,7 @@ final class InputDecoder {
                 deadLetterCounts.put(slice, counts.deadLetterCount);
             }
         });
-        return new StagedEpoch(List.of(), List.of(), eventTimes.getMaxEventTimes(), recordCounts, deadLetterCounts);
+        return new StagedEpoch(List.of(), List.of(), eventTimes.getTimesBySlice(), recordCounts, deadLetterCounts);
     }
 
     private boolean tryAddRow(RecordCursor cursor) {

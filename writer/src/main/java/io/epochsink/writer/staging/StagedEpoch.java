@@ -8,14 +8,14 @@ import java.util.Map;
 /**
  * Stored files, and rows for the coordinator to store, that together hold the first records of each slice of a request, once each.
  *
- * @param maxEventTimeMicros by slice, the highest value of the job's event time column; empty if it has none
+ * @param eventTimes by slice, a summary of the job's event time column; empty if it has none
  * @param recordCounts by slice, how many of its first records are staged, as rows or dead letters; absent means 0
  * @param deadLetterCounts by slice, how many of those are dead letters; absent means 0
  */
 public record StagedEpoch(
         List<StagedFile> files,
         List<StagedFile> deadLetterFiles,
-        Map<Integer, Long> maxEventTimeMicros,
+        Map<Integer, SliceEventTime> eventTimes,
         Map<Integer, Long> recordCounts,
         Map<Integer, Long> deadLetterCounts,
         List<InlineRows> inlineRows) {
@@ -25,10 +25,10 @@ public record StagedEpoch(
     public StagedEpoch(
             List<StagedFile> files,
             List<StagedFile> deadLetterFiles,
-            Map<Integer, Long> maxEventTimeMicros,
+            Map<Integer, SliceEventTime> eventTimes,
             Map<Integer, Long> recordCounts,
             Map<Integer, Long> deadLetterCounts) {
-        this(files, deadLetterFiles, maxEventTimeMicros, recordCounts, deadLetterCounts, List.of());
+        this(files, deadLetterFiles, eventTimes, recordCounts, deadLetterCounts, List.of());
     }
 
     /** Returns what counts against {@link StagingLimits#maxFileCount}. */
@@ -38,6 +38,6 @@ public record StagedEpoch(
 
     /** Returns only the counts and event times. */
     public StagedEpoch withoutRows() {
-        return new StagedEpoch(List.of(), List.of(), maxEventTimeMicros, recordCounts, deadLetterCounts);
+        return new StagedEpoch(List.of(), List.of(), eventTimes, recordCounts, deadLetterCounts);
     }
 }

@@ -105,7 +105,7 @@ final class StagingTask {
         StagedEpoch staged = new StagedEpoch(
                 uploads.startFiles(epoch.files(), layout.getDataLocation()),
                 uploads.startFiles(epoch.deadLetterFiles(), layout.getDeadLetterDataLocation()),
-                epoch.summary().maxEventTimeMicros(),
+                epoch.summary().eventTimes(),
                 epoch.summary().recordCounts(),
                 epoch.summary().deadLetterCounts(),
                 epoch.summary().inlineRows());

@@ -2,6 +2,7 @@ package io.epochsink.writer.staging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
@@ -19,9 +20,11 @@ class EventTimeTrackerTest {
         "a future time in a backfill, true, 10 20 99999999, 20",
         "a spike in a backfill, true, 10 9000 20 30, 30",
         "a spike as the first record, true, 9000 20 30, 30",
-        "a gap, true, 10 9000, 9000",
+        "an unconfirmed gap, true, 10 9000, 10",
+        "a confirmed gap, true, 10 9000 8999, 9000",
+        "a single record, true, 9000, 9000",
         "late records after a gap, true, 10 9000 9001 20 30 40, 9001",
-        "one late record after a gap, true, 10 9000 20, 9000",
+        "one late record after a gap, true, 10 9000 20 8999, 9000",
         "a local time, false, 10600 20000, 10600"
     })
     void findsTheHighestPlausibleTime(String description, boolean hasZone, String minutes, long expectedMinutes) {
@@ -30,7 +33,7 @@ class EventTimeTrackerTest {
             tracker.addEventTime(3, TimeUnit.MINUTES.toMicros(Long.parseLong(minute)));
             tracker.addEventTime(4, Long.MAX_VALUE);
         }
-        assertThat(tracker.getMaxEventTimes())
+        assertThat(Maps.transformValues(tracker.getTimesBySlice(), SliceEventTime::getMicros))
                 .as(description)
                 .isEqualTo(Map.of(3, TimeUnit.MINUTES.toMicros(expectedMinutes)));
     }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.common.collect.Maps;
 import io.epochsink.protocol.StagedFileNames;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.BadRecordPolicy;
@@ -145,7 +146,8 @@ class ParquetEpochStagerTest {
                 createJson(0, 1, "{\"id\":1,\"time\":\"1970-01-01T00:00:02Z\"}"),
                 createJson(0, 2, "{\"time\":\"2999-01-01T00:00:00Z\"}"),
                 createJson(2, 0, "{\"id\":1}"));
-        assertThat(fixture.startStaging(align.build(), records).join().maxEventTimeMicros())
+        assertThat(Maps.transformValues(
+                        fixture.startStaging(align.build(), records).join().eventTimes(), SliceEventTime::getMicros))
                 .isEqualTo(Map.of(0, 5_000_000L, 1, -1_000_000L));
     }
 

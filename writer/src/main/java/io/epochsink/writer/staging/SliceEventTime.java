@@ -1,0 +1,81 @@
+package io.epochsink.writer.staging;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The highest event time that counts among consecutive records of one slice.
+ *
+ * <p>A <em>jump</em> is a time over {@link #MAX_STEP_MICROS} after the confirmed one. It counts once one of the next two
+ * records confirms it by being at most that much earlier. Otherwise it is a spike, and never counts. See
+ * journal/source-time.md.
+ */
+public final class SliceEventTime {
+    private static final long MAX_STEP_MICROS = TimeUnit.HOURS.toMicros(1);
+    private static final int REFUTING_RECORD_COUNT = 2;
+    private static final long NO_TIME = Long.MIN_VALUE;
+
+    /** The times of the first records, which confirm or refute a jump of an earlier epoch. */
+    private final long[] leadingMicros = new long[REFUTING_RECORD_COUNT];
+
+    private int leadingCount;
+    private long confirmedMicros = NO_TIME;
+    /** Unconfirmed while it is above {@link #confirmedMicros}. */
+    private long jumpMicros = NO_TIME;
+
+    private int refutingCount;
+
+    /**
+     * Returns the state after a slice's records so far, {@code earlier}, and those of its next {@code epoch}. It modifies
+     * neither argument, and the result is valid only as {@code earlier} of the next call.
+     */
+    public static SliceEventTime appendEpoch(SliceEventTime earlier, SliceEventTime epoch) {
+        if (Math.max(epoch.confirmedMicros, epoch.jumpMicros) + MAX_STEP_MICROS < earlier.confirmedMicros) {
+            // The whole epoch contradicts the confirmed time, which can come from consecutive wrong records.
+            return epoch;
+        }
+        SliceEventTime result = new SliceEventTime();
+        result.confirmedMicros = earlier.confirmedMicros;
+        result.jumpMicros = earlier.jumpMicros;
+        result.refutingCount = earlier.refutingCount;
+        for (int index = 0; index < epoch.leadingCount; index++) {
+            result.addTime(epoch.leadingMicros[index]);
+        }
+        if (epoch.leadingCount == REFUTING_RECORD_COUNT) {
+            // The earlier jump is resolved, so only the epoch's own last jump can be unconfirmed.
+            result.confirmedMicros = Math.max(result.confirmedMicros, epoch.confirmedMicros);
+            result.jumpMicros = NO_TIME;
+            result.raiseTime(epoch.jumpMicros);
+            result.refutingCount = epoch.refutingCount;
+        }
+        return result;
+    }
+
+    /** Takes the records in offset order. It must not be called once this object is part of a {@link StagedEpoch}. */
+    public void addTime(long micros) {
+        if (leadingCount < REFUTING_RECORD_COUNT) {
+            leadingMicros[leadingCount++] = micros;
+        }
+        if (jumpMicros > confirmedMicros) {
+            if (micros + MAX_STEP_MICROS >= jumpMicros) {
+                confirmedMicros = jumpMicros;
+            } else if (++refutingCount == REFUTING_RECORD_COUNT) {
+                jumpMicros = NO_TIME;
+            }
+        }
+        raiseTime(micros);
+    }
+
+    /** Returns the confirmed time, or the time of the only record, which has no earlier time to jump from. */
+    public long getMicros() {
+        return confirmedMicros == NO_TIME ? jumpMicros : confirmedMicros;
+    }
+
+    private void raiseTime(long micros) {
+        if (micros > jumpMicros && micros > confirmedMicros + MAX_STEP_MICROS) {
+            jumpMicros = micros;
+            refutingCount = 0;
+        } else {
+            confirmedMicros = Math.max(confirmedMicros, micros);
+        }
+    }
+}

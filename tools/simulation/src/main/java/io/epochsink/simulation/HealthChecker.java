@@ -52,7 +52,9 @@ final class HealthChecker {
         SimulatedSource source = world.getChecker(jobName).getSource();
         for (int slice = 0; slice < initial.getEndOffsetsCount(); slice++) {
             // A slice that is being read can wait for log space, or for the file budget, while other slices are saved.
-            if (current.getTotalRowCount() > initial.getTotalRowCount() && source.wasReadAfter(slice, initialNanos)) {
+            if ((world.configuration.hasSmallReportBudget() || world.configuration.hasSmallLogs())
+                    && current.getTotalRowCount() > initial.getTotalRowCount()
+                    && source.wasReadAfter(slice, initialNanos)) {
                 continue;
             }
             Map.Entry<Long, Long> waiting = source.getRecords(slice).ceilingEntry(initial.getEndOffsets(slice));

@@ -139,7 +139,7 @@ final class World {
             long savedRowCount = countSavedRows();
             runFor(POLL_INTERVAL);
             // Epochs that a small file budget shortens can take longer than the timeout to save a backlog.
-            if (areSourcesStopped && countSavedRows() > savedRowCount) {
+            if (areSourcesStopped && configuration.hasSmallReportBudget() && countSavedRows() > savedRowCount) {
                 deadlineNanos = scheduler.getNowNanos() + CONVERGENCE_TIMEOUT.toNanos();
             }
         }

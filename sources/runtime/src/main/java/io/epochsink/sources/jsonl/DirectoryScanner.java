@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -103,14 +104,12 @@ final class DirectoryScanner {
                 continue;
             }
             String name = String.valueOf(path.getFileName());
-            Path uncompressed =
-                    GzipReader.isCompressed(name) ? pathsByName.get(name.substring(0, name.lastIndexOf('.'))) : null;
-            Optional<Path> original =
-                    uncompressed != null ? Optional.of(uncompressed) : contentIndex.addIfDistinct(path);
+            Optional<Path> counterpart = findGzipCounterpart(name, pathsByName, knownNames);
+            Optional<Path> original = counterpart.isPresent() ? counterpart : contentIndex.addIfDistinct(path);
             if (original.isPresent()) {
                 error = Optional.of("File " + path + " is not read while it is a copy of "
                         + original.get().getFileName()
-                        + ". Remove it, or insert a blank line at its start to have it read");
+                        + ". Remove it, or " + (counterpart.isPresent() || GzipReader.isCompressed(name) ? "save its new lines under another name" : "insert a blank line at its start to have it read"));
             } else {
                 newSlices.add(Slice.newBuilder()
                         .setName(name)
@@ -124,6 +123,13 @@ final class DirectoryScanner {
             return List.of();
         }
         return newSlices;
+    }
+
+    /** Of the files NAME and NAME.gz only one is read: the one that is a slice, or else NAME. Returns it for the other. */
+    private static Optional<Path> findGzipCounterpart(String name, Map<String, Path> pathsByName, Set<String> knownNames) {
+        return GzipReader.isCompressed(name)
+                ? Optional.ofNullable(pathsByName.get(name.substring(0, name.lastIndexOf('.'))))
+                : Stream.of(name + ".gz", name + ".GZ").filter(knownNames::contains).findFirst().map(pathsByName::get);
     }
 
     /**

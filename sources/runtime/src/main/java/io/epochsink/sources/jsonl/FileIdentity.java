@@ -11,13 +11,17 @@ import java.util.Optional;
  */
 final class FileIdentity {
     private static final int MAX_PREFIX_BYTES = 4 << 10;
+    private static final int EMPTY_GZIP_BYTES = 20;
 
     private FileIdentity() {}
 
-    /** Returns nothing until the file has enough content to tell it from another: the end of an object or a line. */
+    /**
+     * Returns nothing until the file has enough content to tell it from another: the end of an object or a line, or gzip
+     * data, in which neither is visible.
+     */
     static Optional<String> computeIdentity(FileChannel file) throws IOException {
         byte[] prefix = FileBytes.readRange(file, 0, MAX_PREFIX_BYTES);
-        boolean isDistinctive = prefix.length == MAX_PREFIX_BYTES;
+        boolean isDistinctive = prefix.length == MAX_PREFIX_BYTES || hasGzipData(prefix);
         for (byte value : prefix) {
             isDistinctive |= value == '}' || Lines.isTerminator(value);
         }
@@ -28,6 +32,10 @@ final class FileIdentity {
         int prefixLength = Integer.parseInt(identity.substring(0, identity.indexOf(':')));
         return formatIdentity(FileBytes.readRange(file, 0, Math.min(prefixLength, MAX_PREFIX_BYTES)))
                 .equals(identity);
+    }
+
+    private static boolean hasGzipData(byte[] prefix) {
+        return prefix.length > EMPTY_GZIP_BYTES && prefix[0] == 0x1F && prefix[1] == (byte) 0x8B;
     }
 
     private static String formatIdentity(byte[] prefix) {

@@ -366,7 +366,7 @@ class JsonlSourceTest {
         assertThat(writer.waitForFailure()).contains("was replaced");
     }
 
-    private static byte[] compressText(String text) throws IOException {
+    static byte[] compressText(String text) throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (OutputStream output = new GZIPOutputStream(bytes)) {
             output.write(text.getBytes(UTF_8));

@@ -22,6 +22,8 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.junit.jupiter.api.AutoClose;
+import io.epochsink.table.metadata.SourceTimeEdits;
+import io.epochsink.table.metadata.TableLocations;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -53,12 +55,25 @@ class StoredFormatFixturesTest {
 
     @Test
     void version1LineageIsRead() throws IOException {
-        Map<String, String> properties = Map.of("epochsink.lineage", readFixture("lineage.json"));
-        TableMetadata metadata =
-                TableMetadata.newTableMetadata(new Schema(), PartitionSpec.unpartitioned(), "file:/table", properties);
+        TableMetadata metadata = createMetadata("epochsink.lineage", "lineage.json");
 
         assertThat(Lineage.readFrom(metadata))
                 .isEqualTo(new Lineage(SNAPSHOT_ID, 4, 4, 18, 18, 0, 1799329355188L, List.of()));
+    }
+
+    @Test
+    void version1SourceTimeEditsAreRead() throws IOException {
+        TableMetadata metadata = createMetadata("epochsink.source-time-edits.parcels", "source-time-edits.json");
+
+        assertThat(SourceTimeEdits.readFrom(metadata, "parcels")).isEqualTo(new SourceTimeEdits(2, 3L));
+    }
+
+    @Test
+    void version1DeadLetterLocationsAreRead() throws IOException {
+        String uuid = "5d0c1f6e-7b52-4c0b-9a53-0e6f3c2a8d14";
+
+        assertThat(TableLocations.parseJson("epochsink.dead-letter-locations", readFixture("dead-letter-locations.json")))
+                .isEqualTo(new TableLocations(uuid, "s3://warehouse/dead_letters/data", "s3://warehouse/dead_letters/metadata", "s3://warehouse/_epochsink/" + uuid));
     }
 
     @Test
@@ -80,6 +95,10 @@ class StoredFormatFixturesTest {
         assertThat(checkpoint.getTotalDeadLetterCount()).isEqualTo(2);
         assertThat(checkpoint.getSourceTimeMicros()).isEqualTo(3_000_000);
         assertThat(Ledger.parseState(checkpoint).getLastDeadLetters()).isEqualTo(ledger.findAncestor(HEAD, 2));
+    }
+
+    private static TableMetadata createMetadata(String property, String fixtureName) throws IOException {
+        return TableMetadata.newTableMetadata(new Schema(), PartitionSpec.unpartitioned(), "file:/table", Map.of(property, readFixture(fixtureName)));
     }
 
     private static String readFixture(String name) throws IOException {

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ReplayIT {
     private static final String JOB = "parcels";
     private static final String DEAD_LETTERS = JOB + "_dead_letters";
+    private static final Fault HOLD_FIRST_COMMIT = Fault.hold(Target.COMMIT).forSubstring("replayed-dead-letters").withMaxCount(1);
 
     @Test
     void savesEachLiveDeadLetterOnceThroughLostRepliesAndConcurrentRuns(@TempDir Path directory) throws Exception {
@@ -37,11 +38,7 @@ class ReplayIT {
                 cluster.appendRows(JOB, slice, "replayed", 10, ", \"grams\": 5");
             }
             waitForDeadLetters(cluster, 32);
-            cluster.changeTable(
-                    JOB,
-                    table -> table.updateSchema()
-                            .addColumn("grams", Types.IntegerType.get())
-                            .commit());
+            addGramsColumn(cluster);
             cluster.changeTable(
                     JOB, table -> table.updateSpec().addField("grams").commit());
             assertThat(cluster.replayDeadLetters(JOB, "--dry-run")).contains("Would save 30 dead letters");
@@ -55,9 +52,7 @@ class ReplayIT {
                 assertThat(conflict.getTriggerCount()).isPositive();
             }
             try (var hold = cluster.getSimulator()
-                    .addFault(Fault.hold(Target.COMMIT)
-                            .forSubstring("replayed-dead-letters")
-                            .withMaxCount(1))) {
+                    .addFault(HOLD_FIRST_COMMIT)) {
                 FutureTask<String> delayed = new FutureTask<>(() -> cluster.replayDeadLetters(JOB));
                 new Thread(delayed).start();
                 hold.waitUntilTriggered(1, TIMEOUT);
@@ -71,6 +66,37 @@ class ReplayIT {
             cluster.assertExactRows(JOB);
             cluster.auditTable(JOB);
         }
+    }
+
+    @Test
+    void savesEachDeadLetterOnceAfterARunIsKilledDuringItsCommit(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = new TestCluster(directory)) {
+            cluster.startJobs(1, JOB);
+            cluster.appendRows(JOB, 0, "replayed", 10, ", \"grams\": 5");
+            waitForDeadLetters(cluster, 10);
+            addGramsColumn(cluster);
+
+            try (var hold = cluster.getSimulator().addFault(HOLD_FIRST_COMMIT.afterApplying())) {
+                Process replay = cluster.startReplay(JOB);
+                try {
+                    hold.waitUntilTriggered(1, TIMEOUT);
+                } finally {
+                    replay.destroyForcibly().waitFor();
+                }
+                cluster.killProcess("c0");
+                hold.releaseRequests();
+            }
+            cluster.restartProcess("c0");
+
+            // The killed run's commit is applied unless an epoch preceded it.
+            assertThat(cluster.replayDeadLetters(JOB)).containsAnyOf("Saved 0 dead letters. 10 were saved earlier", "Saved 10 dead letters. 0 were saved earlier");
+            cluster.assertExactRows(JOB);
+            cluster.auditTable(JOB);
+        }
+    }
+
+    private static void addGramsColumn(TestCluster cluster) {
+        cluster.changeTable(JOB, table -> table.updateSchema().addColumn("grams", Types.IntegerType.get()).commit());
     }
 
     private static Fault failAfterApplying(int status) {

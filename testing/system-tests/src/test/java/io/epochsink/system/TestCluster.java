@@ -26,6 +26,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import com.google.common.collect.ImmutableList;
+import org.apache.iceberg.data.Record;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.exceptions.CommitFailedException;
@@ -128,6 +131,13 @@ final class TestCluster implements AutoCloseable {
                 .toArray(String[]::new));
     }
 
+    Process startReplay(String job) throws IOException {
+        return new ProcessBuilder(createLauncherCommand("job", "replay-dead-letters", job, getCoordinatorsArgument(), getCatalogArgument()))
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve("replay.log").toFile())
+                .start();
+    }
+
     void resumeJob(String job) throws IOException {
         runLauncher("job", "resume", job, getCoordinatorsArgument());
     }
@@ -186,11 +196,13 @@ final class TestCluster implements AutoCloseable {
     }
 
     List<String> readValues(String job) throws IOException {
-        List<String> values = new ArrayList<>();
+        return readRows(job).stream().map(row -> (String) row.getField("value")).collect(Collectors.toList());
+    }
+
+    List<Record> readRows(String job) throws IOException {
         try (var rows = IcebergGenerics.read(tables.loadTable("test." + job)).build()) {
-            rows.forEach(row -> values.add((String) row.getField("value")));
+            return ImmutableList.copyOf(rows);
         }
-        return values;
     }
 
     ProcessHandle getProcess(String id) {

@@ -24,6 +24,38 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.awaitility</groupId>
+      <artifactId>awaitility</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <!-- These two make Maven build the package and the Flink job first. CutoverIT runs them as processes. -->
+    <dependency>
+      <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-dist</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-flink-job</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
   </dependencies>
 
   <build>
@@ -42,6 +74,15 @@
             </configuration>
           </execution>
         </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <epochsink.launcher>${project.basedir}/../../../dist/target/epochsink/bin/epochsink</epochsink.launcher>
+            <epochsink.flink.jobBuild>${project.basedir}/../job/target</epochsink.flink.jobBuild>
+          </systemPropertyVariables>
+        </configuration>
       </plugin>
     </plugins>
   </build>

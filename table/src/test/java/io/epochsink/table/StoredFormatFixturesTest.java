@@ -11,6 +11,8 @@ import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.ledger.PositionReader;
 import io.epochsink.table.metadata.JobWatermark;
 import io.epochsink.table.metadata.Lineage;
+import io.epochsink.table.metadata.SourceTimeEdits;
+import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.v1.EntryReference;
 import io.epochsink.table.v1.LedgerEntry;
 import java.io.IOException;
@@ -22,8 +24,6 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.junit.jupiter.api.AutoClose;
-import io.epochsink.table.metadata.SourceTimeEdits;
-import io.epochsink.table.metadata.TableLocations;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -72,8 +72,13 @@ class StoredFormatFixturesTest {
     void version1DeadLetterLocationsAreRead() throws IOException {
         String uuid = "5d0c1f6e-7b52-4c0b-9a53-0e6f3c2a8d14";
 
-        assertThat(TableLocations.parseJson("epochsink.dead-letter-locations", readFixture("dead-letter-locations.json")))
-                .isEqualTo(new TableLocations(uuid, "s3://warehouse/dead_letters/data", "s3://warehouse/dead_letters/metadata", "s3://warehouse/_epochsink/" + uuid));
+        assertThat(TableLocations.parseJson(
+                        "epochsink.dead-letter-locations", readFixture("dead-letter-locations.json")))
+                .isEqualTo(new TableLocations(
+                        uuid,
+                        "s3://warehouse/dead_letters/data",
+                        "s3://warehouse/dead_letters/metadata",
+                        "s3://warehouse/_epochsink/" + uuid));
     }
 
     @Test
@@ -98,7 +103,8 @@ class StoredFormatFixturesTest {
     }
 
     private static TableMetadata createMetadata(String property, String fixtureName) throws IOException {
-        return TableMetadata.newTableMetadata(new Schema(), PartitionSpec.unpartitioned(), "file:/table", Map.of(property, readFixture(fixtureName)));
+        return TableMetadata.newTableMetadata(
+                new Schema(), PartitionSpec.unpartitioned(), "file:/table", Map.of(property, readFixture(fixtureName)));
     }
 
     private static String readFixture(String name) throws IOException {

@@ -18,7 +18,8 @@ class ReplayedOffsetsTest {
     void version1IsRead() throws IOException {
         ReplayedOffsets offsets = ReplayedOffsets.parseJson(Files.readAllBytes(VERSION_1));
 
-        assertThat(LongStream.range(0, 10).filter(offset -> offsets.containsOffset("parcels-0", offset))).containsExactly(3L, 4L, 7L);
+        assertThat(LongStream.range(0, 10).filter(offset -> offsets.containsOffset("parcels-0", offset)))
+                .containsExactly(3L, 4L, 7L);
         assertThat(offsets.containsOffset("parcels-1", 1L << 32)).isTrue();
         assertThat(offsets.containsOffset("parcels-1", 3)).isFalse();
     }
@@ -27,6 +28,7 @@ class ReplayedOffsetsTest {
     void laterVersionIsRefused() {
         byte[] json = "{\"format_version\": 2, \"slices\": {}}".getBytes(UTF_8);
 
-        assertThatThrownBy(() -> ReplayedOffsets.parseJson(json)).hasMessageContaining("format_version '2', expected 1");
+        assertThatThrownBy(() -> ReplayedOffsets.parseJson(json))
+                .hasMessageContaining("format_version '2', expected 1");
     }
 }

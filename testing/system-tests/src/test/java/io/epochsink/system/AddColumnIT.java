@@ -1,27 +1,26 @@
 package io.epochsink.system;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.nio.file.Path;
-import org.apache.iceberg.Table;
-import org.apache.iceberg.data.IcebergGenerics;
-import org.apache.iceberg.expressions.Expressions;
-import org.apache.iceberg.types.Types;
 import static io.epochsink.system.TestCluster.TIMEOUT;
 import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+
 import io.epochsink.harness.util.Json;
 import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.Target;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.time.Duration;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.data.Record;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -62,11 +61,14 @@ class AddColumnIT {
             cluster.startCluster(arguments);
             waitForRowCount(cluster, JOB_COUNT);
             List<Map<String, Object>> expectedRows = new ArrayList<>();
-            try (var hold = cluster.getSimulator().addFault(Fault.hold(Target.COMMIT).forSubstring("add-schema").withMaxCount(1))) {
+            try (var hold = cluster.getSimulator()
+                    .addFault(
+                            Fault.hold(Target.COMMIT).forSubstring("add-schema").withMaxCount(1))) {
                 for (long index = 0; index < JOB_COUNT; index++) {
                     String job = "job" + index;
                     Map<String, Object> row = Map.of("value", job, "grams", index, "group" + index % 5, job);
-                    Files.writeString(cluster.getSourceFile(job, 0), Json.MAPPER.writeValueAsString(row) + "\n", APPEND);
+                    Files.writeString(
+                            cluster.getSourceFile(job, 0), Json.MAPPER.writeValueAsString(row) + "\n", APPEND);
                     expectedRows.addAll(List.of(Map.of("value", job), row));
                 }
                 hold.waitUntilTriggered(1, TIMEOUT);
@@ -77,7 +79,9 @@ class AddColumnIT {
 
             waitForRowCount(cluster, expectedRows.size());
 
-            assertThat(cluster.readRows("shared")).map(AddColumnIT::getNonNullValues).containsExactlyInAnyOrderElementsOf(expectedRows);
+            assertThat(cluster.readRows("shared"))
+                    .map(AddColumnIT::getNonNullValues)
+                    .containsExactlyInAnyOrderElementsOf(expectedRows);
             Schema schema = cluster.getTables().loadTable("test.shared").schema();
             assertThat(schema.columns()).hasSize(7).hasSize(schema.highestFieldId());
             cluster.auditTable("shared");
@@ -85,12 +89,16 @@ class AddColumnIT {
     }
 
     private static void waitForRowCount(TestCluster cluster, int rowCount) {
-        await().atMost(TIMEOUT).until(() -> cluster.getTables().loadTable("test.shared").currentSnapshot(),
-                snapshot -> snapshot != null && Long.parseLong(snapshot.summary().get("total-records")) >= rowCount);
+        await().atMost(TIMEOUT)
+                .until(
+                        () -> cluster.getTables().loadTable("test.shared").currentSnapshot(),
+                        snapshot -> snapshot != null
+                                && Long.parseLong(snapshot.summary().get("total-records")) >= rowCount);
     }
 
     private static Path writeSharedTableJob(Path directory, String job) throws IOException {
-        Files.writeString(Files.createDirectory(directory.resolve(job)).resolve("0.jsonl"), "{\"value\": \"" + job + "\"}\n");
+        Files.writeString(
+                Files.createDirectory(directory.resolve(job)).resolve("0.jsonl"), "{\"value\": \"" + job + "\"}\n");
         return Files.writeString(directory.resolve(job + ".yaml"), """
                 name: %s
                 table: test.shared

@@ -45,7 +45,9 @@ class OrdinaryJsonIT {
             assertThat(waitForRows(cluster, "selected_dead_letters", 1).get(0)).contains("level", "-2147483648");
             assertThat(waitForRows(cluster, "defaults_dead_letters", 1).get(0)).contains("timestamp_unit");
             await().atMost(TIMEOUT)
-                    .untilAsserted(() -> assertThat(cluster.getJobStatus("defaults").path("blocked_by").asText())
+                    .untilAsserted(() -> assertThat(cluster.getJobStatus("defaults")
+                                    .path("blocked_by")
+                                    .asText())
                             .contains("a.json", "b.json.gz", "source.pattern"));
             writeJob("reserved", "columns: {_file: string}\nsource: {type: jsonl, path: events}");
             assertThatThrownBy(() -> cluster.submitJob("reserved")).hasMessageContaining("_file");
@@ -73,7 +75,8 @@ class OrdinaryJsonIT {
 
     private Path writeJob(String name, String settings) throws IOException {
         return Files.writeString(
-                directory.resolve(name + ".yaml"), "name: %s\ntable: test.%s\nwriters: 1\n%s".formatted(name, name, settings));
+                directory.resolve(name + ".yaml"),
+                "name: %s\ntable: test.%s\nwriters: 1\n%s".formatted(name, name, settings));
     }
 
     private static List<String> waitForRows(TestCluster cluster, String table, int rowCount) {

@@ -20,7 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
 class ReplayIT {
     private static final String JOB = "parcels";
     private static final String DEAD_LETTERS = JOB + "_dead_letters";
-    private static final Fault HOLD_FIRST_COMMIT = Fault.hold(Target.COMMIT).forSubstring("replayed-dead-letters").withMaxCount(1);
+    private static final Fault HOLD_FIRST_COMMIT =
+            Fault.hold(Target.COMMIT).forSubstring("replayed-dead-letters").withMaxCount(1);
 
     @Test
     void savesEachLiveDeadLetterOnceThroughLostRepliesAndConcurrentRuns(@TempDir Path directory) throws Exception {
@@ -51,8 +52,7 @@ class ReplayIT {
                 assertThat(cluster.replayDeadLetters(JOB, "--slice=1.jsonl")).contains("Saved 10 dead letters");
                 assertThat(conflict.getTriggerCount()).isPositive();
             }
-            try (var hold = cluster.getSimulator()
-                    .addFault(HOLD_FIRST_COMMIT)) {
+            try (var hold = cluster.getSimulator().addFault(HOLD_FIRST_COMMIT)) {
                 FutureTask<String> delayed = new FutureTask<>(() -> cluster.replayDeadLetters(JOB));
                 new Thread(delayed).start();
                 hold.waitUntilTriggered(1, TIMEOUT);
@@ -89,14 +89,21 @@ class ReplayIT {
             cluster.restartProcess("c0");
 
             // The killed run's commit is applied unless an epoch preceded it.
-            assertThat(cluster.replayDeadLetters(JOB)).containsAnyOf("Saved 0 dead letters. 10 were saved earlier", "Saved 10 dead letters. 0 were saved earlier");
+            assertThat(cluster.replayDeadLetters(JOB))
+                    .containsAnyOf(
+                            "Saved 0 dead letters. 10 were saved earlier",
+                            "Saved 10 dead letters. 0 were saved earlier");
             cluster.assertExactRows(JOB);
             cluster.auditTable(JOB);
         }
     }
 
     private static void addGramsColumn(TestCluster cluster) {
-        cluster.changeTable(JOB, table -> table.updateSchema().addColumn("grams", Types.IntegerType.get()).commit());
+        cluster.changeTable(
+                JOB,
+                table -> table.updateSchema()
+                        .addColumn("grams", Types.IntegerType.get())
+                        .commit());
     }
 
     private static Fault failAfterApplying(int status) {

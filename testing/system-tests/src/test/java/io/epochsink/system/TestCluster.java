@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ImmutableList;
 import io.epochsink.harness.reader.TableAccess;
 import io.epochsink.harness.util.Json;
 import io.epochsink.tablesim.api.Latency;
@@ -25,12 +26,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import java.util.stream.Collectors;
-import com.google.common.collect.ImmutableList;
-import org.apache.iceberg.data.Record;
+import java.util.stream.Stream;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.data.IcebergGenerics;
+import org.apache.iceberg.data.Record;
 import org.apache.iceberg.exceptions.CommitFailedException;
 
 /** A cluster of JSON Lines jobs, used as a user would: through the commands and cluster.json. */
@@ -132,7 +132,8 @@ final class TestCluster implements AutoCloseable {
     }
 
     Process startReplay(String job) throws IOException {
-        return new ProcessBuilder(createLauncherCommand("job", "replay-dead-letters", job, getCoordinatorsArgument(), getCatalogArgument()))
+        return new ProcessBuilder(createLauncherCommand(
+                        "job", "replay-dead-letters", job, getCoordinatorsArgument(), getCatalogArgument()))
                 .redirectErrorStream(true)
                 .redirectOutput(directory.resolve("replay.log").toFile())
                 .start();

@@ -109,7 +109,10 @@ final class DirectoryScanner {
             if (original.isPresent()) {
                 error = Optional.of("File " + path + " is not read while it is a copy of "
                         + original.get().getFileName()
-                        + ". Remove it, or " + (counterpart.isPresent() || GzipReader.isCompressed(name) ? "save its new lines under another name" : "insert a blank line at its start to have it read"));
+                        + ". Remove it, or "
+                        + (counterpart.isPresent() || GzipReader.isCompressed(name)
+                                ? "save its new lines under another name"
+                                : "insert a blank line at its start to have it read"));
             } else {
                 newSlices.add(Slice.newBuilder()
                         .setName(name)
@@ -126,10 +129,14 @@ final class DirectoryScanner {
     }
 
     /** Of the files NAME and NAME.gz only one is read: the one that is a slice, or else NAME. Returns it for the other. */
-    private static Optional<Path> findGzipCounterpart(String name, Map<String, Path> pathsByName, Set<String> knownNames) {
+    private static Optional<Path> findGzipCounterpart(
+            String name, Map<String, Path> pathsByName, Set<String> knownNames) {
         return GzipReader.isCompressed(name)
                 ? Optional.ofNullable(pathsByName.get(name.substring(0, name.lastIndexOf('.'))))
-                : Stream.of(name + ".gz", name + ".GZ").filter(knownNames::contains).findFirst().map(pathsByName::get);
+                : Stream.of(name + ".gz", name + ".GZ")
+                        .filter(knownNames::contains)
+                        .findFirst()
+                        .map(pathsByName::get);
     }
 
     /**

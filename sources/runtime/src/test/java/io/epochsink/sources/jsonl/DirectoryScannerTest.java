@@ -39,6 +39,7 @@ class DirectoryScannerTest {
     }
 
     private DirectoryScanner createJsonScanner() {
-        return new DirectoryScanner(new JsonlOptions(directory, "*.{json,json.gz}", FormatOptions.PLAIN_JSON), Duration.ZERO);
+        return new DirectoryScanner(
+                new JsonlOptions(directory, "*.{json,json.gz}", FormatOptions.PLAIN_JSON), Duration.ZERO);
     }
 }

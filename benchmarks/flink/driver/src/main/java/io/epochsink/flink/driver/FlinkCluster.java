@@ -32,6 +32,8 @@ final class FlinkCluster {
             "-XX:+UseParallelGC",
             "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
             "-Dorg.slf4j.simpleLogger.log.org.apache.flink.runtime.checkpoint.CheckpointCoordinator=info",
+            // A cutover takes its start offsets from this logger.
+            "-Dorg.slf4j.simpleLogger.log.org.apache.flink.connector.kafka.source.reader.fetcher=debug",
             // Every committer subtask warns of a metric name collision at every checkpoint.
             "-Dorg.slf4j.simpleLogger.log.org.apache.flink.metrics=error",
             "-Dorg.slf4j.simpleLogger.showDateTime=true",
@@ -86,12 +88,16 @@ final class FlinkCluster {
             arguments.add(Files.write(directory.resolve(spec.getName() + ".spec"), spec.toByteArray())
                     .toString());
         }
-        Process submitter = startJava("submitter", "submitter", "io.epochsink.flink.job.JobSubmitter", arguments);
+        runSubmitter("io.epochsink.flink.job.JobSubmitter", arguments);
+        waitUntil("the first checkpoint of each job", () -> rest.countCheckpointedJobs() == specs.size());
+    }
+
+    void runSubmitter(String mainClass, List<String> arguments) {
+        Process submitter = startJava("submitter", "submitter", mainClass, arguments);
         waitUntil("the submitter to exit", () -> !submitter.isAlive());
         if (submitter.exitValue() != 0) {
             throw new IllegalStateException("Cannot submit the jobs; see " + processes.getLogFile("submitter"));
         }
-        waitUntil("the first checkpoint of each job", () -> rest.countCheckpointedJobs() == specs.size());
     }
 
     /** Gives the running jobs their final specs, which hold the start time of the load. */

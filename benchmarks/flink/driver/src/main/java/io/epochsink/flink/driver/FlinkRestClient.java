@@ -9,6 +9,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
@@ -67,15 +68,7 @@ final class FlinkRestClient {
 
     /** Sets the parallelism of every vertex that can have more than one subtask. */
     void rescaleJob(String jobName, int parallelism) {
-        String jobPath = "/jobs/"
-                + get("/jobs/overview")
-                        .path("jobs")
-                        .valueStream()
-                        .filter(job -> job.path("name").asText().equals(jobName))
-                        .findFirst()
-                        .orElseThrow()
-                        .path("jid")
-                        .asText();
+        String jobPath = findJobPath(jobName);
         JsonNode requirements = get(jobPath + "/resource-requirements");
         for (JsonNode vertex : requirements) {
             ObjectNode bounds = (ObjectNode) vertex.get("parallelism");
@@ -84,6 +77,32 @@ final class FlinkRestClient {
             }
         }
         send("PUT", jobPath + "/resource-requirements", requirements.toString());
+    }
+
+    /** Sends the request of {@code flink stop}, and returns before the job has stopped. */
+    void stopJob(String jobName, Path savepointDirectory) {
+        ObjectNode request = Json.MAPPER
+                .createObjectNode()
+                .put("drain", false)
+                .put("targetDirectory", savepointDirectory.toUri().toString());
+        send("POST", findJobPath(jobName) + "/stop", request.toString());
+    }
+
+    String getJobState(String jobName) {
+        return findJob(jobName).path("state").asText();
+    }
+
+    private String findJobPath(String jobName) {
+        return "/jobs/" + findJob(jobName).path("jid").asText();
+    }
+
+    private JsonNode findJob(String jobName) {
+        return get("/jobs/overview")
+                .path("jobs")
+                .valueStream()
+                .filter(job -> job.path("name").asText().equals(jobName))
+                .findFirst()
+                .orElseThrow();
     }
 
     private JsonNode get(String path) {

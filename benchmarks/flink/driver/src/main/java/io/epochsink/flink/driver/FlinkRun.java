@@ -173,7 +173,8 @@ final class FlinkRun {
                 .toList();
     }
 
-    private Map<String, String> startSimulator(ChildProcesses processes) throws IOException {
+    /** Returns the catalog properties of the started simulator. */
+    Map<String, String> startSimulator(ChildProcesses processes) throws IOException {
         List<String> command = Processes.createLauncherCommand(
                 "table-sim",
                 "--listen=127.0.0.1:0",

@@ -61,7 +61,7 @@ public final class CompactorCommand implements Callable<Integer> {
 
     private static int computeDefaultThreadCount() {
         Runtime runtime = Runtime.getRuntime();
-        int affordableCount = (int) Math.min(8, runtime.maxMemory() / HEAP_BYTES_PER_THREAD);
-        return Math.max(1, Math.min(affordableCount, runtime.availableProcessors()));
+        int maxThreadCountForHeap = (int) Math.min(8, runtime.maxMemory() / HEAP_BYTES_PER_THREAD);
+        return Math.max(1, Math.min(maxThreadCountForHeap, runtime.availableProcessors()));
     }
 }

@@ -119,7 +119,7 @@ final class IcebergTableStore implements TableStore {
                         intent instanceof CommitIntent.Epochs epochs ? epochs.jobs().stream() : Stream.empty())
                 .toList();
         for (JobEpochs job : jobs) {
-            Optional<String> reason = EpochAppender.findObstacle(base, job);
+            Optional<String> reason = EpochAppender.findValidationError(base, job);
             if (reason.isPresent()) {
                 return new BuildResult.Uncommittable(job.job(), reason.get());
             }

@@ -1,6 +1,6 @@
 package io.epochsink.coordinator.job;
 
-import io.epochsink.coordinator.job.WriterSession.Role;
+import io.epochsink.coordinator.job.RegisteredWriter.Role;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.v1.CoordinatorMessage;
 import io.epochsink.protocol.v1.CoordinatorRecord;
@@ -26,12 +26,12 @@ import org.jspecify.annotations.Nullable;
 final class Alignment implements Phase {
     private static final int MINORITY_QUIET_PERIOD_FACTOR = 4;
 
-    private record Decision(List<WriterSession> members, SliceAssigner.Assignment assignment) {}
+    private record Decision(List<RegisteredWriter> members, SliceAssigner.Assignment assignment) {}
 
     private final JobContext context;
     private final RoundId round;
     private final RoundSummary.Builder summary;
-    private final Set<WriterSession> invitedSessions;
+    private final Set<RegisteredWriter> invitedSessions;
     private boolean hasJoin;
     private boolean hasUninvitedJoin;
     private long firstJoinNanos;
@@ -51,7 +51,7 @@ final class Alignment implements Phase {
     }
 
     @Override
-    public void onJoin(WriterSession session) {
+    public void onJoin(RegisteredWriter session) {
         if (session.getRole() == Role.JOINED) {
             return;
         }
@@ -74,7 +74,7 @@ final class Alignment implements Phase {
     }
 
     @Override
-    public Outcome advance() {
+    public Outcome advanceState() {
         JobState job = context.job;
         if (job.getRound().getNumber() < round.getNumber()) {
             context.propose(round, CoordinatorRecord.newBuilder().setOpenRound(OpenRound.getDefaultInstance()));
@@ -104,7 +104,7 @@ final class Alignment implements Phase {
     }
 
     @Override
-    public void describe(JobStatus.Builder status) {
+    public void populateStatus(JobStatus.Builder status) {
         JobState job = context.job;
         int joinedCount = context.sessions.listWithRole(Role.JOINED).size();
         if (joinedCount < job.getSpec().getMinWriterCount()) {
@@ -124,7 +124,7 @@ final class Alignment implements Phase {
     }
 
     private @Nullable Decision decideMembers() {
-        List<WriterSession> joined = context.sessions.listWithRole(Role.JOINED);
+        List<RegisteredWriter> joined = context.sessions.listWithRole(Role.JOINED);
         JobSettings settings = context.environment.settings();
         if (joined.size() < context.job.getSpec().getMinWriterCount()
                 || !(hasEveryExpectedWriterJoined(joined.size())
@@ -132,7 +132,7 @@ final class Alignment implements Phase {
                         || context.alarm.checkOrArmTimeout(firstJoinNanos, settings.maxJoinPeriod()))) {
             return null;
         }
-        List<WriterSession> members = MemberSelection.selectMembers(
+        List<RegisteredWriter> members = MemberSelection.selectMembers(
                 context.job, context.memberLimit.getTargetMemberCount(), joined, context.exclusions);
         List<String> writerIds =
                 members.stream().map(session -> session.writerId).toList();
@@ -176,7 +176,7 @@ final class Alignment implements Phase {
 
     private RunningRound alignMembers(Decision decision) {
         RunningRound running = new RunningRound(context, round, decision.members());
-        for (WriterSession surplus : context.sessions.listWithRole(Role.JOINED)) {
+        for (RegisteredWriter surplus : context.sessions.listWithRole(Role.JOINED)) {
             surplus.markStandby();
             Duration exclusion = context.exclusions.getRemainingTime(surplus.writerId);
             if (exclusion.isZero()) {

@@ -39,12 +39,13 @@ final class JobContext {
 
     Consumer<PreparedEpoch> onEpochEncoded = epoch -> {};
 
-    JobContext(JobEnvironment environment, JobState job, Runnable advance, Consumer<WriterStream> onStorageMismatch) {
+    JobContext(
+            JobEnvironment environment, JobState job, Runnable advanceState, Consumer<WriterStream> onStorageMismatch) {
         this.environment = environment;
         this.job = job;
         name = job.getSpec().getName();
         loop = environment.loop();
-        alarm = new Alarm(loop, advance);
+        alarm = new Alarm(loop, advanceState);
         exclusions = new Exclusions(loop);
         lagDetector = new LagDetector(this);
         reportMemory = environment.reportMemory().openAccount();
@@ -65,14 +66,14 @@ final class JobContext {
         return CoordinatorMessage.newBuilder().setJob(name);
     }
 
-    void refuse(WriterStream stream, Refusal.Builder refusal) {
+    void sendRefusal(WriterStream stream, Refusal.Builder refusal) {
         history.recordRefusal(refusal.build());
         stream.send(newMessage().setRefusal(refusal).build());
     }
 
     /** Refuses the session's latest Join. */
-    void refuseJoin(WriterSession session, RefusalCode code, String reason, Duration retryDelay) {
-        refuse(
+    void refuseJoin(RegisteredWriter session, RefusalCode code, String reason, Duration retryDelay) {
+        sendRefusal(
                 session.stream,
                 createRefusal(session.writerId, code, reason, retryDelay).setJoinSequence(session.joinSequence));
     }

@@ -2,7 +2,7 @@ package io.epochsink.coordinator.job;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
-import io.epochsink.coordinator.job.WriterSession.Role;
+import io.epochsink.coordinator.job.RegisteredWriter.Role;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.SliceLists;
@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The coordinator of one job for one term.
  *
- * <p>Messages and state changes only update fields and wake the alarm. {@link #advance} then derives what to send and
+ * <p>Messages and state changes only update fields and wake the alarm. {@link #advanceState} then derives what to send and
  * to append from those fields and the replicated state, so the order and the repetition of inputs do not matter. A
  * message's round is compared here, before it reaches a phase.
  */
@@ -63,7 +63,7 @@ public final class JobCoordinator {
     private @Nullable SchemaRequest schemaRequest;
 
     public JobCoordinator(JobEnvironment environment, String clusterUuid, JobState job) {
-        context = new JobContext(environment, job, this::advance, this::removeRefusedSessions);
+        context = new JobContext(environment, job, this::advanceState, this::removeRefusedSessions);
         registration = new Registration(context);
         round = RoundId.newBuilder()
                 .setClusterUuid(clusterUuid)
@@ -72,7 +72,7 @@ public final class JobCoordinator {
                 .build();
         phase = new Stopped(context, "node " + job.getOwner().getNodeId() + " took the job");
         // Now, so that the Joins that follow the announcement of the new owner find a round open.
-        advance();
+        advanceState();
     }
 
     public long getTerm() {
@@ -111,7 +111,7 @@ public final class JobCoordinator {
 
     public void onStreamClosed(WriterStream stream) {
         context.storageChecker.removeStream(stream);
-        for (WriterSession session : context.sessions.listOnStream(stream)) {
+        for (RegisteredWriter session : context.sessions.listOnStream(stream)) {
             if (phase instanceof RunningRound running) {
                 running.dropMember(session, "disconnected");
             }
@@ -132,8 +132,8 @@ public final class JobCoordinator {
     }
 
     private void removeRefusedSessions(WriterStream stream) {
-        for (WriterSession session : context.sessions.listOnStream(stream)) {
-            context.refuse(
+        for (RegisteredWriter session : context.sessions.listOnStream(stream)) {
+            context.sendRefusal(
                     stream,
                     context.storageChecker
                             .createRefusal(stream, session.writerId)
@@ -147,14 +147,14 @@ public final class JobCoordinator {
 
     private void onJoin(WriterStream stream, Join join) {
         if (context.storageChecker.isRefused(stream)) {
-            context.refuse(
+            context.sendRefusal(
                     stream,
                     context.storageChecker
                             .createRefusal(stream, join.getWriterId())
                             .setJoinSequence(join.getSequence()));
             return;
         }
-        WriterSession session = registration.registerJoin(stream, join, round);
+        RegisteredWriter session = registration.registerJoin(stream, join, round);
         if (session != null) {
             phase.onJoin(session);
         }
@@ -162,7 +162,7 @@ public final class JobCoordinator {
     }
 
     private void onReport(WriterStream stream, Report report) {
-        WriterSession member = findMember(stream, report.getWriterId(), report.getRound());
+        RegisteredWriter member = findMember(stream, report.getWriterId(), report.getRound());
         if (member != null && phase instanceof RunningRound running) {
             running.onReport(member, report);
             return;
@@ -176,28 +176,28 @@ public final class JobCoordinator {
     }
 
     private void onStagingStatus(WriterStream stream, StagingStatus status) {
-        WriterSession session = context.sessions.findOnStream(status.getWriterId(), stream);
+        RegisteredWriter session = context.sessions.findOnStream(status.getWriterId(), stream);
         if (session != null && isMember(session, status.getRound()) && phase instanceof RunningRound running) {
             running.onStagingStatus(session, status);
         }
     }
 
     private void onDraftReport(WriterStream stream, Report draft) {
-        WriterSession session = context.sessions.findOnStream(draft.getWriterId(), stream);
+        RegisteredWriter session = context.sessions.findOnStream(draft.getWriterId(), stream);
         if (session != null && isMember(session, draft.getRound()) && phase instanceof RunningRound running) {
             running.onDraftReport(session, draft);
         }
     }
 
     private void onRecordsWaiting(WriterStream stream, RecordsWaiting message) {
-        WriterSession session = context.sessions.findOnStream(message.getWriterId(), stream);
+        RegisteredWriter session = context.sessions.findOnStream(message.getWriterId(), stream);
         if (session != null && isMember(session, message.getRound()) && phase instanceof RunningRound running) {
             running.pipeline.onRecordsWaiting();
         }
     }
 
     private void onLeave(WriterStream stream, Leave leave) {
-        WriterSession session = context.sessions.findOnStream(leave.getWriterId(), stream);
+        RegisteredWriter session = context.sessions.findOnStream(leave.getWriterId(), stream);
         if (session != null && leave.getJoinSequence() >= session.joinSequence) {
             if (phase instanceof RunningRound running) {
                 running.releaseMember(session, "left");
@@ -256,8 +256,8 @@ public final class JobCoordinator {
     }
 
     /** Returns the sender's session if it is a member of the running round; refuses the message otherwise. */
-    private @Nullable WriterSession findMember(WriterStream stream, String writerId, RoundId messageRound) {
-        WriterSession session = context.sessions.findOnStream(writerId, stream);
+    private @Nullable RegisteredWriter findMember(WriterStream stream, String writerId, RoundId messageRound) {
+        RegisteredWriter session = context.sessions.findOnStream(writerId, stream);
         if (session != null && isMember(session, messageRound)) {
             return session;
         }
@@ -265,25 +265,25 @@ public final class JobCoordinator {
         return null;
     }
 
-    private boolean isMember(WriterSession session, RoundId messageRound) {
+    private boolean isMember(RegisteredWriter session, RoundId messageRound) {
         return session.getRole() == Role.MEMBER && messageRound.equals(round);
     }
 
     private void refuseWrongRound(WriterStream stream, String writerId, RoundId messageRound) {
         String reason = "The writer is not a member of round %d of term %d now"
                 .formatted(messageRound.getNumber(), messageRound.getTerm());
-        context.refuse(
+        context.sendRefusal(
                 stream,
                 JobContext.createRefusal(writerId, RefusalCode.REFUSAL_CODE_WRONG_ROUND, reason, Duration.ZERO)
                         .setRound(messageRound));
     }
 
     private void refuseMessage(WriterStream stream, String reason) {
-        context.refuse(
+        context.sendRefusal(
                 stream, JobContext.createRefusal("", RefusalCode.REFUSAL_CODE_INVALID_MESSAGE, reason, Duration.ZERO));
     }
 
-    private void advance() {
+    private void advanceState() {
         if (!Jobs.isRunnable(context.job) && !(phase instanceof Stopped)) {
             stopJob();
         }
@@ -293,7 +293,9 @@ public final class JobCoordinator {
         if (proposeJobChange() || proposeSchemaRequest()) {
             return;
         }
-        for (Phase.Outcome outcome = phase.advance(); !(outcome instanceof Phase.Stay); outcome = phase.advance()) {
+        for (Phase.Outcome outcome = phase.advanceState();
+                !(outcome instanceof Phase.Stay);
+                outcome = phase.advanceState()) {
             if (outcome instanceof Phase.OpenNewRound opening) {
                 openRound(opening.reason());
             } else if (outcome instanceof Phase.Run run) {
@@ -359,7 +361,7 @@ public final class JobCoordinator {
         Stopped stopped = new Stopped(context, "the job was resumed");
         LOG.warn("Job {} stops: {}", context.name, stopped.getReason());
         phase = stopped;
-        for (WriterSession session : context.sessions.getAll()) {
+        for (RegisteredWriter session : context.sessions.getAll()) {
             if (session.getRole() != Role.STANDBY) {
                 session.markStandby();
                 stopped.onJoin(session);

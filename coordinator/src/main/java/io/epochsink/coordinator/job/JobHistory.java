@@ -110,7 +110,7 @@ final class JobHistory {
         observer.onEpochSaved(job, timeline);
     }
 
-    void describe(JobStatus.Builder status) {
+    void populateStatus(JobStatus.Builder status) {
         status.setFreshnessMs(getFreshness().toMillis())
                 .addAllRecentRefusals(refusals)
                 .addAllRecentEpochs(epochs);

@@ -1,6 +1,6 @@
 package io.epochsink.coordinator.job;
 
-import io.epochsink.coordinator.job.WriterSession.Role;
+import io.epochsink.coordinator.job.RegisteredWriter.Role;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobState;
@@ -39,7 +39,7 @@ public final class JobStatusReader {
     static JobStatus readStatus(JobContext context, Phase phase) {
         JobStatus.Builder status = readReplicatedStatus(context.job);
         int standbyCount = 0;
-        for (WriterSession session : context.sessions.getAll()) {
+        for (RegisteredWriter session : context.sessions.getAll()) {
             boolean standby = session.getRole() == Role.STANDBY;
             standbyCount += standby ? 1 : 0;
             status.addWriters(WriterStatus.newBuilder()
@@ -51,8 +51,8 @@ public final class JobStatusReader {
                                     : session.getRole().name().toLowerCase(Locale.ROOT)));
         }
         status.setStandbyCount(standbyCount).setSessionCount(status.getWritersCount() - standbyCount);
-        context.history.describe(status);
-        phase.describe(status);
+        context.history.populateStatus(status);
+        phase.populateStatus(status);
         if (Jobs.isRunnable(context.job)) {
             context.storageChecker
                     .findError()

@@ -20,7 +20,7 @@ import java.util.Optional;
  * slice exactly once, starting where the previous epoch ended. That holds whatever failure detection concludes.
  */
 final class Member {
-    final WriterSession session;
+    final RegisteredWriter session;
     final int index;
     private final int[] slices;
     private final long[] nextOffsets;
@@ -30,7 +30,7 @@ final class Member {
     private long maxLogBytes;
     private String sourceError = "";
 
-    Member(WriterSession session, int index, List<Integer> slices, JobState job) {
+    Member(RegisteredWriter session, int index, List<Integer> slices, JobState job) {
         this.session = session;
         this.index = index;
         this.slices = slices.stream().mapToInt(Integer::intValue).toArray();

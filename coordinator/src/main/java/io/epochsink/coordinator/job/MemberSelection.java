@@ -18,18 +18,18 @@ final class MemberSelection {
     }
 
     /** {@code indexInProcess} makes a scale-down take writers evenly from all processes. */
-    private record Candidate(WriterSession session, Priority priority, int indexInProcess) {}
+    private record Candidate(RegisteredWriter session, Priority priority, int indexInProcess) {}
 
     private MemberSelection() {}
 
     /** Returns up to {@code targetCount} members, with excluded writers only as far as its minimum needs them. */
-    static List<WriterSession> selectMembers(
-            JobState job, int targetCount, List<WriterSession> joined, Exclusions exclusions) {
+    static List<RegisteredWriter> selectMembers(
+            JobState job, int targetCount, List<RegisteredWriter> joined, Exclusions exclusions) {
         Set<String> previousMembers = Set.copyOf(job.getMembersList());
         Map<Map.Entry<WriterStream, Priority>, Integer> countsByProcess = new HashMap<>();
         List<Candidate> candidates = new ArrayList<>();
         int admissibleCount = 0;
-        for (WriterSession session : joined) {
+        for (RegisteredWriter session : joined) {
             Priority priority = Priority.EXCLUDED;
             if (!exclusions.isExcluded(session.writerId)) {
                 priority = previousMembers.contains(session.writerId) ? Priority.PREVIOUS_MEMBER : Priority.NEWCOMER;

@@ -5,12 +5,12 @@ import io.epochsink.protocol.v1.JobStatus;
 /** What a job coordinator is doing. {@link JobCoordinator} makes every transition. */
 sealed interface Phase permits Stopped, Alignment, RunningRound {
     /** Does all that the sessions, the replicated state and the time allow, and sets the alarm for what is left. */
-    Outcome advance();
+    Outcome advanceState();
 
     /** Answers, or holds for its answer, a Join that is neither late nor from a second process. */
-    void onJoin(WriterSession session);
+    void onJoin(RegisteredWriter session);
 
-    void describe(JobStatus.Builder status);
+    void populateStatus(JobStatus.Builder status);
 
     /** The transition that a phase asks for. */
     sealed interface Outcome {}

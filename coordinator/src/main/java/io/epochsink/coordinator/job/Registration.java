@@ -24,12 +24,12 @@ final class Registration {
 
     /** Returns the writer's session, or null if the Join has been refused. {@code round} is the latest round. */
     @Nullable
-    WriterSession registerJoin(WriterStream stream, Join join, RoundId round) {
+    RegisteredWriter registerJoin(WriterStream stream, Join join, RoundId round) {
         if (!Limits.NAME.matcher(join.getWriterId()).matches() || join.getSequence() <= 0) {
             String reason = "Join needs a positive sequence and a writer_id that matches " + Limits.NAME;
             return refuseJoin(stream, join, RefusalCode.REFUSAL_CODE_INVALID_MESSAGE, reason);
         }
-        WriterSession session = context.sessions.find(join.getWriterId());
+        RegisteredWriter session = context.sessions.find(join.getWriterId());
         if (session == null) {
             if (context.sessions.getAll().size() >= Limits.MAX_SESSIONS_PER_JOB) {
                 String reason = "The job has its limit of " + Limits.MAX_SESSIONS_PER_JOB + " sessions";
@@ -49,7 +49,7 @@ final class Registration {
         session.joinSequence = join.getSequence();
         session.supportsGroups = join.getSupportsGroups();
         session.waiting = true;
-        if (join.hasRound() && !join.getRound().equals(round) && session.getRole() == WriterSession.Role.STANDBY) {
+        if (join.hasRound() && !join.getRound().equals(round) && session.getRole() == RegisteredWriter.Role.STANDBY) {
             String reason = "The Join answers round %d, but the latest is %d"
                     .formatted(join.getRound().getNumber(), round.getNumber());
             return refuseJoin(stream, join, RefusalCode.REFUSAL_CODE_WRONG_ROUND, reason);
@@ -57,16 +57,16 @@ final class Registration {
         return session;
     }
 
-    private static boolean isLate(WriterSession session, Join join, RoundId round) {
+    private static boolean isLate(RegisteredWriter session, Join join, RoundId round) {
         // A writer that did not act on its Align answers the next invitation with the same sequence.
-        boolean answersInvitation = session.getRole() != WriterSession.Role.MEMBER
+        boolean answersInvitation = session.getRole() != RegisteredWriter.Role.MEMBER
                 && join.getRound().equals(round);
         return join.getSequence() < session.joinSequence
                 || (join.getSequence() == session.alignedSequence && !answersInvitation);
     }
 
-    private @Nullable WriterSession refuseJoin(WriterStream stream, Join join, RefusalCode code, String reason) {
-        context.refuse(
+    private @Nullable RegisteredWriter refuseJoin(WriterStream stream, Join join, RefusalCode code, String reason) {
+        context.sendRefusal(
                 stream,
                 JobContext.createRefusal(join.getWriterId(), code, reason, RETRY_DELAY)
                         .setJoinSequence(join.getSequence()));

@@ -3,7 +3,7 @@ package io.epochsink.coordinator.job;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
-import io.epochsink.coordinator.job.WriterSession.Role;
+import io.epochsink.coordinator.job.RegisteredWriter.Role;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.JobState;
@@ -42,7 +42,7 @@ final class RunningRound implements Phase {
     private @Nullable String lossReason;
 
     /** Sends Align to {@code sessions}, which are the members that the replicated state names, in its order. */
-    RunningRound(JobContext context, RoundId round, List<WriterSession> sessions) {
+    RunningRound(JobContext context, RoundId round, List<RegisteredWriter> sessions) {
         this.context = context;
         this.round = round;
         alignedJob = context.job;
@@ -57,7 +57,7 @@ final class RunningRound implements Phase {
         for (int slice = 0; slice < alignedJob.getSliceOwnersCount(); slice++) {
             slicesByMember.get(alignedJob.getSliceOwners(slice)).add(slice);
         }
-        for (WriterSession session : sessions) {
+        for (RegisteredWriter session : sessions) {
             int index = membersByWriterId.size();
             membersByWriterId.put(session.writerId, new Member(session, index, slicesByMember.get(index), alignedJob));
             session.markAligned();
@@ -67,7 +67,7 @@ final class RunningRound implements Phase {
     }
 
     @Override
-    public void onJoin(WriterSession session) {
+    public void onJoin(RegisteredWriter session) {
         dropMember(session, "lost its alignment");
         arrivals.recordJoin(session.writerId);
         Duration exclusion = context.exclusions.getRemainingTime(session.writerId);
@@ -79,7 +79,7 @@ final class RunningRound implements Phase {
     }
 
     /** Takes a report of this round from a member, for all of its group. */
-    void onReport(WriterSession session, Report report) {
+    void onReport(RegisteredWriter session, Report report) {
         MemberGroup group = getGroup(session);
         if (report.getEpoch() > 0 && report.getEpoch() <= group.getReportedEpoch()) {
             return;
@@ -107,7 +107,7 @@ final class RunningRound implements Phase {
         }
     }
 
-    void onDraftReport(WriterSession session, Report draft) {
+    void onDraftReport(RegisteredWriter session, Report draft) {
         MemberGroup group = getGroup(session);
         PendingEpoch epoch = pipeline.findIncompleteEpoch();
         if (epoch != null
@@ -121,7 +121,7 @@ final class RunningRound implements Phase {
         }
     }
 
-    void onStagingStatus(WriterSession session, StagingStatus status) {
+    void onStagingStatus(RegisteredWriter session, StagingStatus status) {
         MemberGroup group = getGroup(session);
         if (status.getEpoch() == group.getReportedEpoch() + 1) {
             group.recordStatus(status, context.loop.getNanoTime());
@@ -129,7 +129,7 @@ final class RunningRound implements Phase {
     }
 
     /** Ends the round if {@code session} is a member, and counts that against the writer. */
-    void dropMember(WriterSession session, String cause) {
+    void dropMember(RegisteredWriter session, String cause) {
         if (session.getRole() == Role.MEMBER) {
             context.exclusions.recordLoss(session.writerId);
             releaseMember(session, cause);
@@ -137,7 +137,7 @@ final class RunningRound implements Phase {
     }
 
     /** Ends the round if {@code session} is a member. */
-    void releaseMember(WriterSession session, String cause) {
+    void releaseMember(RegisteredWriter session, String cause) {
         if (session.getRole() == Role.MEMBER) {
             session.markStandby();
             if (lossReason == null) {
@@ -148,7 +148,7 @@ final class RunningRound implements Phase {
     }
 
     @Override
-    public Outcome advance() {
+    public Outcome advanceState() {
         if (!Jobs.isInRound(context.job, round, RoundStatus.ROUND_STATUS_ASSIGNED)) {
             return new OpenNewRound(describeJobChange());
         }
@@ -172,7 +172,7 @@ final class RunningRound implements Phase {
     }
 
     @Override
-    public void describe(JobStatus.Builder status) {
+    public void populateStatus(JobStatus.Builder status) {
         status.setPhase("running").setClosedEpoch(pipeline.getClosedEpoch()).setBlockedBy(pipeline.describeDelay());
         for (WriterStatus.Builder writer : status.getWritersBuilderList()) {
             Member member = membersByWriterId.get(writer.getWriterId());
@@ -202,7 +202,7 @@ final class RunningRound implements Phase {
     }
 
     /** Forms the groups of one process, and sends its Align. */
-    private void alignProcess(WriterStream stream, List<WriterSession> sessions) {
+    private void alignProcess(WriterStream stream, List<RegisteredWriter> sessions) {
         boolean isGroup = sessions.stream().allMatch(session -> session.supportsGroups);
         List<Member> members = sessions.stream()
                 .map(session -> Objects.requireNonNull(membersByWriterId.get(session.writerId)))
@@ -224,7 +224,7 @@ final class RunningRound implements Phase {
         stream.send(context.newMessage().setAlign(align).build());
     }
 
-    private MemberGroup getGroup(WriterSession session) {
+    private MemberGroup getGroup(RegisteredWriter session) {
         return Objects.requireNonNull(groupsByWriterId.get(session.writerId), session.writerId);
     }
 
@@ -236,8 +236,8 @@ final class RunningRound implements Phase {
         }
     }
 
-    private void refuseReport(WriterSession session, String reason) {
-        context.refuse(
+    private void refuseReport(RegisteredWriter session, String reason) {
+        context.sendRefusal(
                 session.stream,
                 JobContext.createRefusal(
                                 session.writerId, RefusalCode.REFUSAL_CODE_INVALID_MESSAGE, reason, Duration.ZERO)

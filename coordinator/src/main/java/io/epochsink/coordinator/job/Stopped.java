@@ -16,12 +16,12 @@ final class Stopped implements Phase {
     }
 
     @Override
-    public Outcome advance() {
+    public Outcome advanceState() {
         return Jobs.isRunnable(context.job) ? new OpenNewRound(resumeReason) : new Stay();
     }
 
     @Override
-    public void onJoin(WriterSession session) {
+    public void onJoin(RegisteredWriter session) {
         boolean stopped = context.job.getPaused() || Jobs.isFailed(context.job);
         context.refuseJoin(
                 session,
@@ -31,7 +31,7 @@ final class Stopped implements Phase {
     }
 
     @Override
-    public void describe(JobStatus.Builder status) {
+    public void populateStatus(JobStatus.Builder status) {
         status.setBlockedBy(getReason());
     }
 

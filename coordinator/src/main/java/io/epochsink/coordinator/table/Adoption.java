@@ -84,7 +84,7 @@ final class Adoption {
     }
 
     /** Takes the next step, and returns the update to record once there is one. */
-    Optional<JobUpdate.Builder> advance(JobState job, TableView view) {
+    Optional<JobUpdate.Builder> advanceState(JobState job, TableView view) {
         if (step == Step.VALIDATE_TABLE) {
             startCall(
                     () -> context.environment.warehouse().createOrValidateTable(job.getSpec()),

@@ -141,7 +141,7 @@ final class CallPolicy {
         }
     }
 
-    String describe() {
+    String describePolicy() {
         boolean hedging = settings.hedging() == HedgingMode.ALWAYS
                 || (settings.hedging() == HedgingMode.ADAPTIVE && isHedgeGainSufficient && !hedgeBudget.isExhausted());
         return (hedging ? "hedging after " + hedgeDelay.toMillis() + " ms" : "one call at a time")

@@ -146,7 +146,7 @@ final class CallScheduler {
     void populateStatus(TableStatus.Builder status) {
         status.setCallsInFlight(policy.getCallsInFlight())
                 .setRequestCount(policy.getCallCount())
-                .setPolicy(policy.describe())
+                .setPolicy(policy.describePolicy())
                 .setBlockedBy(error);
         if (attempt != null && attempt.callsInFlight > 0) {
             Duration elapsed = context.loop.getElapsed(attempt.startNanos);

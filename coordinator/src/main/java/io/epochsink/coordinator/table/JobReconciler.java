@@ -151,7 +151,7 @@ final class JobReconciler {
         if (adoption == null) {
             adoption = new Adoption(context, job);
         }
-        adoption.advance(job, view).ifPresent(update -> addUpdate(plan, update));
+        adoption.advanceState(job, view).ifPresent(update -> addUpdate(plan, update));
         if (adoption.needsFence()) {
             plan.requireFence();
             if (adoption.needsRegistration(view)) {

@@ -20,8 +20,8 @@ class MemberGroupTest {
     private final MemberGroup group = new MemberGroup(
             job.first,
             List.of(
-                    new Member(new WriterSession("a", job.first), 0, List.of(0, 2), state),
-                    new Member(new WriterSession("b", job.first), 1, List.of(1, 3), state)),
+                    new Member(new RegisteredWriter("a", job.first), 0, List.of(0, 2), state),
+                    new Member(new RegisteredWriter("b", job.first), 1, List.of(1, 3), state)),
             true,
             state,
             0);

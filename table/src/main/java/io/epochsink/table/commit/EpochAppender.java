@@ -31,7 +31,7 @@ public final class EpochAppender {
     private EpochAppender() {}
 
     /** Returns why the job's epochs can never be added to {@code base}, if they cannot. */
-    public static Optional<String> findObstacle(LoadedTable base, JobEpochs job) {
+    public static Optional<String> findValidationError(LoadedTable base, JobEpochs job) {
         try {
             TableChecks.checkCommittable(base.getName(), base.getMetadata());
             checkContinuity(base, job);

@@ -30,7 +30,7 @@ final class FaultInjector {
     private final Map<Integer, Runnable> pendingRepairs = new TreeMap<>();
     private int nextRepairId;
     private ClusterState backup = ClusterTransitions.INITIAL_STATE;
-    private int impostorCount;
+    private int duplicateProcessCount;
 
     FaultInjector(World world) {
         this.world = world;
@@ -110,9 +110,9 @@ final class FaultInjector {
                 repairLater(() -> writer.getDisks().forEach(disk -> disk.setFull(false)));
             }
             case DUPLICATE_WRITER_ID -> {
-                WriterMachine impostor = new WriterMachine(world, "x" + impostorCount++, writer.name);
-                impostor.startIfStopped();
-                repairLater(() -> impostor.kill(true));
+                WriterMachine duplicateProcess = new WriterMachine(world, "x" + duplicateProcessCount++, writer.name);
+                duplicateProcess.startIfStopped();
+                repairLater(() -> duplicateProcess.kill(true));
             }
             case STOP_WRITER -> stopWriter(writer);
             case RESCALE ->

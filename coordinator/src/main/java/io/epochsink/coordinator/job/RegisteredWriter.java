@@ -3,7 +3,7 @@ package io.epochsink.coordinator.job;
 import static com.google.common.base.Preconditions.checkState;
 
 /** The coordinator's record of one writer id. It lasts until the writer leaves or its stream closes. */
-final class WriterSession {
+final class RegisteredWriter {
     enum Role {
         /** Waits for a round to open, or has not answered the opening of the current one. */
         STANDBY,
@@ -24,7 +24,7 @@ final class WriterSession {
     /** The sequence that the last Align answered; 0 if there was none. */
     long alignedSequence;
 
-    WriterSession(String writerId, WriterStream stream) {
+    RegisteredWriter(String writerId, WriterStream stream) {
         this.writerId = writerId;
         this.stream = stream;
     }

@@ -82,16 +82,19 @@ class RecoveryIT {
 
     @Test
     void replaysAnIntactLogWithoutReadingTheSourceAgain() throws Exception {
+        // These have the same length and CRC-32C, so replacing one by the other keeps the file's fingerprint.
+        String loggedPrefix = "logged-qirmmeyv";
+        String rereadPrefix = "reread-douzsrtg";
         cluster.startJobs(1, JOB);
         try (FaultHandle hold =
                 cluster.getSimulator().addFault(Fault.hold(Target.PUT).forSubstring(".parquet"))) {
-            cluster.appendRows(JOB, 0, "logged", 1);
+            cluster.appendRows(JOB, 0, loggedPrefix, 1);
             hold.waitUntilTriggered(1, TIMEOUT);
             cluster.killProcess("w0");
         }
         // The row was never reported, and from now on only the writer's log has its value.
         Path source = cluster.getSourceFile(JOB, 0);
-        Files.writeString(source, Files.readString(source).replace("logged", "reread"), StandardOpenOption.WRITE);
+        Files.writeString(source, Files.readString(source).replace(loggedPrefix, rereadPrefix), StandardOpenOption.WRITE);
         cluster.restartProcess("w0");
         cluster.waitForExactRows(JOB);
     }

@@ -143,6 +143,23 @@ class StoreFailureTest {
         });
     }
 
+    /** The operator undoes a rollback by the last entries of the table's history. */
+    @Test
+    void maintenanceDoesNotMoveMainAfterARollback() {
+        cluster.run(scenario -> {
+            scenario.waitForSavedEpochs(5);
+            Snapshot earlier =
+                    scenario.getTable().getState().findSnapshot(TableState.MAIN).orElseThrow();
+            scenario.runSeconds(10);
+            scenario.getTable().getExternalClient().setReference(TableState.MAIN, earlier, false);
+
+            scenario.runSeconds(120);
+
+            assertThat(scenario.getTable().getState().findSnapshot(TableState.MAIN).map(Snapshot::id))
+                    .contains(earlier.id());
+        });
+    }
+
     @Test
     void rollbackStopsAllJobsOfASharedTableTogether() {
         cluster.jobCount = 4;

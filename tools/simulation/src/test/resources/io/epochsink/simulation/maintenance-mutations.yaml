@@ -102,6 +102,12 @@
   replacement: 'true'
   test: 'coordinator.table.plan.DeletionRuleTest'
 
+- mechanism: a rollback blocks maintenance requests
+  file: RequestComposer
+  guard: '!awaitsRollbackRepair(base.getVersion())'
+  replacement: 'true'
+  test: 'simulation.StoreFailureTest#maintenanceDoesNotMoveMainAfterARollback'
+
 - mechanism: a rollback blocks deletion
   file: TableMaintenance
   guard: 'if (<<deletionBlocker.isEmpty()>>)'

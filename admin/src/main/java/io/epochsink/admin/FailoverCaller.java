@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochsink.protocol.security.TransportSecurity;
 import io.epochsink.protocol.v1.AdminGrpc;
 import io.epochsink.protocol.v1.AdminGrpc.AdminBlockingStub;
@@ -48,6 +49,8 @@ final class FailoverCaller implements AutoCloseable {
      * doubles after each pass over the addresses, so a paused node costs little and a slow cluster still answers.
      */
     <T> T call(Duration timeout, Duration attemptTimeout, Function<AdminBlockingStub, T> method) {
+        // A JVM's first stub loads over 1,000 classes, which on a saturated machine would use up most of the timeout.
+        createStub(addresses.get(preferredIndex.get()), timeout);
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         Map<String, String> failures = new LinkedHashMap<>();
         Duration retryDelay = MIN_RETRY_DELAY;
@@ -102,6 +105,7 @@ final class FailoverCaller implements AutoCloseable {
         channels.values().forEach(ManagedChannel::shutdownNow);
     }
 
+    @CanIgnoreReturnValue
     private AdminBlockingStub createStub(String address, Duration timeout) {
         ManagedChannel channel = channels.computeIfAbsent(address, security::openChannel);
         channel.resetConnectBackoff();

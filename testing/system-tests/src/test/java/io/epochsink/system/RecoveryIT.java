@@ -94,7 +94,8 @@ class RecoveryIT {
         }
         // The row was never reported, and from now on only the writer's log has its value.
         Path source = cluster.getSourceFile(JOB, 0);
-        Files.writeString(source, Files.readString(source).replace(loggedPrefix, rereadPrefix), StandardOpenOption.WRITE);
+        Files.writeString(
+                source, Files.readString(source).replace(loggedPrefix, rereadPrefix), StandardOpenOption.WRITE);
         cluster.restartProcess("w0");
         cluster.waitForExactRows(JOB);
     }

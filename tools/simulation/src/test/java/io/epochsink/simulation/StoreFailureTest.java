@@ -155,7 +155,10 @@ class StoreFailureTest {
 
             scenario.runSeconds(120);
 
-            assertThat(scenario.getTable().getState().findSnapshot(TableState.MAIN).map(Snapshot::id))
+            assertThat(scenario.getTable()
+                            .getState()
+                            .findSnapshot(TableState.MAIN)
+                            .map(Snapshot::id))
                     .contains(earlier.id());
         });
     }

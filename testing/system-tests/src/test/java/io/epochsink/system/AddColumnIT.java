@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.epochsink.harness.util.Json;
 import io.epochsink.tablesim.api.Fault;
+import io.epochsink.tablesim.api.Latency;
 import io.epochsink.tablesim.api.Target;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -59,6 +60,7 @@ class AddColumnIT {
         }
         try (TestCluster cluster = new TestCluster(directory)) {
             cluster.startCluster(arguments);
+            cluster.getSimulator().updateSettings(settings -> settings.withGetLatency(Latency.NONE));
             waitForRowCount(cluster, JOB_COUNT);
             List<Map<String, Object>> expectedRows = new ArrayList<>();
             try (var hold = cluster.getSimulator()

@@ -45,6 +45,7 @@ class CutoverIT {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final List<String> SINK_CLASSES = List.of("FlinkSink", "IcebergSink");
     private static final String TOPIC = "parcels";
+    private static final String NO_LATENCY = "{median: 0ms, p99: 0ms}";
     private static final int PARTITION_COUNT = 4;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -62,7 +63,17 @@ class CutoverIT {
 
     @Test
     void continuesAStoppedFlinkJobWithoutGapOrDuplicate() throws Exception {
-        Scenario scenario = ScenarioLoader.loadScenario("steady", Map.of("writers", "4", "writer_processes", "1"));
+        Scenario scenario = ScenarioLoader.loadScenario(
+                "steady",
+                Map.of(
+                        "writers",
+                        "4",
+                        "writer_processes",
+                        "1",
+                        "store.commit_latency",
+                        NO_LATENCY,
+                        "store.get_latency",
+                        NO_LATENCY));
         PortAllocator ports = new PortAllocator(directory);
         try (ChildProcesses processes = new ChildProcesses(directory)) {
             FlinkCluster flink = new FlinkCluster(scenario, new FlinkOptions(), directory, processes, ports);

@@ -39,6 +39,20 @@ that too, but needs a frame buffer for each log at once.
 On real processes, 400 writers in 2 processes with one event per writer and hour for 90 days made 9,918 files in four epochs,
 against 864,000 for a file per writer (`BackfillIT`). The lower bound for two processes is 4,320.
 
+## Starvation
+
+Ordering the logs only by their staged records let a slice starve. A log that was 1,000 records ahead waited until a log with one
+record per file had caught up, and that lead has no limit while the group has a backlog. In both cases of `GroupCutterTest`
+a slice was omitted from the last 99 of 100 epochs.
+
+Now a log goes first once 8 consecutive epochs have omitted one of its slices, the longest wait first. The stager always takes the first
+record, so in a group of n writers the oldest record of each log is staged within 8 + n epochs of a round. Newer records still wait for
+the older ones of their own log. The threshold leaves a backfill's logs time to reach the same partitions: the file counts of
+`FileBudgetTest` are unchanged in all 12 runs (1,614 to 1,805). No other threshold was measured.
+
+**Wrong guess:** that this explained the simulation's slices that waited for up to 141 epochs. Those runs are the same with the fix. Their
+slices were behind a busy slice's backlog in the same log.
+
 ## A broken writer during a catch-up
 
 The coordinator could not tell a writer that works through a backlog from a broken one, and gave both up to 64 s. A late group now

@@ -39,7 +39,7 @@ The checks exempt these cases.
 | Restored coordinator state is verified by one load. If that is older than the backup, writers rewind too far for one round (3 of 2,500 seeds) | It needs a backup younger than the replica's lag, and the table stays correct. A fence in every term would add a commit to every failover. |
 | Another client's expiry deletes a reference's files while the request that restores it is in flight | No requirement of a request can assert that a file exists. |
 | A record larger than its slice's reserved share of a log waits for the other slices' backlog (1 of 3,000, with 4 KB logs) | The slice continues when the log drains. |
-| With a budget of one file, a slice whose records alternate between partitions saves about one per epoch, and the other slices of its group wait (3 of 40,000) | The job progresses. The simulation's budget is 2,000 times below the default. |
+| With a budget of a few files, a slice whose records alternate between partitions saves a few per epoch, and newer records of its writer's other slices wait behind them (3 of 40,000; 141 epochs in one run) | A log is staged in order, so the wait ends with the older records. The simulation's budget is 2,000 times below the default. The writer itself must progress within the bound in [staging-groups.md](staging-groups.md). |
 
 ## Mutations
 

@@ -5,6 +5,7 @@ import io.epochsink.protocol.v1.JobState;
 import io.epochsink.simulation.writer.SimulatedSource;
 import java.time.Duration;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that a job whose status stays healthy is reading every slice: each that has waiting records saves some. */
@@ -14,6 +15,8 @@ final class HealthChecker {
     private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(10);
 
     private static final int MAX_IDLE_EPOCH_COUNT = 10;
+    /** A writer with waiting records stages some within this many epochs, plus one for each writer of its group. */
+    private static final int MAX_OMITTED_EPOCH_COUNT = 8;
 
     private final World world;
     private final String jobName;
@@ -41,18 +44,19 @@ final class HealthChecker {
             if (world.scheduler.getNowNanos() - initialNanos < timeout.toNanos()) {
                 return;
             }
-            checkSlices(initialJob.getCommitted(), job.getCommitted());
+            checkSlices(initialJob.getCommitted(), job);
         }
         initialJob = job;
         initialNanos = world.scheduler.getNowNanos();
     }
 
-    private void checkSlices(Checkpoint initial, Checkpoint current) {
+    private void checkSlices(Checkpoint initial, JobState job) {
+        Checkpoint current = job.getCommitted();
         world.scheduler.countBranch("healthy status checked");
         SimulatedSource source = world.getChecker(jobName).getSource();
         for (int slice = 0; slice < initial.getEndOffsetsCount(); slice++) {
             // A slice that is being read can wait for log space, or for the file budget, while other slices are saved.
-            if ((world.configuration.hasSmallReportBudget() || world.configuration.hasSmallLogs())
+            if ((canWaitForFileBudget(slice, initial, job) || world.configuration.hasSmallLogs())
                     && current.getTotalRowCount() > initial.getTotalRowCount()
                     && source.wasReadAfter(slice, initialNanos)) {
                 continue;
@@ -66,6 +70,20 @@ final class HealthChecker {
                                 .formatted(jobName, initial.getEpoch(), current.getEpoch(), slice));
             }
         }
+    }
+
+    /** A slice can wait for its writer to get priority in the group, and for older records in its writer's log. */
+    private boolean canWaitForFileBudget(int slice, Checkpoint initial, JobState job) {
+        if (!world.configuration.hasSmallReportBudget()) {
+            return false;
+        }
+        Checkpoint current = job.getCommitted();
+        return current.getEpoch() - initial.getEpoch()
+                        <= MAX_OMITTED_EPOCH_COUNT + world.configuration.writersPerProcess()
+                || IntStream.range(0, current.getEndOffsetsCount())
+                        .filter(other -> job.getSliceOwners(other) == job.getSliceOwners(slice))
+                        .anyMatch(other -> other >= initial.getEndOffsetsCount()
+                                || current.getEndOffsets(other) > initial.getEndOffsets(other));
     }
 
     private boolean isHealthy(JobState job) {

@@ -25,6 +25,8 @@ final class GroupCutter {
     // core.
     private static final long INITIAL_BYTES = 4 << 20;
     private static final long MAX_BYTES = 64 << 20;
+    /** A member with an omitted slice in this many consecutive epochs has priority over those with fewer staged records. */
+    private static final int PRIORITY_EPOCH_COUNT = 8;
 
     /** The log of one member is unreadable or corrupt. */
     static final class UnreadableLogException extends UncheckedIOException {
@@ -42,6 +44,8 @@ final class GroupCutter {
     private final Duration idleTimeout;
     /** By member, the records that were staged since the last epoch that emptied all logs. */
     private final long[] backlogRecordCounts;
+    /** By member, the consecutive epochs that omitted all offered records of some slice, since it was the first input. */
+    private final int[] omittedEpochCounts;
 
     /** Keeps the first input from using all files of a shortened epoch. */
     private long maxBytesPerLog = MAX_BYTES;
@@ -53,6 +57,7 @@ final class GroupCutter {
         this.cutters = cutters;
         this.idleTimeout = idleTimeout;
         backlogRecordCounts = new long[cutters.size()];
+        omittedEpochCounts = new int[cutters.size()];
     }
 
     boolean hasPendingBytes() {
@@ -79,12 +84,9 @@ final class GroupCutter {
         return List.of(epochs);
     }
 
-    /**
-     * Returns the inputs that have records, those of the members that were served least first. No member starves if the
-     * stager omits records, and in a backfill the members that are behind reach the partitions of the others.
-     */
+    /** Returns the inputs that have records, by decreasing priority. The stager always takes the first record. */
     List<StagingInput> listInputs(List<LogEpoch> epochs) {
-        return sortIndexes(backlogRecordCounts).stream()
+        return sortIndexesByPriority().stream()
                 .map(index -> epochs.get(index).getInput())
                 .filter(input -> input.recordCount() > 0)
                 .toList();
@@ -117,10 +119,11 @@ final class GroupCutter {
     void recordReportedEpoch(List<LogEpoch> offered, List<LogEpoch> reported, int fileCount) {
         if (reported.stream().noneMatch(epoch -> epoch.getSummary().hasBacklog())) {
             Arrays.fill(backlogRecordCounts, 0);
+            Arrays.fill(omittedEpochCounts, 0);
             maxBytesPerLog = MAX_BYTES;
             return;
         }
-        int firstIndex = sortIndexes(backlogRecordCounts).stream()
+        int firstIndex = sortIndexesByPriority().stream()
                 .filter(index -> offered.get(index).getInput().recordCount() > 0)
                 .findFirst()
                 .orElse(0);
@@ -133,7 +136,27 @@ final class GroupCutter {
         }
         for (int index = 0; index < reported.size(); index++) {
             backlogRecordCounts[index] += reported.get(index).getInput().recordCount();
+            boolean isOmitted = index != firstIndex
+                    && countNonEmptySlices(reported.get(index)) < countNonEmptySlices(offered.get(index));
+            omittedEpochCounts[index] = isOmitted ? omittedEpochCounts[index] + 1 : 0;
         }
+    }
+
+    private static long countNonEmptySlices(LogEpoch epoch) {
+        return epoch.getSummary().ranges().stream()
+                .filter(range -> range.getRecordCount() > 0)
+                .count();
+    }
+
+    /**
+     * Orders the members by their staged records, so that in a backfill those that are behind reach the partitions of the
+     * others. Those counts can differ without bound, so members that reached {@link #PRIORITY_EPOCH_COUNT} come first.
+     */
+    private List<Integer> sortIndexesByPriority() {
+        return sortIndexes(backlogRecordCounts).stream()
+                .sorted(Comparator.comparingInt(
+                        index -> omittedEpochCounts[index] >= PRIORITY_EPOCH_COUNT ? -omittedEpochCounts[index] : 0))
+                .toList();
     }
 
     static boolean hasRecordCounts(LogEpoch epoch, Map<Integer, Long> recordCounts) {

@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** A recovered log on a given disk, whose payloads are a function of the slice and the offset. */
-final class LogFixture {
+public final class LogFixture {
     static final Align JOB = Align.newBuilder()
             .setJobUuid("job-1")
             .setSpec(JobSpec.newBuilder().setFixedSliceCount(8))
@@ -31,7 +31,7 @@ final class LogFixture {
     final ManualEventLoop loop = new ManualEventLoop();
     final WriterLog log;
 
-    LogFixture(LogDisk disk, long maxBytes) {
+    public LogFixture(LogDisk disk, long maxBytes) {
         this(disk, maxBytes, new LogMemory(32 << 20));
     }
 
@@ -40,7 +40,7 @@ final class LogFixture {
         log.recover();
     }
 
-    Rewind rewind(Map<Integer, Long> resumeOffsets) {
+    public Rewind rewind(Map<Integer, Long> resumeOffsets) {
         return rewind(JOB, resumeOffsets);
     }
 
@@ -57,7 +57,7 @@ final class LogFixture {
     }
 
     /** Appends consecutive records until {@code endOffset} or a refusal. */
-    static void appendUntil(SliceAppender appender, long endOffset) {
+    public static void appendUntil(SliceAppender appender, long endOffset) {
         AppendStatus status = AppendStatus.APPENDED;
         while (status == AppendStatus.APPENDED && appender.getNextOffset() < endOffset) {
             status = appendRecord(appender, appender.getNextOffset());

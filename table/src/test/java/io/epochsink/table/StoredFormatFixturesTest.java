@@ -11,6 +11,7 @@ import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.ledger.PositionReader;
 import io.epochsink.table.metadata.JobWatermark;
 import io.epochsink.table.metadata.Lineage;
+import io.epochsink.table.metadata.SnapshotPosition;
 import io.epochsink.table.metadata.SourceTimeEdits;
 import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.v1.EntryReference;
@@ -58,7 +59,8 @@ class StoredFormatFixturesTest {
         TableMetadata metadata = createMetadata("epochsink.lineage", "lineage.json");
 
         assertThat(Lineage.readFrom(metadata))
-                .isEqualTo(new Lineage(SNAPSHOT_ID, 4, 4, 18, 18, 0, 1799329355188L, List.of()));
+                .isEqualTo(new Lineage(new SnapshotPosition(SNAPSHOT_ID, 4), 4, new Lineage.RowCounts(18, 18, 0), 1799329355188L, List.of()));
+        assertThat(Lineage.readFrom(metadata).toJson()).isEqualTo(readFixture("lineage.json").strip());
     }
 
     @Test

@@ -140,19 +140,20 @@ final class LiveFileAuditor {
     /** Compaction mixes epochs, so only the total can be compared. Each commit records what other clients changed. */
     private static long checkRowCount(LoadedTable table, long rowCount) {
         Lineage lineage = table.getLineage();
+        Lineage.RowCounts recorded = lineage.rowCounts();
         long watermarkRowCount = table.getWatermarks().values().stream()
                 .mapToLong(JobWatermark::rowCount)
                 .sum();
-        long actual = table.getHeadSnapshotId() == lineage.snapshotId() ? rowCount : lineage.rowCount();
-        if (actual != lineage.watermarkRowCount() + lineage.externalRowCount()) {
+        long actual = table.getHeadSnapshotId() == lineage.head().snapshotId() ? rowCount : recorded.rowCount();
+        if (actual != recorded.watermarkRowCount() + recorded.externalRowCount()) {
             throw new DiscrepancyException(
                     "snapshot %d of table %s has %d rows, expected %d from the ledger and %d from other clients"
                             .formatted(
-                                    lineage.snapshotId(),
+                                    lineage.head().snapshotId(),
                                     table.getName(),
                                     actual,
-                                    lineage.watermarkRowCount(),
-                                    lineage.externalRowCount()));
+                                    recorded.watermarkRowCount(),
+                                    recorded.externalRowCount()));
         }
         return rowCount - watermarkRowCount;
     }

@@ -49,7 +49,7 @@ final class SnapshotAuditor {
                 break;
             }
             isHistoryComplete &= child == null
-                    ? snapshot.snapshotId() == table.getLineage().snapshotId()
+                    ? snapshot.snapshotId() == table.getLineage().head().snapshotId()
                     : Objects.equals(child.parentId(), snapshot.snapshotId());
             child = snapshot;
             OptionalLong epoch = Summaries.findEpoch(snapshot, job);

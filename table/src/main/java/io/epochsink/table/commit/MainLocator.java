@@ -34,7 +34,7 @@ final class MainLocator {
         }
         while (snapshot != null) {
             if (Summaries.isOwnSnapshot(snapshot)) {
-                return Math.min(snapshot.sequenceNumber(), lineage.sequenceNumber());
+                return Math.min(snapshot.sequenceNumber(), lineage.head().sequenceNumber());
             }
             OptionalLong restored = Summaries.findRestoredSequenceNumber(snapshot);
             if (restored.isPresent()) {
@@ -44,8 +44,8 @@ final class MainLocator {
             long parentId = snapshot.parentId() != null
                     ? snapshot.parentId()
                     : manifestLists.readParentId(snapshot).orElse(-1L);
-            if (parentId == lineage.snapshotId()) {
-                return lineage.sequenceNumber();
+            if (parentId == lineage.head().snapshotId()) {
+                return lineage.head().sequenceNumber();
             }
             Snapshot parent = metadata.snapshot(parentId);
             if (parent == null || parent.sequenceNumber() >= snapshot.sequenceNumber()) {
@@ -68,7 +68,7 @@ final class MainLocator {
                 .sorted(Comparator.comparingLong(ManifestInfo::getSequenceNumber)
                         .reversed())
                 .toList();
-        boolean hasAllRows = Manifests.sumDataManifests(manifests, ManifestCounts::countLiveRows) >= lineage.rowCount();
+        boolean hasAllRows = Manifests.sumDataManifests(manifests, ManifestCounts::countLiveRows) >= lineage.rowCounts().rowCount();
         AtomicLong highest = new AtomicLong();
         for (ManifestInfo manifest : manifests) {
             if (highest.get() >= Math.min(manifest.getSequenceNumber(), lineage.dataSequenceNumber())) {
@@ -78,15 +78,15 @@ final class MainLocator {
                 long number = file.dataSequenceNumber();
                 // With a higher number, another client has added the file again, as a cherry-pick does.
                 boolean isOwnFile = file.location().startsWith(ownDirectory)
-                        && number <= Math.min(lineage.sequenceNumber(), oldest.sequenceNumber() - 1);
+                        && number <= Math.min(lineage.head().sequenceNumber(), oldest.sequenceNumber() - 1);
                 boolean isCompacted = file.fileSequenceNumber() != null && file.fileSequenceNumber() > number;
                 // Any other snapshot that a compaction read may have been on a branch.
-                boolean isOwnNumber = number == lineage.sequenceNumber() || number == lineage.dataSequenceNumber();
+                boolean isOwnNumber = number == lineage.head().sequenceNumber() || number == lineage.dataSequenceNumber();
                 if (isOwnFile || (isCompacted && (isOwnNumber || hasAllRows))) {
                     highest.accumulateAndGet(number, Math::max);
                 }
             });
         }
-        return highest.get() >= lineage.dataSequenceNumber() ? lineage.sequenceNumber() : highest.get();
+        return highest.get() >= lineage.dataSequenceNumber() ? lineage.head().sequenceNumber() : highest.get();
     }
 }

@@ -12,6 +12,7 @@ import io.epochsink.table.api.ManifestCounts;
 import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.metadata.JobWatermark;
 import io.epochsink.table.metadata.Lineage;
+import io.epochsink.table.metadata.SnapshotPosition;
 import io.epochsink.table.metadata.ManifestLists;
 import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.metadata.MetadataUploader;
@@ -294,21 +295,22 @@ public final class RequestBuilder {
     private Lineage createLineage(Snapshot last) {
         Lineage previous = base.getLineage();
         List<Lineage.Fork> forks = new ArrayList<>(previous.forks());
-        if (base.getMainSequenceNumber() < previous.sequenceNumber()) {
+        if (base.getMainSequenceNumber() < previous.head().sequenceNumber()) {
             forks.add(new Lineage.Fork(base.getMetadata().lastSequenceNumber() + 1, base.getMainSequenceNumber()));
         }
         Map<String, JobWatermark> allWatermarks = new TreeMap<>(base.getWatermarks());
         allWatermarks.putAll(watermarks);
-        return new Lineage(
-                last.snapshotId(),
-                last.sequenceNumber(),
-                dataSequenceNumber,
+        Lineage.RowCounts rowCounts = new Lineage.RowCounts(
                 Manifests.sumDataManifests(headManifests, ManifestCounts::countLiveRows),
                 sumRowCounts(allWatermarks),
-                previous.computeExternalRowCount(
+                previous.rowCounts().computeExternalRowCount(
                                 Manifests.sumDataManifests(baseManifests, ManifestCounts::countLiveRows),
                                 sumRowCounts(base.getWatermarks()))
-                        - purgedRowCount,
+                        - purgedRowCount);
+        return new Lineage(
+                SnapshotPosition.of(last),
+                dataSequenceNumber,
+                rowCounts,
                 previous.equals(Lineage.EMPTY) ? timestampMillis : previous.firstCommitUnixMs(),
                 forks);
     }

@@ -1,5 +1,6 @@
 package io.epochsink.table.metadata;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import java.util.List;
@@ -13,20 +14,15 @@ import org.apache.iceberg.TableMetadata;
  * <p>Sequence numbers order all snapshots of a table. Each epochsink snapshot descends from the previous one, except
  * the first after a rollback. So the list of those exceptions determines the ancestry of any two.
  *
- * @param snapshotId epochsink's latest snapshot
+ * @param head epochsink's latest snapshot
  * @param dataSequenceNumber the highest sequence number at which that snapshot's ancestors added files; 0 if none did
- * @param rowCount the rows in that snapshot's data files
- * @param watermarkRowCount the sum of the row counts of all watermarks at that snapshot
- * @param externalRowCount the net rows in that snapshot that are due to other clients, or to jobs without a watermark
+ * @param rowCounts the counts at that snapshot
  * @param forks in increasing order
  */
 public record Lineage(
-        long snapshotId,
-        long sequenceNumber,
+        @JsonUnwrapped SnapshotPosition head,
         long dataSequenceNumber,
-        long rowCount,
-        long watermarkRowCount,
-        long externalRowCount,
+        @JsonUnwrapped RowCounts rowCounts,
         long firstCommitUnixMs,
         List<Fork> forks) {
     public static final String PROPERTY = "epochsink.lineage";
@@ -34,10 +30,24 @@ public record Lineage(
     public static final String PURGED_ROW_COUNT_PROPERTY = "epochsink.purged-row-count";
 
     /** The lineage of a table to which epochsink has not committed. */
-    public static final Lineage EMPTY = new Lineage(-1, 0, 0, 0, 0, 0, 0, List.of());
+    public static final Lineage EMPTY = new Lineage(SnapshotPosition.NONE, 0, new RowCounts(0, 0, 0), 0, List.of());
 
     /** The snapshot with {@code sequenceNumber} descends from that with {@code parentSequenceNumber}. */
     public record Fork(long sequenceNumber, long parentSequenceNumber) {}
+
+    /**
+     * The row counts at one snapshot.
+     *
+     * @param rowCount the rows in its data files
+     * @param watermarkRowCount the sum of the row counts of all watermarks
+     * @param externalRowCount the net rows that are due to other clients, or to jobs without a watermark
+     */
+    public record RowCounts(long rowCount, long watermarkRowCount, long externalRowCount) {
+        /** Returns the external row count at a later head, given its rows and the rows of its watermarks. */
+        public long computeExternalRowCount(long headRowCount, long headWatermarkRowCount) {
+            return externalRowCount + (headRowCount - rowCount) - (headWatermarkRowCount - watermarkRowCount);
+        }
+    }
 
     public Lineage {
         forks = List.copyOf(forks);
@@ -66,10 +76,5 @@ public record Lineage(
             }
         }
         return ancestor <= position;
-    }
-
-    /** Returns the external row count at a later head, given its rows and the rows of its watermarks. */
-    public long computeExternalRowCount(long headRowCount, long headWatermarkRowCount) {
-        return externalRowCount + (headRowCount - rowCount) - (headWatermarkRowCount - watermarkRowCount);
     }
 }

@@ -1,12 +1,21 @@
 package io.epochsink.table.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochsink.table.api.InvalidJobException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** These values are stored, and layouts that hold them are compared as text across coordinators. */
 class JsonPropertiesTest {
+    private static final String LINEAGE_JSON = """
+            {"version":1,"snapshot_id":3,"sequence_number":9,"data_sequence_number":8,"row_count":7,\
+            "watermark_row_count":6,"external_row_count":1,"first_commit_unix_ms":5,\
+            "forks":[{"sequence_number":6,"parent_sequence_number":2}]}""";
+
     @Test
     void locationsHaveOnlyTheirComponentsInOrder() {
         TableLocations locations = new TableLocations("u", "d", "m", "l");
@@ -27,10 +36,22 @@ class JsonPropertiesTest {
     }
 
     @Test
-    void lineageKeepsItsForks() {
-        Lineage lineage = new Lineage(1, 9, 8, 7, 6, 1, 5, List.of(new Lineage.Fork(6, 2)));
+    void lineageHasTheDocumentedFields() {
+        Lineage lineage = new Lineage(
+                new SnapshotPosition(3, 9), 8, new Lineage.RowCounts(7, 6, 1), 5, List.of(new Lineage.Fork(6, 2)));
 
-        assertThat(JsonProperties.parseValue(Lineage.PROPERTY, lineage.toJson(), Lineage.class))
+        assertThat(lineage.toJson()).isEqualTo(LINEAGE_JSON);
+        assertThat(JsonProperties.parseValue(Lineage.PROPERTY, LINEAGE_JSON, Lineage.class))
                 .isEqualTo(lineage);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"snapshot_id", "data_sequence_number", "external_row_count"})
+    void lineageWithMissingFieldIsRejected(String field) {
+        String json = LINEAGE_JSON.replace(field, "unknown_field");
+
+        assertThatThrownBy(() -> JsonProperties.parseValue(Lineage.PROPERTY, json, Lineage.class))
+                .isInstanceOf(InvalidJobException.class)
+                .hasMessageContaining(Lineage.PROPERTY);
     }
 }

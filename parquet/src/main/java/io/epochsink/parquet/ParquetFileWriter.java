@@ -47,11 +47,6 @@ public final class ParquetFileWriter {
         }
     }
 
-    /** Returns the compressed size so far, which excludes open pages. */
-    public long getFlushedBytes() {
-        return outputBytes + rowGroupBytes;
-    }
-
     /** Writes the blocks as whole row groups. A page or row group ends only between blocks. */
     public void writeBlocks(List<RowBlock> blocks) {
         int start = 0;

@@ -51,7 +51,15 @@ class StoredFormatFixturesTest {
 
         assertThat(JobWatermark.parseJson("parcels", readFixture("watermark.json")))
                 .isEqualTo(new JobWatermark(
-                        JOB_UUID, 3, HEAD_DIGEST, SNAPSHOT_ID, 4, 1, headLocation, 18, 2, "1970-01-01T00:00:03Z"));
+                        JOB_UUID,
+                        3,
+                        HEAD_DIGEST,
+                        new SnapshotPosition(SNAPSHOT_ID, 4),
+                        1,
+                        headLocation,
+                        18,
+                        2,
+                        "1970-01-01T00:00:03Z"));
     }
 
     @Test
@@ -59,8 +67,14 @@ class StoredFormatFixturesTest {
         TableMetadata metadata = createMetadata("epochsink.lineage", "lineage.json");
 
         assertThat(Lineage.readFrom(metadata))
-                .isEqualTo(new Lineage(new SnapshotPosition(SNAPSHOT_ID, 4), 4, new Lineage.RowCounts(18, 18, 0), 1799329355188L, List.of()));
-        assertThat(Lineage.readFrom(metadata).toJson()).isEqualTo(readFixture("lineage.json").strip());
+                .isEqualTo(new Lineage(
+                        new SnapshotPosition(SNAPSHOT_ID, 4),
+                        4,
+                        new Lineage.RowCounts(18, 18, 0),
+                        1799329355188L,
+                        List.of()));
+        assertThat(Lineage.readFrom(metadata).toJson())
+                .isEqualTo(readFixture("lineage.json").strip());
     }
 
     @Test

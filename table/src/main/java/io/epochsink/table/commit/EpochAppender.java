@@ -11,6 +11,7 @@ import io.epochsink.table.api.Watermark;
 import io.epochsink.table.definition.TableChecks;
 import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.metadata.JobWatermark;
+import io.epochsink.table.metadata.SnapshotPosition;
 import io.epochsink.table.metadata.StoredMessages;
 import io.epochsink.table.metadata.Summaries;
 import io.epochsink.table.v1.EpochManifest;
@@ -98,8 +99,7 @@ public final class EpochAppender {
                             job.jobUuid(),
                             checkpoint.getEpoch(),
                             HexFormat.of().formatHex(checkpoint.getDigest().toByteArray()),
-                            snapshot.snapshotId(),
-                            snapshot.sequenceNumber(),
+                            SnapshotPosition.of(snapshot),
                             requireNonNull(request.getBase().getWatermarks().get(job.job()))
                                     .firstSequenceNumber(),
                             Ledger.getEntryLocation(checkpoint),

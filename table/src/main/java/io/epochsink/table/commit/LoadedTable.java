@@ -174,7 +174,7 @@ public final class LoadedTable implements TableView {
     }
 
     private long findLastEpochOnMain(String job, JobWatermark watermark) {
-        if (watermark.epoch() == 0 || isOnMain(watermark.sequenceNumber())) {
+        if (watermark.epoch() == 0 || isOnMain(watermark.snapshot().sequenceNumber())) {
             return watermark.epoch();
         }
         return metadata.snapshots().stream()

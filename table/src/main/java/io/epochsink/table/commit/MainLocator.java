@@ -68,7 +68,8 @@ final class MainLocator {
                 .sorted(Comparator.comparingLong(ManifestInfo::getSequenceNumber)
                         .reversed())
                 .toList();
-        boolean hasAllRows = Manifests.sumDataManifests(manifests, ManifestCounts::countLiveRows) >= lineage.rowCounts().rowCount();
+        boolean hasAllRows = Manifests.sumDataManifests(manifests, ManifestCounts::countLiveRows)
+                >= lineage.rowCounts().rowCount();
         AtomicLong highest = new AtomicLong();
         for (ManifestInfo manifest : manifests) {
             if (highest.get() >= Math.min(manifest.getSequenceNumber(), lineage.dataSequenceNumber())) {
@@ -81,7 +82,8 @@ final class MainLocator {
                         && number <= Math.min(lineage.head().sequenceNumber(), oldest.sequenceNumber() - 1);
                 boolean isCompacted = file.fileSequenceNumber() != null && file.fileSequenceNumber() > number;
                 // Any other snapshot that a compaction read may have been on a branch.
-                boolean isOwnNumber = number == lineage.head().sequenceNumber() || number == lineage.dataSequenceNumber();
+                boolean isOwnNumber =
+                        number == lineage.head().sequenceNumber() || number == lineage.dataSequenceNumber();
                 if (isOwnFile || (isCompacted && (isOwnNumber || hasAllRows))) {
                     highest.accumulateAndGet(number, Math::max);
                 }

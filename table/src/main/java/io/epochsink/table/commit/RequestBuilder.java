@@ -12,11 +12,11 @@ import io.epochsink.table.api.ManifestCounts;
 import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.metadata.JobWatermark;
 import io.epochsink.table.metadata.Lineage;
-import io.epochsink.table.metadata.SnapshotPosition;
 import io.epochsink.table.metadata.ManifestLists;
 import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.metadata.MetadataUploader;
 import io.epochsink.table.metadata.PortableSummaries;
+import io.epochsink.table.metadata.SnapshotPosition;
 import io.epochsink.table.metadata.Summaries;
 import io.epochsink.table.v1.ManifestInfo;
 import java.util.ArrayList;
@@ -303,9 +303,10 @@ public final class RequestBuilder {
         Lineage.RowCounts rowCounts = new Lineage.RowCounts(
                 Manifests.sumDataManifests(headManifests, ManifestCounts::countLiveRows),
                 sumRowCounts(allWatermarks),
-                previous.rowCounts().computeExternalRowCount(
-                                Manifests.sumDataManifests(baseManifests, ManifestCounts::countLiveRows),
-                                sumRowCounts(base.getWatermarks()))
+                previous.rowCounts()
+                                .computeExternalRowCount(
+                                        Manifests.sumDataManifests(baseManifests, ManifestCounts::countLiveRows),
+                                        sumRowCounts(base.getWatermarks()))
                         - purgedRowCount);
         return new Lineage(
                 SnapshotPosition.of(last),

@@ -83,7 +83,7 @@ final class TableSourceTime {
     /** A watermark outlives a rollback of {@code main}, after which it says nothing about the rows that remain. */
     private Optional<Instant> findTimeOnMain(String job) {
         return Optional.ofNullable(base.getWatermarks().get(job))
-                .filter(watermark -> base.isOnMain(watermark.sequenceNumber()))
+                .filter(watermark -> base.isOnMain(watermark.snapshot().sequenceNumber()))
                 .flatMap(JobWatermark::parseSourceTime);
     }
 

@@ -10,6 +10,7 @@ import io.epochsink.table.commit.StagedFileVerifier;
 import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.metadata.DamagedFileException;
 import io.epochsink.table.metadata.JobWatermark;
+import io.epochsink.table.metadata.SnapshotPosition;
 import io.epochsink.table.v1.EntryReference;
 import io.epochsink.table.v1.EpochManifest;
 import io.epochsink.table.v1.ManifestInfo;
@@ -93,8 +94,7 @@ public final class DeadLetterAppender {
                 committed.jobUuid(),
                 publication.last().getEpoch(),
                 HexFormat.of().formatHex(publication.last().getDigest().toByteArray()),
-                snapshot.snapshotId(),
-                snapshot.sequenceNumber(),
+                SnapshotPosition.of(snapshot),
                 previous.firstSequenceNumber(),
                 Ledger.openAt(storage, committed.ledgerLocation()).getEntryLocation(publication.last()),
                 previous.rowCount() + addedRowCount,

@@ -3,6 +3,7 @@ package io.epochsink.table.metadata;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.google.protobuf.ByteString;
 import io.epochsink.table.api.InvalidJobException;
 import java.time.Instant;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The value of the table property {@code epochsink.watermark.JOB}.
  *
  * @param digest in hexadecimal; empty at epoch 0
- * @param snapshotId the snapshot that added the epoch, which may have expired
+ * @param snapshot the snapshot that added the epoch, which may have expired
  * @param firstSequenceNumber that of the snapshot which created the watermark
  * @param ledger the location of the epoch's ledger entry; empty at epoch 0
  * @param rowCount the rows that the job has added to this table in all its epochs
@@ -25,8 +26,7 @@ public record JobWatermark(
         String jobUuid,
         long epoch,
         String digest,
-        long snapshotId,
-        long sequenceNumber,
+        @JsonUnwrapped SnapshotPosition snapshot,
         long firstSequenceNumber,
         String ledger,
         long rowCount,
@@ -43,16 +43,7 @@ public record JobWatermark(
     /** Returns the watermark of a job that starts at {@code snapshot}. */
     public static JobWatermark createInitial(String jobUuid, Snapshot snapshot) {
         return new JobWatermark(
-                jobUuid,
-                0,
-                "",
-                snapshot.snapshotId(),
-                snapshot.sequenceNumber(),
-                snapshot.sequenceNumber(),
-                "",
-                0,
-                0,
-                null);
+                jobUuid, 0, "", SnapshotPosition.of(snapshot), snapshot.sequenceNumber(), "", 0, 0, null);
     }
 
     /** Throws {@link InvalidJobException} if {@code json} is not a watermark. */
@@ -78,8 +69,7 @@ public record JobWatermark(
                 jobUuid,
                 epoch,
                 digest,
-                snapshotId,
-                sequenceNumber,
+                snapshot,
                 firstSequenceNumber,
                 ledger,
                 rowCount,

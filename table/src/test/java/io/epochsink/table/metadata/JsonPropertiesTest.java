@@ -27,12 +27,24 @@ class JsonPropertiesTest {
 
     @Test
     void watermarkHasTheDocumentedFields() {
-        JobWatermark watermark = new JobWatermark("u", 0, "", 2, 3, 1, "", 4, 5, null);
+        JobWatermark watermark = new JobWatermark("u", 0, "", new SnapshotPosition(2, 3), 1, "", 4, 5, null);
 
         assertThat(watermark.toJson()).isEqualTo("""
                 {"version":1,"job_uuid":"u","epoch":0,"digest":"","snapshot_id":2,"sequence_number":3,\
                 "first_sequence_number":1,"ledger":"","row_count":4,"dead_letter_count":5}""");
         assertThat(JobWatermark.parseJson("job", watermark.toJson())).isEqualTo(watermark);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"job_uuid", "digest", "snapshot_id", "dead_letter_count"})
+    void watermarkWithMissingFieldIsRejected(String field) {
+        String json = new JobWatermark("u", 0, "", new SnapshotPosition(2, 3), 1, "", 4, 5, null)
+                .toJson()
+                .replace(field, "unknown_field");
+
+        assertThatThrownBy(() -> JobWatermark.parseJson("job", json))
+                .isInstanceOf(InvalidJobException.class)
+                .hasMessageContaining(JobWatermark.PROPERTY_PREFIX + "job");
     }
 
     @Test

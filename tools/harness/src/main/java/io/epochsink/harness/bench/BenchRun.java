@@ -1,5 +1,6 @@
 package io.epochsink.harness.bench;
 
+import com.google.common.base.Preconditions;
 import io.epochsink.admin.JobFile;
 import io.epochsink.harness.check.ReadingCheck.HealthyStatus;
 import io.epochsink.harness.check.Violation;
@@ -21,6 +22,8 @@ import io.epochsink.harness.reader.TableAccess;
 import io.epochsink.harness.scenario.Scenario;
 import io.epochsink.harness.util.Threads;
 import io.epochsink.harness.util.WallClock;
+import io.epochsink.storage.DeadLetterTable;
+import io.epochsink.tablesim.api.CommitCall.Outcome;
 import io.epochsink.tablesim.api.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,6 +44,7 @@ public final class BenchRun {
     /** Lets the last Saved reach every writer's history. */
     private static final Duration NOTIFICATION_DELAY = Duration.ofSeconds(1);
 
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
     private static final String GROUP_HISTORY_ID = "consumer-groups";
 
     private final BenchCluster bench;
@@ -134,6 +138,9 @@ public final class BenchRun {
         violations.addAll(injector.findCrashes());
         printEvent(progress.formatProgress());
         if (!injector.getInjectedFaults().isEmpty()) {
+            if (plan.scenario().store().storage() == Scenario.Storage.MINIO) {
+                stopCommitsAndStoreMetadata();
+            }
             plan.getTables().forEach(table -> auditTable(table).ifPresent(violations::add));
         }
         cluster.killProcesses(Role.WRITER);
@@ -163,7 +170,21 @@ public final class BenchRun {
                         : "aligned after the start of the load, which counts against freshness; raise start_delay");
     }
 
-    /** Runs the product's audit beside the committer, as a user may. It must accept whatever faults leave behind. */
+    /** The simulator writes metadata files to its own store, but the audit requires the current one in MinIO. */
+    private void stopCommitsAndStoreMetadata() {
+        cluster.killProcesses(Role.COORDINATOR);
+        boolean haveCallsEnded = WallClock.waitUntil(
+                plan.scenario().drainTimeout(),
+                POLL_INTERVAL,
+                () -> bench.getSimulator().getHistory(0).stream().noneMatch(call -> call.outcome() == Outcome.PENDING));
+        Preconditions.checkState(haveCallsEnded, "A commit call is still pending after drain_timeout");
+        for (String table : plan.getTables()) {
+            access.storeMetadataFile(table);
+            access.storeMetadataFile(DeadLetterTable.getTableName(table));
+        }
+    }
+
+    /** Runs the product's audit, which a user may do beside the committer. It must accept whatever faults leave behind. */
     private Optional<Violation> auditTable(String table) {
         List<String> arguments = new ArrayList<>(List.of("audit", table));
         cluster.getFile().catalog().forEach((key, value) -> arguments.add("--catalog=" + key + "=" + value));

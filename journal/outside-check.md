@@ -27,10 +27,40 @@ no product code, found documented but unchecked. Each added check has a test wit
 | A compactor can be killed at any time | compactors.md | Added across machines: one compactor process takes faults like the others |
 | Old or empty disks, and a power loss, lose nothing | coordinator-cluster.md | P1 and P6 under those faults |
 
-Not checked from outside under random faults: the JSON Lines and application sources; Kafka's retention, truncation,
-transactions and new partitions; schema and partition changes, row-level deletes, tags and rollbacks by other clients; the
-JDBC catalog; changes of Raft membership; the refusals and limits of security.md; that compaction keeps the order of rows; a
-dead letter's `epoch` column; that the source time advances; and any bound on memory below the heap limit.
+A third checker, who wrote no code of the product or the harness, listed the promises made since release 0.1.0. *Random* means
+real processes under random faults, and *simulated* the deterministic simulation; a test name means scripted faults or none.
+
+| Promise | Source | Check |
+|---|---|---|
+| Writers that share a file still own their slices singly, and the ledger names them | protocol.md | Random: `EpochCheck`, `LedgerOwnerCheck`. Simulated: a file has rows of its group only. |
+| Inline rows are durable before PREPARED, and saved once | protocol.md | Random: `ContentCheck`, also in `chaos-mixed-staging`; `groups.pml` |
+| Reports and staging fit the heap, whatever the partitions | protocol.md, records.md | Random: no process exits in `chaos-backfill`. `BackfillIT`, `BoundedHeapTest` |
+| Files follow bytes and partitions, not writers | protocol.md | `BackfillIT`, `FileBudgetTest` |
+| A saved epoch's files exist in the table's store, with their sizes | protocol.md | Random: the final scan. `StagedFileCheckTest`, `StorageCheckerTest` |
+| Nothing is committed or deleted on a truncated read; a lagging replica stops no job | table-format.md, protocol.md | Random: `truncated_reads`, `stale_loads`. Simulated |
+| Compaction brings no deleted row back, and removes no other | maintenance.md | Random, and `deletes`: `ContentCheck` on each snapshot. Simulated |
+| Deleted rows are purged, and delete files dropped | maintenance.md | `CompactionTest`; the stated times are unchecked from outside |
+| Final files are sorted, and obey the write properties | maintenance.md | `RowRewriterTest`, `test_compaction.py`. Random runs check their rows, not their order. |
+| Only a table's own unneeded files are deleted, and none after a rollback | maintenance.md | Simulated: `DeletionChecker`. `DeletionSafetyTest`. Random: the slow reader |
+| The guard tag pins no row; a removed tag is restored | maintenance.md | Simulated. `SequencerTest`, `ReferenceTest` |
+| A catalog that lacks a feature still gets epochs | maintenance.md | Simulated. `SequencerTest`; no hosted catalog |
+| A deleted job's dead letters are published | operations.md | Simulated. `SequencerTest` |
+| A replayed dead letter is saved once | records.md | `ReplayIT` |
+| A record sent after a schema change has the new schema | reading-tables.md | Simulated: `JobChecker`. `test_running_job.py` |
+| The table's source time is the minimum over its jobs; implausible times do not count | reading-tables.md | `TableSourceTimeTest`, `SourceTimeTest`, `test_running_job.py`, `test_spark.py` |
+| A healthy status means that every slice is read | sources.md | Random: `ReadingCheck`. Simulated: `HealthChecker` |
+| An idle job delays no record | configuration.md | `IdleEpochTest`. Random, with `idle_epoch_interval` set: no record is lost, but the delay is unchecked. |
+| A pool's placement costs no promise, and lost writers are replaced | pools.md | Random: `chaos-pool`. Simulated. Balance and writer counts: `PoolPlannerTest`, `PoolTest` |
+| Each line of a file is saved once, or the job stops | sources.md | Random for appends: `chaos-jsonl`. Copies, links and replacement: `JsonlSourceTest` |
+| A truncated Kafka partition stops the job | sources.md | `KafkaReplicationTest` |
+| Avro, Protobuf, `add_column` and `job update` lose no record | formats.md | `KafkaFormatsIT`, `AddColumnIT` |
+| An upgrade, at once or process by process, keeps P1 to P8 | coordinator-cluster.md | `UpgradeIT`, with the outside check. A downgrade, and mixed releases under random faults, are unchecked. |
+| The catalog's storage settings and proxies are obeyed; no secret is logged | storage.md, security.md | `CatalogStorageSettingsTest`, `HttpProxiesTest`, `SecretsTest`, `LauncherIT` |
+
+Also not checked from outside under random faults: the application source; Kafka's retention, transactions and new
+partitions; partition changes, tags and rollbacks by other clients; the JDBC catalog; changes of Raft membership; the refusals
+and limits of security.md; a dead letter's `epoch` column; that the source time advances; and any bound on memory below the
+heap limit.
 
 ## What a snapshot holds
 
@@ -122,7 +152,7 @@ At d3bf95a, twelve more seeds (700 to 711) ran for four minutes each on 8-core m
 `chaos-maintenance` with TLS, and `chaos-kafka` on the simulator's storage. They had 1,371 faults and 17.3 million events,
 with no violation and no stuck job.
 
-## The final check
+## The final check of release 0.1.0
 
 | Code | Runs | Faults | Events | Violations |
 |---|---|---|---|---|
@@ -150,3 +180,82 @@ happens to free:
 | Seed 1007, 11 machines | 30 s | Two restarts of the only Kafka broker, amid restarts of coordinators and of the simulator |
 
 The report's latencies are not valid under such clock offsets, because an epoch's scheduled close is in its coordinator's time.
+
+## The defects of release 0.1.0, before and after
+
+Some fixes had tests that nobody had seen fail. So each case below ran on real processes of both releases, through `cluster up`,
+the commands and PyIceberg only. The last column is today's `audit` on the table that 0.1.0 left.
+
+| Steps | 0.1.0 | Fixed | `audit` |
+|---|---|---|---|
+| A table and its dead-letter table share `write.data.path` | Live files are deleted | All 109 rows and 9 dead letters | Fails |
+| Drop and add a column, and send a record at once | Null in 6 of 8 trials | The value in 8 of 8 | Cannot see it |
+| Cut the last byte of the head's manifest list | 6 of 106 rows | Waits and names the file; 106 rows after its repair | Fails |
+| Replace `main` by a branch whose base has expired | 18 of 66 saved rows, `running` | The job stops | Fails |
+| Pause one job of a table until its snapshots expire | No summary has its source time | The table's value stays at that job's | |
+| An event dated 2046 | The source time is 2046 | Saved, and not counted | Fails |
+| A writer with another store; a staged file emptied during a stall | Saved, and scans fail | Refused; staged again. 200 of 200 rows | Fails in both |
+| Copy and truncate a file; add a hard link | 2,000 rows of 1,000 lines | 1,000 rows | Cannot see it |
+| Replace a file, keeping its first line, while its writer is down | 199 lines are skipped | The job stops | Cannot see it |
+| Submit a job for an upsert table | Accepted | Refused | Fails |
+| Delete the last job with 3 unpublished dead letters | 0 are published | 3 | Fails |
+| A quote in a JAAS password; a PostgreSQL URI without `/` | In status, logs and the Raft log; in the log | In none | |
+| Read the guard tag | 100 rows | 0 rows | |
+| `write.data.path=''` for 4 s; 500 for each removal of snapshots | No commit in 25 s | 200 of 200 rows | |
+
+The first attempts at two cases passed on 0.1.0. The schema case failed once the drop and the addition were one commit, and
+the branch case once an empty snapshot followed the branch's commit.
+
+| Finding | Outcome |
+|---|---|
+| A time 16 hours ahead of its slice, but in the past, moved the source time for good if it was the last record of its epoch. | Fixed: a jump waits for confirmation across epochs. The same steps then gave the right time. |
+| Ten rows that were sent after `write.upsert.enabled` was set were committed before the running job stopped. | A known limit in guarantees.md |
+| After the branch case, the job named epochs 1 to 12 as missing, although `main` had the rows of the first. | The same |
+
+## Review of the tests that changed after release 0.1.0
+
+Every changed or deleted test, model, scenario and check was compared with its earlier form.
+
+| Change | As strict? |
+|---|---|
+| `SimulationTest` ran 1,500 seeds instead of 3,000 | No. The omitted seeds passed; 3,000 were restored. |
+| `PendingRewriteTest` became `RewriteVerificationTest` | No: nothing tested that an old rewrite is verified again. A test and a mutation were added. |
+| The simulation's liveness timeout restarted whenever a row was saved; a slice that was being read needed no progress | No. Both exemptions now apply only to seeds with a tiny file budget or log, and a writer that its group starved was fixed. |
+| The simulation never combines stale loads with restored coordinator state, and exempts three cases of deletion | New faults and checks, so none was weakened. But these are limits of the product and not errors of the test; guarantees.md lists them. |
+| `KafkaReplicationTest` uses a fresh consumer | Stricter: no mirrored offset helps the successor. |
+| A copied JSON Lines file adds no slice; the test of new files gives them different content | Yes. The old assertion was the defect. |
+| `rebuiltRequestDoesNotRepeatTheCheck` was removed | Yes. It asserted the defect, and its replacement truncates each kind of file. |
+| `deadLettersOfAnOutdatedSchemaAreNotPrepared` was removed; `keepsExternalAppendsAndSchemaAndSpecChanges` changes the schema earlier | Yes. No epoch of an outdated schema is committed now, which `requestWithEpochsIsRefusedAfterASchemaChange` and each simulated epoch check. |
+| The test of round ids restores 12 times instead of 4 | Stricter |
+| A slow writer with a backlog encodes slowly, instead of being cut off from storage | Yes. The old fault must now exclude it, which a new test asserts. |
+| `RecoveryIT` edits its source without changing the CRC | Yes. A row that is read again still differs. |
+| `AdmissionQueueTest` was removed with its class | Yes: `StagingMemoryTest`, and a healthy job beside 60 failing ones in `BoundedHeapTest` |
+| Mutations accept more messages, or name a scripted test; `calls.pml` lost `UNORDERED_LOADS` | Yes. All 16 earlier mutations of the simulation are still caught. The model's has no counterexample once an adoption waits for its own fence. |
+| The checker skips snapshots beside `main`, and the empty guard | Yes. A guard with rows, or at the head, is checked. |
+| The checker's storage key is exempt from faults | Yes. It reads the stored bytes, and no product process has that key. |
+| The checker accepts delete files | Yes. It refuses any that its own client did not write, and `TableReaderTest` shows that it sees a row return. |
+
+## Runs after these changes
+
+All ran on one shared 32-core machine; the `chaos` scenarios from seed 8811 on for 150 s.
+
+| Seed | Scenario | Added | Faults | Longest stall | Violations |
+|---|---|---|---|---|---|
+| 8801 | `chaos-maintenance`, 120 s, before the last fixes | A pool, a compactor, `sort_by`, idle epochs | 49 | 6 s | None |
+| 8802 | `chaos-backfill`, 100 s, likewise | | 40 | 6 s | None |
+| 8810 | `demo` | | 3 | 2 s | None |
+| 8811 | `chaos-kafka` | | 72 | 8 s | `audit` failed; see below |
+| 8812 | `chaos-combined` | A compactor, `sort_by` | 78 | 12 s | None |
+| 8813 | `chaos-jsonl` | Idle epochs | 76 | 15 s | None |
+| 8814 | `chaos-maintenance` | A table per job, `sort_by` | 92 | 10 s | None |
+| 8815 | `chaos-backfill` | Two compactors | 66 | 10 s | None |
+| 8816 | `chaos-pool` | A compactor, `sort_by`, idle epochs, source time | 74 | 7 s | None |
+| 8817 | `deletes` | | 56 | 2 s | None |
+| 8818 | `chaos` | Five coordinators, a table per job, chains of 4 epochs | 77 | 12 s | None |
+| 8819 | `rolling-upgrade` from 0.1.0 | | 6 | 2 s | None |
+| 8820 | `chaos-kafka`, with the corrected setup | | 83 | 18 s | None |
+
+In seed 8811, P1 to P8 held, but `audit` found no current `metadata.json`. It was right: the simulator's catalog writes that
+file to its own store, also when the table is on MinIO, and earlier audits had not looked for it. With MinIO the harness now
+stops the coordinators and stores that file before the audit. So there the audit does not run beside a committer, and its
+check of that one file proves nothing; every other scenario with faults does both.

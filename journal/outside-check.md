@@ -259,3 +259,6 @@ In seed 8811, P1 to P8 held, but `audit` found no current `metadata.json`. It wa
 file to its own store, also when the table is on MinIO, and earlier audits had not looked for it. With MinIO the harness now
 stops the coordinators and stores that file before the audit. So there the audit does not run beside a committer, and its
 check of that one file proves nothing; every other scenario with faults does both.
+With that setup, seed 8811 had 71 faults and no violation.
+
+The two longest stalls each span about ten overlapping faults, among them faults of the catalog and of all three coordinators.

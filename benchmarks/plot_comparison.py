@@ -11,7 +11,7 @@ from plot_freshness import draw_text
 
 WIDTH, HEIGHT = 880, 440
 LEFT, RIGHT, TOP, BOTTOM = 60, 650, 70, 370
-MAX_SECONDS = 4
+MAX_SECONDS = 5
 AXIS_PERCENTILES = (0, 50, 75, 90, 95, 99, 99.9)
 MARKED_PERCENTILES = (50, 99)
 CURVE_PREFIX = "curve_p"
@@ -27,8 +27,8 @@ class Series:
 
 
 SERIES = (
-    Series("Flink, 1 task manager", "#d55e00", "flink-1-task-manager"),
-    Series("Baseline", "#6b7280", "epochsink-baseline"),
+    Series("Flink, 8 subtasks", "#d55e00", "flink-8-subtasks-1-task-manager"),
+    Series("epochsink 0.1.0", "#6b7280", "epochsink-0.1.0"),
     Series("Floor: hedged, no polling", "#009e73", "epochsink", "floor_hedged"),
     Series("epochsink", "#0072b2", "epochsink"),
 )
@@ -80,7 +80,7 @@ def draw_curve(runs: list[dict[str, str]], color: str) -> list[str]:
 
 
 def draw_series(series: Series, runs: list[dict[str, str]], legend_y: float) -> list[str]:
-    # Neither a floor nor the baseline's report has a curve.
+    # A floor has no curve.
     has_curve = series.column_prefix == "freshness" and all(run[f"{CURVE_PREFIX}50_ms"] for run in runs)
     elements = draw_curve(runs, series.color) if has_curve else []
     fill = f'fill="{series.color}"'

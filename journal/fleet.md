@@ -135,3 +135,23 @@ These are estimates, for 600 jobs and 240,000 writers.
 4. **Uploads that hang.** One that finds the hedge budget empty waits for the 10 s read timeout, which is longer than the
    report timeout. That was not seen at 24,000 a second against the simulator.
 5. **The checker's `report`**, which holds all histories in one process.
+
+## With storage latency and a file per process
+
+Sixty one-core writer machines, 2 million events/s, seed 81, one run each. docs/performance.md has the second run.
+
+| | First run | After the changes below |
+|---|---|---|
+| Freshness p50 / p99 before the faults | 1.34 / 2.67 s | 1.17 / 2.08 s |
+| Hedge delay | 349 ms | 208 ms |
+| Stall when all coordinators restart | 13.3 s | 7.1 s |
+| Stall of a power loss of 15 s | 43.9 s | 26.2 s |
+| Live files at the end | 8,832 | 1,315 |
+
+The first run's logs showed coordinators that were ready up to 10 s after their launch, a warm-up job that the new check of staged files
+refused, and cold writers that read their whole backlog before they cut the first epoch. close-to-saved.md and saturated-recovery.md have the
+changes, which were not measured apart at this size.
+
+In the second run, the catalog's history shows one request a second with all 60 jobs in 13 of 14 sampled epochs. It leaves 270 to 395 ms after
+the close. The median job is prepared at 211 ms and nine in ten at 293 ms, so the request waits for the slowest job, and then for its
+manifest list. A manifest list that is stored ahead, as on a table of one job, is the next step.

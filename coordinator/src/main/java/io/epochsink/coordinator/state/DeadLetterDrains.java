@@ -29,13 +29,13 @@ public final class DeadLetterDrains {
     }
 
     static ClusterState startDrain(ClusterState state, JobState deletedJob) {
-        return !FormatVersions.isLatest(state)
-                        || Jobs.getLastPrepared(deletedJob).getTotalDeadLetterCount() == 0
+        return !FormatVersions.isLatest(state) || !mayHaveDeadLetters(deletedJob)
                 ? state
                 : state.toBuilder()
                         .putDeadLetterDrains(
                                 deletedJob.getSpec().getTable(),
-                                deletedJob.getOwner().getTerm())
+                                // A job that never had an owner has term 0, and drain id 0 means no drain.
+                                Math.max(1, deletedJob.getOwner().getTerm()))
                         .build();
     }
 
@@ -43,5 +43,12 @@ public final class DeadLetterDrains {
         return state.getDeadLetterDrainsOrDefault(record.getTable(), 0) == record.getDrainId()
                 ? state.toBuilder().removeDeadLetterDrains(record.getTable()).build()
                 : state;
+    }
+
+    /** After coordinator state was lost or restored, the table can have dead letters that {@code job} does not count. */
+    private static boolean mayHaveDeadLetters(JobState job) {
+        return !job.getAdopted()
+                || !Jobs.isVerified(job)
+                || Jobs.getLastPrepared(job).getTotalDeadLetterCount() > 0;
     }
 }

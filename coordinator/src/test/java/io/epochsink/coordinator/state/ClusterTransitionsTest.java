@@ -105,6 +105,15 @@ class ClusterTransitionsTest {
     }
 
     @Test
+    void deletionBeforeAdoptionStartsADeadLetterDrain() {
+        submitJobs(1);
+
+        applyRecord(newRecord().setAlterJob(AlterJob.newBuilder().setJob("job0").setDelete("uuid")));
+
+        assertThat(state.getDeadLetterDrainsMap()).isEqualTo(Map.of("events", 1L));
+    }
+
+    @Test
     void writerCountMustNotExceedTheSliceCount() {
         submitJobs(1);
 

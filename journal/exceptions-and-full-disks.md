@@ -28,3 +28,9 @@ say what is wrong. Tests set the process's file size limit to zero, which needs 
 A writer's log already continued from memory, and the simulation agreed. On a real process it did not: zstd unpacks its
 native library at the first page above 4 KB, and a class whose initializer has failed stays unusable. The library is now
 loaded at the start, and again before each use until that succeeds.
+
+`chaos-combined` with seed 8323 filled all three coordinators' disks at once, and the cluster never recovered. Ratis had left one
+node's `raft-meta` with 0 bytes, presumably by renaming its temporary file after the write of a new term had failed. It refuses to load
+that file, and the other two nodes' vote gates waited for the node. The member now fills an empty file before Ratis starts. Deleting
+it or storing term 0 would not do: if every voter's file is empty, nothing else raises the term above the log's. It therefore stores the
+last entry's term and no vote, which is a state that the vote gate already handles as an old disk.

@@ -85,6 +85,8 @@ final class RatisMember implements AutoCloseable {
                 .setStateMachine(stateMachine)
                 .build();
         try {
+            RaftMetadataFile.repairIfEmpty(
+                    config.getRaftDirectory().resolve(GROUP_ID.getUuid().toString()), properties);
             server.start();
             RatisMember member = new RatisMember(server);
             member.setElectionsEnabled(false);

@@ -89,6 +89,36 @@ class RestartTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void votersWithEmptyMetadataFilesContinueInALaterTerm(int voterCount) throws Exception {
+        try (TestCluster cluster = new TestCluster(directory, voterCount)) {
+            // The log then has a term that one election from term 0 does not reach.
+            for (int restartCount = 0; restartCount < 2; restartCount++) {
+                cluster.startAll();
+                cluster.stopAll();
+            }
+            cluster.startAll();
+            cluster.submitJob("c0", "parcels");
+            long term = cluster.getLocalMember("c0")
+                    .getRatis()
+                    .readStatus()
+                    .getLastEntry()
+                    .getTerm();
+            cluster.stopAll();
+            for (int index = 0; index < voterCount; index++) {
+                Files.write(cluster.listFiles("c" + index, "raft-meta").get(0), new byte[0]);
+            }
+
+            cluster.startAll();
+
+            cluster.submitJob("c0", "vehicles");
+            assertThat(cluster.readState("c0").getJobsMap()).containsOnlyKeys("parcels", "vehicles");
+            assertThat(cluster.getLocalMember("c0").getRatis().readStatus().getTerm())
+                    .isGreaterThan(term);
+        }
+    }
+
     @Test
     void fiveVotersRecoverAnEmptyDiskWhileAnotherNodeIsDown() throws Exception {
         try (TestCluster cluster = new TestCluster(directory, 5)) {

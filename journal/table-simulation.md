@@ -41,6 +41,15 @@ The checks exempt these cases.
 | A record larger than its slice's reserved share of a log waits for the other slices' backlog (1 of 3,000, with 4 KB logs) | The slice continues when the log drains. |
 | With a budget of a few files, a slice whose records alternate between partitions saves a few per epoch, and newer records of its writer's other slices wait behind them (3 of 40,000; 141 epochs in one run) | A log is staged in order, so the wait ends with the older records. The simulation's budget is 2,000 times below the default. The writer itself must progress within the bound in [staging-groups.md](staging-groups.md). |
 
+## A million seeds
+
+Twelve of 1,003,200 seeds failed; [the manual](../docs/simulation.md#results) lists the ten that still do. No check was changed for them.
+
+- 80767744 and 80584181 left dead letters unpublished. In the first, a job was deleted after a loss of coordinator state and before it had read
+  its table, so its state counted no dead letters and no drain started. The deletion of an unadopted or unverified job now starts one, and both pass.
+- 80513651 and 80599079 read as gaps in the epochs. An instrumented checker showed restores from epoch 9 to 8 and from 18 to 16,
+  followed by the same epochs 9 and 17 as before, so neither table has a gap.
+
 ## Mutations
 
 Compiling and loading each mutation by itself starts the JIT compiler cold each time, and warming it up costs about as much as

@@ -6,7 +6,10 @@ import java.time.Duration;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
@@ -29,13 +32,7 @@ final class LogSegments {
     static void deleteSegmentsBefore(RaftStorage storage, long snapshotIndex) throws IOException {
         for (LogSegmentPath segment : LogSegmentPath.getLogSegmentPaths(storage)) {
             LongSummaryStatistics indexes = new LongSummaryStatistics();
-            LogSegment.readSegmentFile(
-                    segment.getPath().toFile(),
-                    segment.getStartEnd(),
-                    RaftServerConfigKeys.Log.Appender.BUFFER_BYTE_LIMIT_DEFAULT,
-                    storage.getLogCorruptionPolicy(),
-                    null,
-                    entry -> indexes.accept(entry.getIndex()));
+            readEntries(segment, storage.getLogCorruptionPolicy(), entry -> indexes.accept(entry.getIndex()));
             if (indexes.getCount() > 0 && indexes.getMin() > snapshotIndex + 1) {
                 throw new IOException(
                         "the entries from index %d to the start of %s are in no snapshot and no readable segment"
@@ -47,6 +44,17 @@ final class LogSegments {
             LOG.debug("Deleting {}, which ends before the snapshot at index {}", segment.getPath(), snapshotIndex);
             Files.delete(segment.getPath());
         }
+    }
+
+    static void readEntries(LogSegmentPath segment, CorruptionPolicy policy, Consumer<LogEntryProto> consumer)
+            throws IOException {
+        LogSegment.readSegmentFile(
+                segment.getPath().toFile(),
+                segment.getStartEnd(),
+                RaftServerConfigKeys.Log.Appender.BUFFER_BYTE_LIMIT_DEFAULT,
+                policy,
+                null,
+                consumer);
     }
 
     /**

@@ -9,7 +9,6 @@ import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.server.RaftServerConfigKeys;
-import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.slf4j.Logger;
@@ -46,12 +45,9 @@ final class RaftMetadataFile {
         for (Path file : files) {
             LogSegmentPath segment = LogSegmentPath.matchLogSegment(file);
             if (segment != null) {
-                LogSegment.readSegmentFile(
-                        file.toFile(),
-                        segment.getStartEnd(),
-                        RaftServerConfigKeys.Log.Appender.bufferByteLimit(properties),
+                LogSegments.readEntries(
+                        segment,
                         RaftServerConfigKeys.Log.corruptionPolicy(properties),
-                        null,
                         entry -> term.accumulate(entry.getTerm()));
             } else if (SimpleStateMachineStorage.SNAPSHOT_REGEX
                     .matcher(file.toFile().getName())

@@ -39,7 +39,7 @@ real processes under random faults, and *simulated* the deterministic simulation
 | A saved epoch's files exist in the table's store, with their sizes | protocol.md | Random: the final scan. `StagedFileCheckTest`, `StorageCheckerTest` |
 | Nothing is committed or deleted on a truncated read; a lagging replica stops no job | table-format.md, protocol.md | Random: `truncated_reads`, `stale_loads`. Simulated |
 | Compaction brings no deleted row back, and removes no other | maintenance.md | Random, and `deletes`: `ContentCheck` on each snapshot. Simulated |
-| Deleted rows are purged, and delete files dropped | maintenance.md | `CompactionTest`; the stated times are unchecked from outside |
+| Deleted rows are purged, and delete files dropped | maintenance.md | `CompactionDeletesTest`; the stated times are unchecked from outside |
 | Final files are sorted, and obey the write properties | maintenance.md | `RowRewriterTest`, `test_compaction.py`. Random runs check their rows, not their order. |
 | Only a table's own unneeded files are deleted, and none after a rollback | maintenance.md | Simulated: `DeletionChecker`. `DeletionSafetyTest`. Random: the slow reader |
 | The guard tag pins no row; a removed tag is restored | maintenance.md | Simulated. `SequencerTest`, `ReferenceTest` |

@@ -28,7 +28,7 @@ Each test failed on the code before its fix, unless it is marked (new), which me
 | SDK uploads fail on a bucket with Object Lock (read) | They had no checksum | `Content-MD5` | `S3ResponsesTest` |
 | Unclear errors, or none | 403 for a missing object without `s3:ListBucket`; a bucket in another region; a directory bucket | A hint; `s3.cross-region-access-enabled`; a refusal | `S3ResponsesTest` |
 | One dead address of the S3 host fails every attempt, and a busy connection never follows DNS (read) | Only the first address was used | The next address after a failure; a connection lifetime. Made with [the non-blocking client](epoch-close.md). | |
-| A recreated topic goes unnoticed on brokers without topic ids; a failed copy of a stopped job's offsets is not repeated; `check.crcs=false` is obeyed | | A refusal; a retry; an override | `KafkaSourceTest`, added later |
+| A recreated topic goes unnoticed on brokers without topic ids; a failed copy of a stopped job's offsets is not repeated; `check.crcs=false` is obeyed | | A refusal; a retry; an override | `KafkaSourceTest` and `KafkaOffsetsTest`, added later |
 
 ## Assumptions that held
 

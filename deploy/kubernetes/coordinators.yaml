@@ -48,7 +48,7 @@ spec:
                 matchLabels: {app.kubernetes.io/name: epochsink-coordinator}
       containers:
         - name: coordinator
-          image: epochsink:0.2.0
+          image: epochsink:0.3.0
           args:
             - coordinator
             - --id=$(POD_NAME)

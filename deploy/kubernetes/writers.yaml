@@ -28,7 +28,7 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}
       containers:
         - name: writer
-          image: epochsink:0.2.0
+          image: epochsink:0.3.0
           args:
             - writer
             - --id=$(POD_NAME)

@@ -78,7 +78,7 @@ final class DefaultWriterClient implements WriterClient {
                 environment.callbackExecutor());
         ListenerAdapter adapter = new ListenerAdapter(name, listener, environment.callbackExecutor());
         WriterSession session = new WriterSession(host.getJobContext(jobName), jobName, writerId, log, adapter);
-        DefaultWriter writer = new DefaultWriter(environment, host, session, log, () -> forgetWriter(name));
+        DefaultWriter writer = new DefaultWriter(environment, host, session, log, () -> removeWriter(name));
         writers.put(name, writer);
         loop.execute(() -> host.addSession(session));
         return writer;
@@ -154,7 +154,7 @@ final class DefaultWriterClient implements WriterClient {
         return List.copyOf(writers.values());
     }
 
-    private synchronized void forgetWriter(String name) {
+    private synchronized void removeWriter(String name) {
         writers.remove(name);
     }
 

@@ -6,7 +6,7 @@ import java.util.concurrent.CountDownLatch;
 /**
  * Appends the records of one slice, in increasing offset order, starting at {@link #getNextOffset}.
  *
- * <p>A slice writer stays valid through rounds in which its writer keeps the slice. It is revoked for good when the
+ * <p>A slice writer stays valid through rounds in which its writer keeps the slice. It is revoked permanently when the
  * slice moves, or must be read again from another offset; a new assignment then holds a new slice writer. A reader
  * that has not yet noticed can therefore do no harm.
  *

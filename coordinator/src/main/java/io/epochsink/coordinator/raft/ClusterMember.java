@@ -131,7 +131,7 @@ public final class ClusterMember implements ReplicatedLog, AutoCloseable {
                 members);
     }
 
-    /** Returns a future whose value is the error that has stopped this member for good, such as an unreadable log. */
+    /** Returns a future whose value is the error that has stopped this member permanently, such as an unreadable log. */
     public CompletableFuture<IOException> getFailure() {
         return local.getFailure().copy();
     }

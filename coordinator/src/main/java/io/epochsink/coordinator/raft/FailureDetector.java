@@ -42,7 +42,7 @@ final class FailureDetector {
     private long quorumSinceNanos;
     private long lastQuorumNanos;
     private long localProgressNanos;
-    private long leaderHeardNanos = NEVER;
+    private long leaderResponseNanos = NEVER;
 
     FailureDetector(ClusterTimeouts timeouts) {
         this.timeouts = timeouts;
@@ -75,14 +75,14 @@ final class FailureDetector {
         if (hasRecentQuorum()) {
             lastQuorumNanos = nowNanos;
             if (local.getLeaderId().equals(local.getId())) {
-                leaderHeardNanos = nowNanos;
+                leaderResponseNanos = nowNanos;
             }
         } else {
             quorumSinceNanos = nowNanos;
         }
         Peer leader = peers.get(local.getLeaderId());
         if (leader != null && leader.status.getLeaderId().equals(leader.status.getId())) {
-            leaderHeardNanos = Math.max(leaderHeardNanos, getHeardNanos(local.getLeaderId()));
+            leaderResponseNanos = Math.max(leaderResponseNanos, getHeardNanos(local.getLeaderId()));
         }
     }
 
@@ -119,7 +119,7 @@ final class FailureDetector {
     /** Returns whether this node has recently heard both a quorum and a leader. */
     boolean isInContact() {
         return Quorums.isQuorum(local.getMembership(), this::isReachable)
-                && !hasElapsed(leaderHeardNanos, timeouts.getLeaderlessTimeout());
+                && !hasElapsed(leaderResponseNanos, timeouts.getLeaderlessTimeout());
     }
 
     /** Returns whether this node has had no two-way contact with a quorum for about a node timeout. */

@@ -129,7 +129,7 @@ final class LocalMember implements AutoCloseable {
         return Optional.empty();
     }
 
-    /** Returns whether the member has been closed or has failed for good. */
+    /** Returns whether the member has been closed or has failed permanently. */
     synchronized boolean isStopped() {
         return closed || failure.isDone();
     }

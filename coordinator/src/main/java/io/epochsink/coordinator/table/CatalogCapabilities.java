@@ -54,7 +54,7 @@ final class CatalogCapabilities {
         }
     }
 
-    private static final class Evidence {
+    private static final class FeatureStatus {
         boolean wasAccepted;
         int refusalCount;
         long probeNanos;
@@ -71,7 +71,7 @@ final class CatalogCapabilities {
 
     private final String table;
     private final EventLoop loop;
-    private final Map<Feature, Evidence> evidence = new EnumMap<>(Feature.class);
+    private final Map<Feature, FeatureStatus> statusByFeature = new EnumMap<>(Feature.class);
     private long appliedRequestCount;
 
     // The calls on one base.
@@ -91,7 +91,7 @@ final class CatalogCapabilities {
         return allowsProbe(intents)
                 && Collections.disjoint(features, endedFeatures)
                 && features.stream()
-                                .filter(feature -> getEvidence(feature).refusalCount > 0)
+                                .filter(feature -> getFeatureStatus(feature).refusalCount > 0)
                                 .count()
                         <= 1;
     }
@@ -99,11 +99,12 @@ final class CatalogCapabilities {
     /** Returns whether no feature of {@code intents} is turned off at present. */
     boolean allowsProbe(List<CommitIntent> intents) {
         return getFeatures(intents).stream()
-                .noneMatch(feature -> isRefused(feature) && loop.getNanoTime() - getEvidence(feature).probeNanos < 0);
+                .noneMatch(
+                        feature -> isRefused(feature) && loop.getNanoTime() - getFeatureStatus(feature).probeNanos < 0);
     }
 
     boolean isRefused(Feature feature) {
-        return getEvidence(feature).refusalCount >= REFUSAL_THRESHOLD;
+        return getFeatureStatus(feature).refusalCount >= REFUSAL_THRESHOLD;
     }
 
     /** Returns how many of the sent requests a view has shown to be applied. */
@@ -142,7 +143,7 @@ final class CatalogCapabilities {
 
     void populateStatus(TableStatus.Builder status) {
         for (Feature feature : Feature.values()) {
-            String state = getEvidence(feature).wasAccepted ? "supported" : "untested";
+            String state = getFeatureStatus(feature).wasAccepted ? "supported" : "untested";
             status.addCapabilitiesBuilder()
                     .setFeature(feature.description)
                     .setState(isRefused(feature) ? "refused" : state);
@@ -191,7 +192,7 @@ final class CatalogCapabilities {
     }
 
     private void recordResult(Feature feature, boolean isAccepted) {
-        Evidence current = getEvidence(feature);
+        FeatureStatus current = getFeatureStatus(feature);
         current.wasAccepted |= isAccepted;
         current.refusalCount = isAccepted ? 0 : IntMath.saturatedAdd(current.refusalCount, 1);
         if (isRefused(feature)) {
@@ -208,8 +209,8 @@ final class CatalogCapabilities {
         }
     }
 
-    private Evidence getEvidence(Feature feature) {
-        return evidence.computeIfAbsent(feature, unused -> new Evidence());
+    private FeatureStatus getFeatureStatus(Feature feature) {
+        return statusByFeature.computeIfAbsent(feature, unused -> new FeatureStatus());
     }
 
     private static Set<Feature> getFeatures(List<CommitIntent> intents) {

@@ -163,7 +163,7 @@ public final class CatalogClient implements AutoCloseable {
         }
     }
 
-    /** Iceberg's client stops refreshing its token for good after one failed refresh, so only a new one recovers. */
+    /** Iceberg's client stops refreshing its token permanently after one failed refresh, so only a new one recovers. */
     private CatalogException handleFailure(CatalogConnection catalog, String action, RuntimeException failure) {
         int status = getHttpStatus(failure);
         Duration minInterval = status == FORBIDDEN && !authorizedActions.contains(action)

@@ -33,7 +33,7 @@ class WriterFailureTest {
 
     /** risingwavelabs/risingwave 20615, apache/iceberg 16008. */
     @Test
-    void scaleDownWithABacklogSurvivesTheDeathOfTheLeavers() {
+    void scaleDownWithABacklogSurvivesTheFailureOfRemovedWriters() {
         cluster.processCount = 8;
         cluster.writersPerProcess = 50;
         cluster.sliceCount = 2_000;
@@ -310,7 +310,7 @@ class WriterFailureTest {
     }
 
     @Test
-    void secondProcessWithTheSameWriterIdIsRefusedAndDisturbsNobody() {
+    void secondProcessWithTheSameWriterIdIsRefusedAndOpensNoRound() {
         Simulation.Result result = cluster.run(scenario -> {
             long round = scenario.getJob().getRound().getNumber();
             WriterMachine duplicate = new WriterMachine(scenario.world, "duplicate", "w0");

@@ -68,7 +68,7 @@ public final class SliceAppender {
         }
     }
 
-    /** Returns whether appends are refused for good. */
+    /** Returns whether appends are refused permanently. */
     public boolean isClosed() {
         synchronized (log) {
             return isRevoked || log.isStopped();

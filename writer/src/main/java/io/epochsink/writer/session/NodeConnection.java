@@ -101,7 +101,7 @@ final class NodeConnection {
         }
     }
 
-    /** Sends what is queued and ends the connection for good. */
+    /** Sends what is queued and ends the connection permanently. */
     void close() {
         cancelTimer();
         if (attempt != null) {

@@ -130,7 +130,7 @@ public final class WriterSession {
         logWorker.recover(context.workCount()::incrementAndGet);
     }
 
-    /** Leaves the job for good, and returns the last sequence. */
+    /** Leaves the job permanently, and returns the last sequence. */
     long leave() {
         long lastSequence = sequence;
         send(WriterMessage.newBuilder()

@@ -32,7 +32,7 @@ public final class CallSlot {
         retryNanos = startNanos;
     }
 
-    /** Returns whether a call may start. If not, the alarm rings when one may. */
+    /** Returns whether a call may start. If not, the alarm is armed for the earliest start. */
     public boolean isFree() {
         return !inFlight && context.alarm().checkOrArmDeadline(retryNanos);
     }

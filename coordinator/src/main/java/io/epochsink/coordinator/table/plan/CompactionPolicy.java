@@ -93,7 +93,7 @@ record CompactionPolicy(
         List<TrackedManifest> selected = sorted.subList(0, OPEN_LIMITS.countFitting(sorted));
         if ((isSettled && selected.size() > 1)
                 || selected.stream()
-                        .anyMatch(manifest -> manifest.findings.inactiveSequenceNumber() < inactiveSequenceNumber)) {
+                        .anyMatch(manifest -> manifest.analysis.inactiveSequenceNumber() < inactiveSequenceNumber)) {
             return List.of(selected);
         }
         List<TrackedManifest> small = selectSmall(selected);

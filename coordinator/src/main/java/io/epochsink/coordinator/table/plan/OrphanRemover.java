@@ -38,10 +38,7 @@ final class OrphanRemover {
 
     /** The markers around that of {@code rule}. {@code previous} is the latest of the older ones, or empty. */
     private record Markers(
-            List<String> olderLocations,
-            CollectionMarker previous,
-            DeletionRule rule,
-            List<CollectionMarker> younger) {}
+            List<String> olderLocations, CollectionMarker previous, DeletionRule rule, List<CollectionMarker> newer) {}
 
     private final PlannerContext context;
     private final MaintenanceStore store;
@@ -108,7 +105,7 @@ final class OrphanRemover {
                 .orElse("");
     }
 
-    /** Does nothing if a marker is younger than the pass interval, so a failover does not cause a pass. */
+    /** Does nothing if a marker is newer than the pass interval, so a failover does not cause a pass. */
     private void storeMarker(List<StoredFile> markers, TableView view, Cleanup settings) {
         Instant now = Instant.ofEpochMilli(context.loop().getUnixMillis());
         if (markers.stream()
@@ -173,12 +170,12 @@ final class OrphanRemover {
         } else if (continuePass(rule, view, settings)) {
             startCall(
                     store.deleteFiles(markers.olderLocations()),
-                    done -> (later, current) -> readReferences(rule, markers.younger(), later, current));
+                    done -> (later, current) -> readReferences(rule, markers.newer(), later, current));
         }
     }
 
-    /** After a stale load or a restore, a younger marker does not descend from the rule's, and needs its files for its own sweep. */
-    private void readReferences(DeletionRule rule, List<CollectionMarker> younger, TableView view, Cleanup settings) {
+    /** After a stale load or a restore, a newer marker does not descend from the rule's, and needs its files for its own sweep. */
+    private void readReferences(DeletionRule rule, List<CollectionMarker> newer, TableView view, Cleanup settings) {
         if (continuePass(rule, view, settings)) {
             isPassOutdated = false;
             referenceReads.startCall(
@@ -186,7 +183,7 @@ final class OrphanRemover {
                             view,
                             Stream.concat(
                                             rule.marker().getManifestListsList().stream(),
-                                            younger.stream().flatMap(marker -> marker.getManifestListsList().stream()))
+                                            newer.stream().flatMap(marker -> marker.getManifestListsList().stream()))
                                     .distinct()
                                     .toList()),
                     isReferenced -> nextStep = (later, current) -> confirmMarker(rule, isReferenced, view));

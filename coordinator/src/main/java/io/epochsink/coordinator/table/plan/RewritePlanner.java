@@ -3,7 +3,7 @@ package io.epochsink.coordinator.table.plan;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.epochsink.coordinator.table.plan.CompactionPolicy.Batch;
-import io.epochsink.coordinator.table.plan.TrackedManifest.Findings;
+import io.epochsink.coordinator.table.plan.TrackedManifest.ManifestAnalysis;
 import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.table.api.MaintenanceSettings.Rewrites;
 import io.epochsink.table.api.MaintenanceStore.LiveManifest;
@@ -43,7 +43,7 @@ final class RewritePlanner {
     private Map<String, TrackedManifest> manifests = Map.of();
 
     /** For the outputs of rewrites that are not yet in the head. */
-    private final Map<String, Findings> outputFindings = new HashMap<>();
+    private final Map<String, ManifestAnalysis> outputAnalyses = new HashMap<>();
 
     private Set<Integer> writableSpecIds = Set.of();
     private Duration maxMergedAge = Duration.ZERO;
@@ -76,7 +76,7 @@ final class RewritePlanner {
                             : new TrackedManifest(
                                     live.info(),
                                     live.level(),
-                                    outputFindings.getOrDefault(location, Findings.NONE),
+                                    outputAnalyses.getOrDefault(location, ManifestAnalysis.NONE),
                                     nowNanos));
             if (manifest == null
                     && (isFirstHead
@@ -130,13 +130,13 @@ final class RewritePlanner {
         if (inputs.size() < rewrite.task().getInputsCount()) {
             return;
         }
-        Findings findings = deriveFindings(rewrite, inputs);
+        ManifestAnalysis analysis = deriveAnalysis(rewrite, inputs);
         inputs.forEach(TrackedManifest::recordSuccess);
         if (!rewrite.hasChanges()) {
-            inputs.forEach(input -> input.findings = findings);
+            inputs.forEach(input -> input.analysis = analysis);
         }
         List<ManifestInfo> outputs = rewrite.result().getLiveFilesList();
-        outputs.forEach(output -> outputFindings.put(output.getLocation(), findings));
+        outputs.forEach(output -> outputAnalyses.put(output.getLocation(), analysis));
         long rowCount =
                 outputs.stream().mapToLong(ManifestInfo::getAddedRowCount).sum();
         long fileCount =
@@ -148,7 +148,7 @@ final class RewritePlanner {
 
     /** Forgets the outputs of rewrites that were committed or discarded. */
     void retainOutputs(List<Rewrite> uncommitted) {
-        outputFindings
+        outputAnalyses
                 .keySet()
                 .retainAll(Rewrite.getLocations(uncommitted.stream()
                         .flatMap(rewrite -> rewrite.result().getLiveFilesList().stream())
@@ -238,7 +238,7 @@ final class RewritePlanner {
     }
 
     /** A rewrite that does not purge only removes rows, so it keeps what was known of all its inputs. */
-    private static Findings deriveFindings(Rewrite rewrite, List<TrackedManifest> inputs) {
+    private static ManifestAnalysis deriveAnalysis(Rewrite rewrite, List<TrackedManifest> inputs) {
         Map<String, Boolean> isAffected = new HashMap<>();
         Set<String> used = Set.copyOf(rewrite.result().getUsedDeleteManifestLocationsList());
         for (ManifestInfo deletes : rewrite.task().getDeleteManifestsList()) {
@@ -251,7 +251,7 @@ final class RewritePlanner {
                 isAffected.put(deletes.getLocation(), effects.contains(Optional.of(true)));
             }
         }
-        return new Findings(rewrite.task().getInactiveSequenceNumber(), isAffected);
+        return new ManifestAnalysis(rewrite.task().getInactiveSequenceNumber(), isAffected);
     }
 
     /** A manifest list has no file sizes, so the table's mean row size stands in until a final file was written. */

@@ -23,23 +23,23 @@ final class TrackedManifest {
      * @param inactiveSequenceNumber that of the latest task that grouped its files
      * @param isAffectedByDeletes by the location of each delete manifest that was examined, whether it may delete a row
      */
-    record Findings(long inactiveSequenceNumber, Map<String, Boolean> isAffectedByDeletes) {
-        static final Findings NONE = new Findings(0, Map.of());
+    record ManifestAnalysis(long inactiveSequenceNumber, Map<String, Boolean> isAffectedByDeletes) {
+        static final ManifestAnalysis NONE = new ManifestAnalysis(0, Map.of());
     }
 
     final ManifestInfo info;
     final int level;
-    Findings findings;
+    ManifestAnalysis analysis;
 
     private final long firstSeenNanos;
     private long retryNanos;
     private int failureCount;
 
-    TrackedManifest(ManifestInfo info, int level, Findings findings, long nowNanos) {
+    TrackedManifest(ManifestInfo info, int level, ManifestAnalysis analysis, long nowNanos) {
         this.info = info;
         this.level = level > ManifestLevels.OPEN && level < ManifestLevels.PENDING ? ManifestLevels.OPEN : level;
         // The task that wrote a pending manifest has not examined its files.
-        this.findings = level == ManifestLevels.PENDING ? Findings.NONE : findings;
+        this.analysis = level == ManifestLevels.PENDING ? ManifestAnalysis.NONE : analysis;
         firstSeenNanos = nowNanos;
         retryNanos = nowNanos;
     }
@@ -60,7 +60,7 @@ final class TrackedManifest {
     /** Returns whether {@code deletes} may delete a row of this data manifest; nothing if no task has examined that. */
     Optional<Boolean> findDeleteEffect(ManifestInfo deletes) {
         return Rewrite.mayDeleteFrom(deletes, info)
-                ? Optional.ofNullable(findings.isAffectedByDeletes().get(deletes.getLocation()))
+                ? Optional.ofNullable(analysis.isAffectedByDeletes().get(deletes.getLocation()))
                 : Optional.of(false);
     }
 

@@ -71,7 +71,7 @@ final class KafkaCluster implements AutoCloseable {
         admin.close(CLOSE_TIMEOUT);
     }
 
-    /** Snappy unpacks its native library at first use, and fails for good if the disk is full at that time. */
+    /** Snappy unpacks its native library at first use, and fails permanently if the disk is full at that time. */
     private static void loadSnappyLibrary() {
         try {
             Class.forName("org.xerial.snappy.Snappy");

@@ -42,7 +42,7 @@ public final class ObjectStore {
     private final Scheduler scheduler;
     private final Map<String, Object> contents = new HashMap<>();
     private final NavigableMap<String, StoredFile> listedFiles = new TreeMap<>();
-    /** The staged files that no request holds yet. Only these are damaged for good, because no check can follow a sent request. */
+    /** The staged files that no request holds yet. Only these are damaged permanently, because no check can follow a sent request. */
     private final Set<String> unrequestedFiles = new LinkedHashSet<>();
 
     private final Set<String> truncatedFiles = new HashSet<>();

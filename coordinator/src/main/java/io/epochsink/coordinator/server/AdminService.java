@@ -35,6 +35,7 @@ import io.epochsink.table.api.InvalidJobException;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -152,11 +153,16 @@ final class AdminService extends AdminGrpc.AdminImplBase {
     }
 
     private CompletableFuture<?> appendRecord(LogRecord record) {
+        Optional<String> versionError = FormatVersions.findValidationError(member.getState(), record);
+        if (versionError.isPresent()) {
+            return CompletableFuture.failedFuture(Status.FAILED_PRECONDITION
+                    .withDescription(versionError.get())
+                    .asRuntimeException());
+        }
         return member.append(record).thenCompose(result -> {
             if (!result.getRejection().isEmpty()) {
                 throw Status.FAILED_PRECONDITION
-                        .withDescription(FormatVersions.findValidationError(member.getState(), record)
-                                .orElse(result.getRejection()))
+                        .withDescription(result.getRejection())
                         .asRuntimeException();
             }
             return member.readState();

@@ -45,11 +45,12 @@ public final class ClusterTransitions {
                     "Cannot apply a log record with format_version %s: the highest known is %d"
                             .formatted(Integer.toUnsignedString(record.getFormatVersion()), FormatVersions.LATEST));
         }
-        boolean isVersion1 = state.getFormatVersion() <= 1 && record.getFormatVersion() <= 1;
-        LogRecord interpreted = isVersion1 ? Version1Records.removeLaterFields(record) : record;
+        int version = Math.max(state.getFormatVersion(), record.getFormatVersion());
+        LogRecord interpreted =
+                version < FormatVersions.LATEST ? VersionedFields.removeLaterFields(record, version) : record;
         try {
             ClusterState next = applyBody(state, interpreted);
-            if (!isVersion1) {
+            if (version >= 2) {
                 StateInvariants.checkTransition(state, next);
             }
             return new Transition(next, ApplyResult.getDefaultInstance());

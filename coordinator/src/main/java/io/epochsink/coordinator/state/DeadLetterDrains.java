@@ -29,7 +29,7 @@ public final class DeadLetterDrains {
     }
 
     static ClusterState startDrain(ClusterState state, JobState deletedJob) {
-        return !FormatVersions.isLatest(state) || !mayHaveDeadLetters(deletedJob)
+        return !FormatVersions.hasVersion(state, 2) || !mayHaveDeadLetters(deletedJob)
                 ? state
                 : state.toBuilder()
                         .putDeadLetterDrains(

@@ -14,11 +14,11 @@ import java.util.Optional;
  *
  * <p>The state's {@code format_version} determines the effect of every record. It is raised by one record, once every
  * member supports the new version, and a node of an earlier release stops at that record. Until then each record must
- * have exactly the effect that it has in the earlier release: see {@link Version1Records}.
+ * have exactly the effect that it has in the earlier release: see {@link VersionedFields}.
  */
 public final class FormatVersions {
     /** The highest version of {@link ClusterState} that this release supports. */
-    public static final int LATEST = 2;
+    public static final int LATEST = 3;
 
     /** The state before the first record of a Raft log. */
     public static final ClusterState EMPTY_LOG_STATE =
@@ -28,7 +28,12 @@ public final class FormatVersions {
 
     /** Returns whether every node that can apply the log or own a term supports all features of this release. */
     public static boolean isLatest(ClusterState state) {
-        return state.getFormatVersion() >= LATEST;
+        return hasVersion(state, LATEST);
+    }
+
+    /** Returns whether records have the effects that were introduced with {@code version}. */
+    public static boolean hasVersion(ClusterState state, int version) {
+        return state.getFormatVersion() >= version;
     }
 
     /** Returns the ids of the live nodes that do not support {@link #LATEST}, in order. */
@@ -48,7 +53,8 @@ public final class FormatVersions {
      * includes a field of a job's spec that an owner of the earlier release would ignore.
      */
     public static Optional<String> findValidationError(ClusterState state, LogRecord record) {
-        List<String> fieldNames = isLatest(state) ? List.of() : Version1Records.listLaterFields(record);
+        List<String> fieldNames =
+                isLatest(state) ? List.of() : VersionedFields.listLaterFields(record, state.getFormatVersion());
         if (fieldNames.isEmpty()) {
             return Optional.empty();
         }

@@ -1,13 +1,18 @@
 package io.epochsink.coordinator.state;
 
 import static io.epochsink.coordinator.state.ClusterTransitions.newRecord;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.Resources;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.LogRecord;
 import io.epochsink.protocol.v1.NodeState;
 import io.epochsink.protocol.v1.RaiseFormatVersion;
 import io.epochsink.protocol.v1.RegisterNode;
+import java.io.IOException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FormatVersionsTest {
@@ -47,6 +52,42 @@ class FormatVersionsTest {
         assertThat(state.getNodesOrThrow("a").getMaxFormatVersion()).isEqualTo(7);
     }
 
+    @Test
+    void sourceOptionOfVersion3IsRefusedUntilEveryNodeSupportsIt() {
+        registerNode("a", "a1", 2);
+        applyRecord(FormatVersions.createRaiseRecord().toBuilder()
+                .setFormatVersion(2)
+                .build());
+        LogRecord.Builder record = newRecord();
+        record.getSubmitJobBuilder().getSpecBuilder().setPool("main");
+        assertThat(FormatVersions.findValidationError(state, record.build())).isEmpty();
+
+        record.getSubmitJobBuilder().getSpecBuilder().getSourceBuilder().addVersion3Options("key_format");
+
+        assertThat(FormatVersions.findValidationError(state, record.build()))
+                .contains("source.key_format cannot be used until every coordinator node runs this release: upgrade a");
+        registerNode("a", "a2", 3);
+        applyRecord(FormatVersions.createRaiseRecord());
+        assertThat(FormatVersions.findValidationError(state, record.build())).isEmpty();
+    }
+
+    /** The fixture lists the fields of release 0.2.0, and never changes. */
+    @Test
+    void everyFieldThatVersion2LacksDeclaresItsStateVersion() throws IOException {
+        Stream<String> fields = Stream.of(LogRecord.getDescriptor(), ClusterState.getDescriptor())
+                .flatMap(root -> VersionedFields.findReachableTypes(root, 2).stream())
+                .distinct()
+                .filter(type -> !type.getOptions().getMapEntry())
+                .flatMap(type -> type.getFields().stream())
+                .filter(field -> VersionedFields.getStateVersion(field) <= 2)
+                .map(field -> field.getContainingType().getName() + " " + field.getNumber());
+
+        assertThat(fields)
+                .as("the fields without the option [(state_version) = 3]")
+                .containsExactlyInAnyOrderElementsOf(
+                        Resources.readLines(Resources.getResource(getClass(), "fields-v2.txt"), UTF_8));
+    }
+
     private void registerNode(String id, String incarnation, int maxFormatVersion) {
         NodeState.Builder node =
                 NodeState.newBuilder().setId(id).setIncarnation(incarnation).setMaxFormatVersion(maxFormatVersion);
@@ -56,6 +97,7 @@ class FormatVersionsTest {
                 .isEmpty();
     }
 
+    @CanIgnoreReturnValue
     private String applyRecord(LogRecord record) {
         Transition transition = ClusterTransitions.apply(state, record);
         state = transition.state();

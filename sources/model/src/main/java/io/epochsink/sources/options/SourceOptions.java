@@ -1,5 +1,6 @@
 package io.epochsink.sources.options;
 
+import java.util.List;
 import java.util.function.Predicate;
 
 /** The validated options of a job's source. */
@@ -11,6 +12,11 @@ public sealed interface SourceOptions permits ApplicationOptions, GeneratorOptio
 
     default FormatOptions format() {
         return FormatOptions.PLAIN_JSON;
+    }
+
+    /** Returns the value of {@code SourceSpec.version_3_options}. */
+    default List<String> listVersion3Options() {
+        return List.of();
     }
 
     /** Returns a predicate of the slice names that the source reads. */

@@ -46,6 +46,7 @@ public final class SourceSpecs {
         return SourceSpec.newBuilder()
                 .setType(type)
                 .setPayloadDigest(parsed.format().computePayloadDigest())
+                .addAllVersion3Options(parsed.listVersion3Options())
                 .setOptionsJson(options.toString())
                 .build();
     }

@@ -152,7 +152,7 @@ public final class HedgedUploader implements AutoCloseable {
 
         private CompletableFuture<Void> putObject() {
             try {
-                return storage.putObjectAsync(location, content, blockingThreads);
+                return CompletableFuture.runAsync(() -> storage.putObject(location, content), blockingThreads);
             } catch (RuntimeException | Error e) {
                 return CompletableFuture.failedFuture(e);
             }

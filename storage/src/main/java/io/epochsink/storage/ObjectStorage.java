@@ -6,8 +6,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
@@ -48,14 +46,6 @@ public interface ObjectStorage extends AutoCloseable {
 
     /** Stores {@code content} atomically and durably, replacing any object at {@code location}. */
     void putObject(String location, byte[] content);
-
-    /**
-     * Like {@link #putObject}, but steps that block run on {@code blockingExecutor}. The future may complete on an I/O
-     * thread, so its dependent actions must not block.
-     */
-    default CompletableFuture<Void> putObjectAsync(String location, byte[] content, Executor blockingExecutor) {
-        return CompletableFuture.runAsync(() -> putObject(location, content), blockingExecutor);
-    }
 
     /** Throws {@link org.apache.iceberg.exceptions.NotFoundException} if there is no such object. */
     byte[] getObject(String location);

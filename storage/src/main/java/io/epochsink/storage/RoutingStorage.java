@@ -6,8 +6,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -67,11 +65,6 @@ final class RoutingStorage implements ObjectStorage {
     @Override
     public void putObject(String location, byte[] content) {
         selectStorage(location).putObject(location, content);
-    }
-
-    @Override
-    public CompletableFuture<Void> putObjectAsync(String location, byte[] content, Executor blockingExecutor) {
-        return selectStorage(location).putObjectAsync(location, content, blockingExecutor);
     }
 
     @Override

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The S3 properties of Iceberg and PyIceberg that this package applies.
  *
  * @param endpoint null for Amazon S3
- * @param objectEndpoints equivalent endpoints over which direct requests are spread by key; empty for Amazon S3
+ * @param objectEndpoints equivalent endpoints over which requests for single objects are spread by key; empty for Amazon S3
  * @param region null to use the AWS SDK's region chain
  * @param staticKeys null to use the AWS SDK's credential chain
  * @param putHeaders the encryption, access control and storage class headers of every PUT
@@ -20,16 +20,12 @@ import org.jspecify.annotations.Nullable;
 record S3Settings(
         @Nullable URI endpoint,
         List<URI> objectEndpoints,
-        boolean usesDirectRequests,
         @Nullable String region,
         boolean pathStyleAccess,
         boolean followsRegionRedirects,
         boolean allowsDeletion,
         @Nullable AccessKeys staticKeys,
         Map<String, String> putHeaders) {
-    /** False sends every request through the AWS SDK, at several times the CPU; see journal/s3-client.md. */
-    static final String DIRECT_REQUESTS = "s3.direct-requests-enabled";
-
     static final String DELETE_ENABLED = "s3.delete-enabled";
 
     private static final String ENCRYPTION_HEADER = "x-amz-server-side-encryption";
@@ -59,7 +55,6 @@ record S3Settings(
                         : Stream.of(endpointList.split(",", -1))
                                 .map(text -> parseEndpoint("s3.endpoints", text.strip()))
                                 .toList(),
-                parseBoolean(properties, DIRECT_REQUESTS, !isProxyConfigured(endpoint)),
                 properties.getOrDefault("s3.region", properties.get("client.region")),
                 // As in PyIceberg, a custom endpoint is addressed by path unless the user says otherwise.
                 parseBoolean(properties, "s3.path-style-access", endpoint != null),
@@ -67,14 +62,6 @@ record S3Settings(
                 parseBoolean(properties, DELETE_ENABLED, true),
                 parseAccessKeys(properties),
                 createPutHeaders(properties));
-    }
-
-    /** Only the SDK can use a proxy. Without an endpoint, the host is known only for each request. */
-    private static boolean isProxyConfigured(@Nullable URI endpoint) {
-        HttpProxies proxies = HttpProxies.readEnvironment();
-        return endpoint == null
-                ? !proxies.listProxies().isEmpty()
-                : proxies.findProxy(endpoint).isPresent();
     }
 
     private static URI parseEndpoint(String name, String text) {

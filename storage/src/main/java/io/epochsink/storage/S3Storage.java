@@ -1,259 +1,301 @@
 package io.epochsink.storage;
 
-import com.google.common.base.Suppliers;
-import io.epochsink.storage.HttpEndpoint.Response;
-import io.epochsink.storage.S3Settings.AccessKeys;
+import com.google.common.base.Throwables;
+import com.google.common.hash.Hashing;
+import com.google.common.io.ByteStreams;
+import com.google.common.primitives.Ints;
+import io.epochsink.storage.S3Gateways.Gateway;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.net.URI;
-import java.time.Duration;
+import java.util.Base64;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
-import org.apache.hc.core5.http.HttpStatus;
+import java.util.stream.Collectors;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.core.exception.RetryableException;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.HttpStatusCode;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
+import software.amazon.awssdk.services.s3.model.S3Error;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
 
-/**
- * S3 with a fast path. PUT and GET go through a {@link DirectBucket}. Everything else goes through the AWS SDK, and so
- * does a request that the store refuses: the SDK either handles the cause, such as clock skew or a special kind of
- * bucket, or reports it. The SDK is loaded only when it is needed. See journal/s3-client.md.
- */
+/** S3 through the AWS SDK. */
 final class S3Storage implements ObjectStorage {
-    private static final Logger LOG = LoggerFactory.getLogger(S3Storage.class);
-    /** A single refusal may have had a passing cause, such as an expired token. */
-    private static final int MAX_CONSECUTIVE_FALLBACKS = 3;
-    /** The SDK refreshes credentials minutes before they expire. */
-    private static final Duration CREDENTIALS_REUSE_TIME = Duration.ofSeconds(1);
-
-    private static final int MAX_LOOKUP_THREAD_COUNT = 8;
+    private static final int MAX_KEYS_PER_DELETE = 1_000;
+    private static final int STATUS_NOT_IMPLEMENTED = 501;
+    private static final List<String> TRANSIENT_BAD_REQUEST_CODES =
+            List.of("BadDigest", "ExpiredToken", "IncompleteBody", "RequestTimeout");
 
     private final S3Settings settings;
-    private final Map<String, DirectBucket> directBuckets = new ConcurrentHashMap<>();
-    private final Map<String, Integer> fallbackCounts = new ConcurrentHashMap<>();
-    private final Set<String> sdkOnlyBuckets = ConcurrentHashMap.newKeySet();
-    /** Resolves host names and credentials, either of which can block. */
-    private final ExecutorService lookupThreads = ThreadPools.createElasticPool("s3-lookup", MAX_LOOKUP_THREAD_COUNT);
-
-    private @Nullable HttpConnector connector;
-    private @Nullable SdkCredentials sdkCredentials;
-    private @Nullable SdkS3Storage sdkStorage;
+    private final SdkClients clients;
+    private final S3Client client;
+    private final S3Gateways gateways;
+    private final AtomicBoolean isWarm = new AtomicBoolean();
+    /** Set once the store has refused a CRC-32 header, and accepted the same request with Content-MD5. */
+    private volatile boolean requiresMd5;
 
     S3Storage(S3Settings settings) {
         this.settings = settings;
+        clients = new SdkClients(settings);
+        try {
+            client = callService("create a client for", "S3", clients::getRetryingClient);
+            gateways = new S3Gateways(settings, clients);
+        } catch (RuntimeException e) {
+            clients.close();
+            throw e;
+        }
     }
 
+    /** A HEAD loads the SDK's request pipeline, resolves credentials and opens a connection, whatever its status. */
     @Override
     public void warmUp(String location) {
-        DirectBucket bucket = findDirectBucket(S3Location.parseLocation(location));
-        if (bucket == null) {
-            getSdkStorage();
-            return;
-        }
-        try {
-            IoFutures.awaitResult(bucket.warmUp());
-        } catch (IOException e) {
-            throw convertFailure("connect to", location, e);
+        if (!isWarm.getAndSet(true)) {
+            getObjectSize(location + "warm-up");
         }
     }
 
     @Override
     public void putObject(String location, byte[] content) {
         S3Location target = S3Location.parseLocation(location);
-        DirectBucket bucket = findDirectBucket(target);
-        if (bucket == null) {
-            getSdkStorage().putObject(location, content);
-            return;
+        PutObjectResponse response = callService(
+                "write",
+                location,
+                () -> gateways.sendRequest(target.key(), gateway -> sendPut(gateway, target, content)));
+        // S3 acknowledges a PUT without a body, but the SDK also accepts a page from a proxy or a web console.
+        if (response.eTag() == null
+                && !response.sdkHttpResponse().matchingHeaders("Content-Length").contains("0")) {
+            throw createFailure(
+                    "Cannot write " + location + ": the response has a body and no ETag, so it is not from S3");
         }
+    }
+
+    private PutObjectResponse sendPut(Gateway gateway, S3Location target, byte[] content) {
+        PutObjectRequest.Builder request = PutObjectRequest.builder()
+                .bucket(target.bucket())
+                .key(target.key())
+                .overrideConfiguration(override -> {
+                    settings.putHeaders().forEach(override::putHeader);
+                    override.apiCallAttemptTimeout(S3Timeouts.getUploadTimeout(content.length))
+                            .endpointProvider(gateway.endpointProvider());
+                });
+        long startNanos = System.nanoTime();
         try {
-            finishPut(
-                    location,
-                    content,
-                    IoFutures.awaitResult(bucket.putObject(target.key(), content, settings.putHeaders())));
-        } catch (IOException e) {
-            throw convertFailure("write", location, e);
-        }
-    }
-
-    @Override
-    public CompletableFuture<Void> putObjectAsync(String location, byte[] content, Executor blockingExecutor) {
-        S3Location target = S3Location.parseLocation(location);
-        // Creating the direct bucket can block, so the first request for a bucket is a blocking one.
-        DirectBucket bucket = sdkOnlyBuckets.contains(target.bucket()) ? null : directBuckets.get(target.bucket());
-        if (bucket == null) {
-            return ObjectStorage.super.putObjectAsync(location, content, blockingExecutor);
-        }
-        return bucket.putObject(target.key(), content, settings.putHeaders())
-                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                        failure instanceof IOException e ? convertFailure("write", location, e) : failure))
-                .thenCompose(response -> CompletableFuture.runAsync(
-                        () -> finishPut(location, content, response),
-                        isStored(response) ? Runnable::run : blockingExecutor));
-    }
-
-    /** Blocks only if the direct request did not store the object. */
-    private void finishPut(String location, byte[] content, Response response) {
-        if (!isStored(response)) {
-            getSdkStorage().putObject(location, content);
-        }
-        recordSuccess(S3Location.parseLocation(location), response);
-    }
-
-    /** S3 answers a PUT without a body. A page with status 200 comes from something else, such as a proxy. */
-    private static boolean isStored(Response response) {
-        return response.status() == HttpStatus.SC_OK && response.body().length == 0;
-    }
-
-    @Override
-    public byte[] getObject(String location) {
-        S3Location source = S3Location.parseLocation(location);
-        DirectBucket bucket = findDirectBucket(source);
-        if (bucket == null) {
-            return getSdkStorage().getObject(location);
-        }
-        try {
-            Response response = IoFutures.awaitResult(bucket.getObject(source.key()));
-            if (response.status() == HttpStatus.SC_NOT_FOUND && DirectBucket.hasErrorCode(response, "NoSuchKey")) {
-                throw new NotFoundException("Cannot read %s: no such object", location);
+            if (!requiresMd5) {
+                try {
+                    return gateway.client()
+                            .putObject(
+                                    request.checksumCRC32(computeCrc32(content)).build(), createBody(content));
+                } catch (S3Exception e) {
+                    if (!mayRefuseChecksumHeader(e)) {
+                        throw e;
+                    }
+                }
             }
-            byte[] content = response.status() == HttpStatus.SC_OK
-                    ? response.body()
-                    : getSdkStorage().getObject(location);
-            recordSuccess(source, response);
-            return content;
-        } catch (IOException e) {
-            throw convertFailure("read", location, e);
+            request.checksumCRC32(null).contentMD5(Md5Utils.md5AsBase64(content));
+            PutObjectResponse response = gateway.client().putObject(request.build(), createBody(content));
+            requiresMd5 = true;
+            return response;
+        } finally {
+            UploadLatencies.recordRequest(
+                    Objects.requireNonNullElse(gateway.name(), target.bucket()), content.length, startNanos);
         }
     }
 
-    @Override
-    public byte[] getRange(String location, long offset, int length) {
-        return getSdkStorage().getRange(location, offset, length);
+    /** S3-compatible stores have no common error code for a header that they do not support. */
+    private static boolean mayRefuseChecksumHeader(S3Exception refusal) {
+        return refusal.statusCode() == STATUS_NOT_IMPLEMENTED
+                || (refusal.statusCode() == HttpStatusCode.BAD_REQUEST
+                        && !TRANSIENT_BAD_REQUEST_CODES.contains(
+                                String.valueOf(refusal.awsErrorDetails().errorCode())));
+    }
+
+    private static String computeCrc32(byte[] content) {
+        return Base64.getEncoder()
+                .encodeToString(
+                        Ints.toByteArray(Hashing.crc32().hashBytes(content).asInt()));
     }
 
     @Override
     public ObjectUpload startUpload(String location) {
-        return getSdkStorage().startUpload(location);
+        return new SdkUpload(client, settings, location);
+    }
+
+    @Override
+    public byte[] getRange(String location, long offset, int length) {
+        String range = "bytes=" + offset + "-" + (offset + length - 1);
+        byte[] content = sendGet(location, range);
+        if (content.length != length) {
+            throw createFailure("Cannot read " + location + ": " + range + " returned " + content.length + " bytes");
+        }
+        return content;
+    }
+
+    @Override
+    public byte[] getObject(String location) {
+        return sendGet(location, null);
+    }
+
+    private byte[] sendGet(String location, @Nullable String range) {
+        S3Location source = S3Location.parseLocation(location);
+        return callService(
+                "read",
+                location,
+                () -> gateways.sendRequest(source.key(), gateway -> {
+                    GetObjectRequest request = GetObjectRequest.builder()
+                            .bucket(source.bucket())
+                            .key(source.key())
+                            .range(range)
+                            .overrideConfiguration(override -> override.endpointProvider(gateway.endpointProvider()))
+                            .build();
+                    return gateway.client().getObject(request, S3Storage::readBody);
+                }));
+    }
+
+    private long sendHead(S3Location source) {
+        return gateways.sendRequest(
+                source.key(),
+                gateway -> gateway.client()
+                        .headObject(request -> request.bucket(source.bucket())
+                                .key(source.key())
+                                .overrideConfiguration(
+                                        override -> override.endpointProvider(gateway.endpointProvider())))
+                        .contentLength());
     }
 
     @Override
     public OptionalLong getObjectSize(String location) {
         S3Location source = S3Location.parseLocation(location);
-        DirectBucket bucket = findDirectBucket(source);
-        if (bucket == null) {
-            return getSdkStorage().getObjectSize(location);
-        }
         try {
-            Response response = IoFutures.awaitResult(bucket.headObject(source.key()));
-            // An error response to HEAD has no body that names its cause, so the SDK interprets it.
-            return response.status() == HttpStatus.SC_OK
-                            && response.contentLength().isPresent()
-                    ? response.contentLength()
-                    : getSdkStorage().getObjectSize(location);
-        } catch (IOException e) {
-            throw convertFailure("get the size of", location, e);
+            return OptionalLong.of(callService("get the size of", location, () -> sendHead(source)));
+        } catch (NotFoundException e) {
+            return OptionalLong.empty();
+        } catch (UncheckedIOException e) {
+            if (Throwables.getRootCause(e) instanceof S3Exception refusal
+                    && refusal.statusCode() == HttpStatusCode.FORBIDDEN) {
+                throw new UncheckedIOException(
+                        e.getMessage() + ". Without s3:ListBucket, a missing object also has this status",
+                        e.getCause());
+            }
+            throw e;
         }
     }
 
     @Override
     public Iterator<StoredObject> listObjects(String prefix, String startAfter) {
-        return getSdkStorage().listObjects(prefix, startAfter);
+        S3Location root = S3Location.parseLocation(prefix);
+        var objects = callService(
+                "list",
+                prefix,
+                () -> client.listObjectsV2Paginator(request -> request.bucket(root.bucket())
+                                .prefix(root.key())
+                                .startAfter(
+                                        startAfter.isEmpty()
+                                                ? null
+                                                : S3Location.parseLocation(startAfter)
+                                                        .key()))
+                        .contents()
+                        .iterator());
+        return new Iterator<>() {
+            @Override
+            public boolean hasNext() {
+                return callService("list", prefix, objects::hasNext);
+            }
+
+            @Override
+            public StoredObject next() {
+                var object = callService("list", prefix, objects::next);
+                return new StoredObject(root.formatLocation(object.key()), object.size(), object.lastModified());
+            }
+        };
     }
 
     @Override
     public void deleteObjects(Collection<String> locations) {
-        getSdkStorage().deleteObjects(locations);
+        locations.stream()
+                .map(S3Location::parseLocation)
+                .collect(Collectors.groupingBy(S3Location::bucket))
+                .forEach((bucket, objects) -> {
+                    for (int start = 0; start < objects.size(); start += MAX_KEYS_PER_DELETE) {
+                        deleteBatch(
+                                bucket, objects.subList(start, Math.min(objects.size(), start + MAX_KEYS_PER_DELETE)));
+                    }
+                });
+    }
+
+    private void deleteBatch(String bucket, List<S3Location> objects) {
+        List<ObjectIdentifier> keys = objects.stream()
+                .map(object -> ObjectIdentifier.builder().key(object.key()).build())
+                .toList();
+        List<S3Error> errors = callService(
+                "delete objects of",
+                bucket,
+                () -> client.deleteObjects(request -> request.bucket(bucket)
+                                .delete(delete -> delete.objects(keys).quiet(true)))
+                        .errors());
+        if (!errors.isEmpty()) {
+            throw createFailure(
+                    "Cannot delete " + errors.size() + " objects of " + bucket + ", first " + errors.get(0));
+        }
     }
 
     @Override
-    public synchronized void close() {
-        lookupThreads.shutdown();
-        if (connector != null) {
-            connector.close();
-        }
-        if (sdkStorage != null) {
-            sdkStorage.close();
-        }
-        if (sdkCredentials != null) {
-            sdkCredentials.close();
-        }
+    public void close() {
+        clients.close();
     }
 
-    /** Gives up the fast path for a bucket that keeps refusing requests that then succeed through the SDK. */
-    private void recordSuccess(S3Location location, Response directResponse) {
-        String bucket = location.bucket();
-        if (directResponse.status() == HttpStatus.SC_OK) {
-            fallbackCounts.remove(bucket);
-        } else if (fallbackCounts.merge(bucket, 1, Integer::sum) >= MAX_CONSECUTIVE_FALLBACKS
-                && sdkOnlyBuckets.add(bucket)) {
-            LOG.info(
-                    "Using the AWS SDK for bucket {}, as direct requests get status {}",
-                    bucket,
-                    directResponse.status());
+    /** {@link RequestBody#fromBytes} would copy the content. */
+    static RequestBody createBody(byte[] content) {
+        return RequestBody.fromContentProvider(
+                () -> new ByteArrayInputStream(content), content.length, "application/octet-stream");
+    }
+
+    private static UncheckedIOException createFailure(String message) {
+        return new UncheckedIOException(message, new IOException(message));
+    }
+
+    static <T> T callService(String action, String location, Supplier<T> call) {
+        try {
+            return call.get();
+        } catch (NoSuchKeyException e) {
+            throw new NotFoundException(e, "Cannot %s %s: no such object", action, location);
+        } catch (SdkException e) {
+            throw new UncheckedIOException(
+                    "Cannot " + action + " " + location + ": " + e.getMessage(), new IOException(e));
         }
     }
 
-    private @Nullable DirectBucket findDirectBucket(S3Location location) {
-        return settings.usesDirectRequests() && !sdkOnlyBuckets.contains(location.bucket())
-                ? directBuckets.computeIfAbsent(location.bucket(), this::createDirectBucket)
-                : null;
-    }
-
-    /** What the properties leave open, the SDK resolves from its environment, profiles and endpoint rules. */
-    private DirectBucket createDirectBucket(String bucket) {
-        List<URI> bucketUris =
-                settings.pathStyleAccess() && !settings.objectEndpoints().isEmpty()
-                        ? settings.objectEndpoints().stream()
-                                .map(endpoint -> URI.create(endpoint + "/" + RequestSigner.encodePath(bucket) + "/"))
-                                .toList()
-                        : List.of(getSdkStorage().resolveBucketUri(bucket));
-        String region =
-                settings.region() != null ? settings.region() : getSdkStorage().getRegion();
-        return new DirectBucket(bucketUris, region, createKeySupplier(), getConnector(), lookupThreads);
-    }
-
-    private Supplier<CompletableFuture<AccessKeys>> createKeySupplier() {
-        AccessKeys staticKeys = settings.staticKeys();
-        if (staticKeys != null) {
-            return () -> CompletableFuture.completedFuture(staticKeys);
+    /** Allocates the body once. The SDK's {@code getObjectAsBytes} doubles a buffer and then copies it. */
+    private static byte[] readBody(GetObjectResponse response, InputStream stream) {
+        try {
+            if (response.contentLength() == null) {
+                // The end of the connection, even inside the headers, would otherwise pass for the end of the object.
+                if (response.sdkHttpResponse().matchingHeaders("Transfer-Encoding").stream()
+                        .noneMatch("chunked"::equalsIgnoreCase)) {
+                    throw new IOException("it has neither Content-Length nor chunked encoding");
+                }
+                return stream.readAllBytes();
+            }
+            byte[] body = new byte[Math.toIntExact(response.contentLength())];
+            ByteStreams.readFully(stream, body);
+            return body;
+        } catch (IOException e) {
+            throw RetryableException.create("Cannot read the response body: " + e.getMessage(), e);
         }
-        SdkCredentials credentials = getSdkCredentials();
-        return Suppliers.memoizeWithExpiration(
-                () -> IoFutures.callAsync(credentials::resolveKeys, lookupThreads), CREDENTIALS_REUSE_TIME)::get;
-    }
-
-    private synchronized HttpConnector getConnector() {
-        if (connector == null) {
-            connector = new HttpConnector(S3Timeouts.READ_TIMEOUT);
-        }
-        return connector;
-    }
-
-    private synchronized SdkCredentials getSdkCredentials() {
-        if (sdkCredentials == null) {
-            sdkCredentials = new SdkCredentials(settings);
-        }
-        return sdkCredentials;
-    }
-
-    private synchronized SdkS3Storage getSdkStorage() {
-        if (sdkStorage == null) {
-            sdkStorage = new SdkS3Storage(settings, getSdkCredentials());
-        }
-        return sdkStorage;
-    }
-
-    private static UncheckedIOException convertFailure(String action, String location, IOException failure) {
-        return new UncheckedIOException("Cannot " + action + " " + location + ": " + failure.getMessage(), failure);
     }
 }

@@ -18,14 +18,13 @@ final class S3Timeouts {
 
     private S3Timeouts() {}
 
-    /** A blocking socket has no write timeout, so an upload by the SDK needs a limit on the whole attempt. */
+    /** A blocking socket has no write timeout, so an upload needs a limit on the whole attempt. */
     static Duration getUploadTimeout(int sizeBytes) {
         return READ_TIMEOUT.plusSeconds(sizeBytes / MIN_UPLOAD_BYTES_PER_SECOND);
     }
 
     /** Exponential backoff with full jitter. {@code retryIndex} is 0 for the first retry. */
     static long drawBackoffNanos(int retryIndex) {
-
         return ThreadLocalRandom.current().nextLong(BACKOFF.getDelay(retryIndex).toNanos());
     }
 }

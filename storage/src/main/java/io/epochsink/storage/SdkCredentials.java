@@ -41,14 +41,6 @@ final class SdkCredentials implements AutoCloseable {
         }
     }
 
-    AccessKeys resolveKeys() {
-        AwsCredentials credentials = SdkS3Storage.callService("get credentials for", "S3", this::resolveCredentials);
-        return new AccessKeys(
-                credentials.accessKeyId(),
-                credentials.secretAccessKey(),
-                credentials instanceof AwsSessionCredentials session ? session.sessionToken() : null);
-    }
-
     @Override
     public void close() {
         if (provider instanceof DefaultCredentialsProvider chain) {

@@ -24,7 +24,7 @@ final class SdkUpload implements ObjectUpload {
         this.client = client;
         this.location = location;
         target = S3Location.parseLocation(location);
-        uploadId = SdkS3Storage.callService(
+        uploadId = S3Storage.callService(
                 "start an upload of",
                 location,
                 () -> client.createMultipartUpload(request -> request.bucket(target.bucket())
@@ -37,7 +37,7 @@ final class SdkUpload implements ObjectUpload {
     @Override
     public void writePart(byte[] content) {
         int partNumber = parts.size() + 1;
-        String entityTag = SdkS3Storage.callService(
+        String entityTag = S3Storage.callService(
                 "write a part of",
                 location,
                 () -> client.uploadPart(
@@ -48,14 +48,14 @@ final class SdkUpload implements ObjectUpload {
                                         .contentMD5(Md5Utils.md5AsBase64(content))
                                         .overrideConfiguration(override -> override.apiCallAttemptTimeout(
                                                 S3Timeouts.getUploadTimeout(content.length))),
-                                SdkS3Storage.createBody(content))
+                                S3Storage.createBody(content))
                         .eTag());
         parts.add(CompletedPart.builder().partNumber(partNumber).eTag(entityTag).build());
     }
 
     @Override
     public void completeUpload() {
-        SdkS3Storage.callService(
+        S3Storage.callService(
                 "complete the upload of",
                 location,
                 () -> client.completeMultipartUpload(request -> request.bucket(target.bucket())
@@ -71,7 +71,7 @@ final class SdkUpload implements ObjectUpload {
             return;
         }
         try {
-            SdkS3Storage.callService(
+            S3Storage.callService(
                     "abort the upload of",
                     location,
                     () -> client.abortMultipartUpload(request ->

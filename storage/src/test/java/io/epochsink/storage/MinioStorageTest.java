@@ -11,9 +11,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -66,6 +64,10 @@ class MinioStorageTest extends ObjectStorageContract {
 
     @Override
     Map<String, String> getProperties() {
+        return createProperties();
+    }
+
+    private static Map<String, String> createProperties() {
         return Map.of(
                 "s3.endpoint",
                 endpoint,
@@ -83,16 +85,10 @@ class MinioStorageTest extends ObjectStorageContract {
     }
 
     @Test
-    void acceptsDirectRequestsWithoutTheFallback() {
-        String key = "city=Zürich 東京+%20/x?y#z&*~";
-        try (HttpConnector connector = new HttpConnector(S3Timeouts.READ_TIMEOUT)) {
-            DirectBucket bucket = createBucket(connector);
-            assertThat(bucket.putObject(key, new byte[] {7}, Map.of("x-amz-storage-class", "STANDARD"))
-                            .join()
-                            .status())
-                    .isEqualTo(200);
-            assertThat(bucket.getObject(key).join().body()).containsExactly(7);
-        }
+    void acceptsTheSignatureOfAKeyWithReservedCharacters() {
+        String location = prefix + "city=Zürich 東京+%20/x?y#z&*~";
+        storage.putObject(location, new byte[] {7});
+        assertThat(storage.getObject(location)).containsExactly(7);
     }
 
     @Test
@@ -107,21 +103,11 @@ class MinioStorageTest extends ObjectStorageContract {
     }
 
     private static boolean isBucketWritable() {
-        try (HttpConnector connector = new HttpConnector(S3Timeouts.READ_TIMEOUT)) {
-            return IoFutures.awaitResult(createBucket(connector).putObject("ready", new byte[1], Map.of()))
-                            .status()
-                    == 200;
-        } catch (IOException e) {
+        try (ObjectStorage probe = ObjectStorage.create(createProperties())) {
+            probe.putObject("s3://warehouse/ready", new byte[1]);
+            return true;
+        } catch (UncheckedIOException e) {
             return false;
         }
-    }
-
-    private static DirectBucket createBucket(HttpConnector connector) {
-        return new DirectBucket(
-                List.of(URI.create(endpoint + "/warehouse/")),
-                "us-east-1",
-                () -> CompletableFuture.completedFuture(KEYS),
-                connector,
-                Runnable::run);
     }
 }

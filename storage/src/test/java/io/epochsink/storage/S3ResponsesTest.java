@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -18,8 +17,6 @@ import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Responses that the S3 API documents and that the simulator does not produce, from a scripted server. */
 class S3ResponsesTest {
@@ -44,27 +41,13 @@ class S3ResponsesTest {
         server.stop(0);
     }
 
-    @ParameterizedTest(name = "direct requests: {0}")
-    @ValueSource(strings = {"true", "false"})
-    void pageWithStatus200IsNoAcknowledgement(String usesDirectRequests) {
-        try (ObjectStorage storage = createStorage(
-                Map.of(S3Settings.DIRECT_REQUESTS, usesDirectRequests),
-                request -> new Reply(200, "<html>Sign in</html>"))) {
+    @Test
+    void pageWithStatus200IsNoAcknowledgement() {
+        try (ObjectStorage storage = createStorage(Map.of(), request -> new Reply(200, "<html>Sign in</html>"))) {
             assertThatThrownBy(() -> storage.putObject(LOCATION, CONTENT))
                     .isInstanceOf(UncheckedIOException.class)
                     .hasMessageContaining("not from S3");
         }
-    }
-
-    @Test
-    void uploadThroughTheSdkCarriesAChecksum() {
-        try (ObjectStorage storage =
-                createStorage(Map.of(S3Settings.DIRECT_REQUESTS, "false"), request -> EMPTY_REPLY)) {
-            storage.putObject(LOCATION, CONTENT);
-        }
-        assertThat(requests)
-                .extracting(request -> getHeader(request, "content-md5"))
-                .containsExactly(CONTENT_MD5);
     }
 
     @Test
@@ -145,13 +128,8 @@ class S3ResponsesTest {
             exchange.getResponseBody().write(body);
             exchange.close();
         });
-        Map<String, String> properties = new HashMap<>(Map.of(
-                "s3.endpoint", "http://127.0.0.1:" + server.getAddress().getPort(),
-                "s3.region", "us-east-1",
-                "s3.access-key-id", "id",
-                "s3.secret-access-key", "secret"));
-        properties.putAll(extraProperties);
-        return ObjectStorage.create(properties);
+        return S3RequestsTest.createStorage(
+                "http://127.0.0.1:" + server.getAddress().getPort(), extraProperties);
     }
 
     private static String getHeader(HttpExchange request, String name) {

@@ -17,20 +17,10 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
 
-@ParameterizedClass(name = "direct requests: {0}")
-@ValueSource(booleans = {true, false})
 class S3StorageTest extends ObjectStorageContract {
     private static TableSim simulator;
     private static TableSimClient control;
-
-    private final boolean usesDirectRequests;
-
-    S3StorageTest(boolean usesDirectRequests) {
-        this.usesDirectRequests = usesDirectRequests;
-    }
 
     @BeforeAll
     static void startSimulator(@TempDir Path directory) throws IOException {
@@ -47,7 +37,6 @@ class S3StorageTest extends ObjectStorageContract {
     Map<String, String> getProperties() {
         Map<String, String> properties = new HashMap<>(simulator.getCatalogProperties());
         properties.remove("client.region");
-        properties.put(S3Settings.DIRECT_REQUESTS, Boolean.toString(usesDirectRequests));
         return properties;
     }
 
@@ -99,15 +88,16 @@ class S3StorageTest extends ObjectStorageContract {
                 "aws.accessKeyId", "from-the-chain",
                 "aws.secretAccessKey", "secret");
         sdkSettings.forEach(System::setProperty);
-        try (ObjectStorage unconfigured =
-                        ObjectStorage.create(Map.of(S3Settings.DIRECT_REQUESTS, Boolean.toString(usesDirectRequests)));
-                SdkCredentials credentials = new SdkCredentials(S3Settings.parseProperties(Map.of()));
-                SdkS3Storage sdk = new SdkS3Storage(S3Settings.parseProperties(Map.of()), credentials);
+        try (ObjectStorage unconfigured = ObjectStorage.create(Map.of());
+                SdkClients clients = new SdkClients(S3Settings.parseProperties(Map.of()));
                 var handle = control.addFault(Fault.error(Target.PUT, 500)
                         .forAccessKey("from-the-chain")
                         .withMaxCount(1))) {
             // Checked before any request, so that a failure cannot send one to Amazon S3.
-            assertThat(sdk.resolveBucketUri("warehouse")).hasToString(simulator.getUri() + "/warehouse/");
+            assertThat(clients.getRetryingClient()
+                            .utilities()
+                            .getUrl(request -> request.bucket("warehouse").key("key")))
+                    .hasToString(simulator.getUri() + "/warehouse/key");
             unconfigured.putObject(prefix + "object", new byte[] {7});
             assertThat(handle.getTriggerCount()).isEqualTo(1);
         } finally {

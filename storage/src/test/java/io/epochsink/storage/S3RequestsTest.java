@@ -10,28 +10,22 @@ import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.nio.file.Path;
 import java.security.KeyStore;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ForkJoinPool;
 import java.util.function.ToIntFunction;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLHandshakeException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** The fast path against small HTTP servers that record what they receive. */
-class DirectRequestsTest {
+/** Requests to small HTTP servers that record what they receive. */
+class S3RequestsTest {
     private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
     private final List<HttpServer> servers = new ArrayList<>();
@@ -50,28 +44,25 @@ class DirectRequestsTest {
         }
         assertThat(requests).singleElement().satisfies(headers -> {
             assertThat(headers.getFirst("x-amz-checksum-crc32")).isEqualTo("NSRBwg==");
+            assertThat(headers.getFirst("authorization")).contains("x-amz-checksum-crc32");
+            assertThat(headers.getFirst("x-amz-content-sha256")).isEqualTo("UNSIGNED-PAYLOAD");
+            assertThat(headers.getFirst("content-md5")).isNull();
             assertThat(headers.getFirst("x-amz-server-side-encryption")).isEqualTo("aws:kms");
             assertThat(headers.getFirst("x-amz-server-side-encryption-aws-kms-key-id"))
                     .isEqualTo("key-id");
         });
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void switchesToTheSdkForAStoreThatRefusesDirectRequests(boolean isAsynchronous) throws IOException {
-        String endpoint = startServer(HttpServer.create(ANY_PORT, 0), headers -> isDirect(headers) ? 501 : 200);
+    @Test
+    void switchesToMd5ForAStoreThatRefusesCrc32() throws IOException {
+        String endpoint = startServer(HttpServer.create(ANY_PORT, 0), headers -> hasCrc32(headers) ? 501 : 200);
         try (ObjectStorage storage = createStorage(endpoint, Map.of())) {
-            for (int index = 0; index < 10; index++) {
-                if (isAsynchronous) {
-                    storage.putObjectAsync("s3://bucket/key", new byte[1], ForkJoinPool.commonPool())
-                            .join();
-                } else {
-                    storage.putObject("s3://bucket/key", new byte[1]);
-                }
-            }
+            storage.putObject("s3://bucket/key", new byte[] {'a', 'b', 'c'});
+            storage.putObject("s3://bucket/key", new byte[] {'a', 'b', 'c'});
         }
-        assertThat(requests).filteredOn(DirectRequestsTest::isDirect).hasSize(3);
-        assertThat(requests).hasSize(13);
+        assertThat(requests)
+                .extracting(headers -> headers.getFirst("content-md5"))
+                .containsExactly(null, "kAFQmDzST7DWlj99KOF/cg==", "kAFQmDzST7DWlj99KOF/cg==");
     }
 
     @Test
@@ -97,26 +88,24 @@ class DirectRequestsTest {
         startServer(server, headers -> 200);
         int port = server.getAddress().getPort();
 
-        assertThatThrownBy(() -> sendRequest("https://localhost:" + port)).isInstanceOf(SSLHandshakeException.class);
+        assertThatThrownBy(() -> sendRequest("https://localhost:" + port))
+                .hasStackTraceContaining("SSLHandshakeException");
         System.setProperty("javax.net.ssl.trustStore", keyStoreFile.toString());
         System.setProperty("javax.net.ssl.trustStorePassword", "password");
         try {
-            assertThat(sendRequest("https://localhost:" + port)).isEqualTo(200);
+            sendRequest("https://localhost:" + port);
             assertThatThrownBy(() -> sendRequest("https://127.0.0.1:" + port))
-                    .isInstanceOf(SSLHandshakeException.class);
+                    .hasMessageContaining("subject alternative name");
+            assertThat(requests).hasSize(1);
         } finally {
             System.clearProperty("javax.net.ssl.trustStore");
             System.clearProperty("javax.net.ssl.trustStorePassword");
         }
     }
 
-    private static int sendRequest(String uri) throws IOException {
-        try (HttpConnector connector = new HttpConnector(Duration.ofMinutes(1))) {
-            HttpEndpoint endpoint = new HttpEndpoint(URI.create(uri), connector, Runnable::run);
-            Map<String, String> headers = Map.of("host", endpoint.getHostHeader());
-            return IoFutures.awaitResult(
-                            endpoint.sendRequest(new HttpEndpoint.Request("PUT", "/key", headers, new byte[1 << 20])))
-                    .status();
+    private static void sendRequest(String endpoint) {
+        try (ObjectStorage storage = createStorage(endpoint, Map.of())) {
+            storage.putObject("s3://bucket/key", new byte[1 << 20]);
         }
     }
 
@@ -133,8 +122,8 @@ class DirectRequestsTest {
         return context;
     }
 
-    private static boolean isDirect(Headers headers) {
-        return !headers.containsKey("user-agent");
+    private static boolean hasCrc32(Headers headers) {
+        return headers.containsKey("x-amz-checksum-crc32");
     }
 
     private String startServer(HttpServer server, ToIntFunction<Headers> statusFunction) {
@@ -149,7 +138,7 @@ class DirectRequestsTest {
         return "http://127.0.0.1:" + server.getAddress().getPort();
     }
 
-    private static ObjectStorage createStorage(String endpoint, Map<String, String> extraProperties) {
+    static ObjectStorage createStorage(String endpoint, Map<String, String> extraProperties) {
         Map<String, String> properties = new HashMap<>(Map.of(
                 "s3.endpoint", endpoint,
                 "s3.region", "us-east-1",

@@ -1,5 +1,5 @@
 /*
- * Staging groups: writer/session/StagingGroup and coordinator/job/MemberGroup. alignment.pml has the replicated log and
+ * Staging groups: writer/session/StagingGroup and coordinator/job/membership/MemberGroup. alignment.pml has the replicated log and
  * stale coordinators; here a round is atomic, and the files have content.
  *
  * Two writers, each with one slice, are either one group or two, chosen anew at each alignment. They follow an Align one

@@ -1,6 +1,15 @@
 package io.epochsink.coordinator.job;
 
-import io.epochsink.coordinator.job.RegisteredWriter.Role;
+import io.epochsink.coordinator.job.context.JobContext;
+import io.epochsink.coordinator.job.context.JobSettings;
+import io.epochsink.coordinator.job.epoch.EpochContext;
+import io.epochsink.coordinator.job.epoch.EpochPipeline;
+import io.epochsink.coordinator.job.membership.JobMembership;
+import io.epochsink.coordinator.job.membership.LoadAssigner;
+import io.epochsink.coordinator.job.membership.MemberSelection;
+import io.epochsink.coordinator.job.membership.RegisteredWriter;
+import io.epochsink.coordinator.job.membership.RegisteredWriter.Role;
+import io.epochsink.coordinator.job.membership.SliceAssigner;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.v1.CoordinatorMessage;
 import io.epochsink.protocol.v1.CoordinatorRecord;
@@ -29,6 +38,8 @@ final class Alignment implements Phase {
     private record Decision(List<RegisteredWriter> members, SliceAssigner.Assignment assignment) {}
 
     private final JobContext context;
+    private final JobMembership membership;
+    private final EpochContext epochs;
     private final RoundId round;
     private final RoundSummary.Builder summary;
     private final Set<RegisteredWriter> invitedSessions;
@@ -39,15 +50,17 @@ final class Alignment implements Phase {
     private @Nullable Decision decision;
 
     /** Opens the round, and invites every session to it. */
-    Alignment(JobContext context, RoundId round, String reason) {
+    Alignment(JobContext context, JobMembership membership, EpochContext epochs, RoundId round, String reason) {
         this.context = context;
+        this.membership = membership;
+        this.epochs = epochs;
         this.round = round;
         summary = context.history.recordOpening(round, reason);
-        invitedSessions = Set.copyOf(context.sessions.getAll());
+        invitedSessions = Set.copyOf(membership.sessions.getAll());
         CoordinatorMessage invitation = context.newMessage()
                 .setRoundOpened(RoundOpened.newBuilder().setRound(round))
                 .build();
-        context.sessions.resetRoles().forEach(stream -> stream.send(invitation));
+        membership.sessions.resetRoles().forEach(stream -> stream.send(invitation));
     }
 
     @Override
@@ -56,7 +69,7 @@ final class Alignment implements Phase {
             return;
         }
         if (decision != null) {
-            context.refuseJoin(
+            membership.refuseJoin(
                     session,
                     RefusalCode.REFUSAL_CODE_NO_OPEN_ROUND,
                     "The members of round " + round.getNumber() + " have been chosen",
@@ -75,9 +88,9 @@ final class Alignment implements Phase {
 
     @Override
     public Outcome advanceState() {
-        JobState job = context.job;
+        JobState job = context.getJob();
         if (job.getRound().getNumber() < round.getNumber()) {
-            context.propose(round, CoordinatorRecord.newBuilder().setOpenRound(OpenRound.getDefaultInstance()));
+            context.proposeRecord(round, CoordinatorRecord.newBuilder().setOpenRound(OpenRound.getDefaultInstance()));
             return new Stay();
         }
         if (!job.getRound().equals(round) || job.getRoundStatus() == RoundStatus.ROUND_STATUS_ENDED) {
@@ -90,11 +103,11 @@ final class Alignment implements Phase {
         if (decision == null) {
             return new Stay();
         }
-        if (!decision.members().stream().allMatch(context.sessions::isRegistered)) {
+        if (!decision.members().stream().allMatch(membership.sessions::isRegistered)) {
             return new OpenNewRound("a chosen writer was lost during alignment");
         }
         if (job.getRoundStatus() == RoundStatus.ROUND_STATUS_OPEN) {
-            context.propose(
+            context.proposeRecord(
                     round,
                     CoordinatorRecord.newBuilder()
                             .setAssignRound(decision.assignment().record()));
@@ -105,13 +118,13 @@ final class Alignment implements Phase {
 
     @Override
     public void populateStatus(JobStatus.Builder status) {
-        JobState job = context.job;
-        int joinedCount = context.sessions.listWithRole(Role.JOINED).size();
+        JobState job = context.getJob();
+        int joinedCount = membership.sessions.listWithRole(Role.JOINED).size();
         if (joinedCount < job.getSpec().getMinWriterCount()) {
             status.setBlockedBy("%d writers have joined, and the job needs %d (min_writers)"
                     .formatted(joinedCount, job.getSpec().getMinWriterCount()));
         } else if (job.getPreparedCount() > 0) {
-            status.setBlockedBy(RunningRound.describeUncommittedEpoch(job));
+            status.setBlockedBy(EpochPipeline.describeUncommittedEpoch(job));
         } else if (!Jobs.isVerified(job)) {
             status.setBlockedBy(
                     "Table " + job.getSpec().getTable() + " has not been read since this node took the job");
@@ -124,24 +137,24 @@ final class Alignment implements Phase {
     }
 
     private @Nullable Decision decideMembers() {
-        List<RegisteredWriter> joined = context.sessions.listWithRole(Role.JOINED);
+        List<RegisteredWriter> joined = membership.sessions.listWithRole(Role.JOINED);
         JobSettings settings = context.environment.settings();
-        if (joined.size() < context.job.getSpec().getMinWriterCount()
+        if (joined.size() < context.getJob().getSpec().getMinWriterCount()
                 || !(hasEveryExpectedWriterJoined(joined.size())
                         || context.alarm.checkOrArmTimeout(lastJoinNanos, getQuietPeriod(joined.size()))
                         || context.alarm.checkOrArmTimeout(firstJoinNanos, settings.maxJoinPeriod()))) {
             return null;
         }
         List<RegisteredWriter> members = MemberSelection.selectMembers(
-                context.job, context.memberLimit.getTargetMemberCount(), joined, context.exclusions);
+                context.getJob(), membership.memberLimit.getTargetMemberCount(), joined, membership.exclusions);
         List<String> writerIds =
                 members.stream().map(session -> session.writerId).toList();
         return new Decision(
                 members,
-                context.job.getSpec().getPool().isEmpty()
-                        ? SliceAssigner.assignSlices(context.job, writerIds)
+                context.getJob().getSpec().getPool().isEmpty()
+                        ? SliceAssigner.assignSlices(context.getJob(), writerIds)
                         : LoadAssigner.assignSlices(
-                                context.job, writerIds, context.sliceLoads.computeLoads(context.job)));
+                                context.getJob(), writerIds, membership.sliceLoads.computeLoads(context.getJob())));
     }
 
     /**
@@ -150,16 +163,16 @@ final class Alignment implements Phase {
      */
     private Duration getQuietPeriod(int joinedCount) {
         Duration quietPeriod = context.environment.settings().joinQuietPeriod();
-        int expectedCount =
-                Math.min(context.job.getMembersCount(), context.job.getSpec().getWriterCount());
+        int expectedCount = Math.min(
+                context.getJob().getMembersCount(), context.getJob().getSpec().getWriterCount());
         return 2 * joinedCount < expectedCount ? quietPeriod.multipliedBy(MINORITY_QUIET_PERIOD_FACTOR) : quietPeriod;
     }
 
     private boolean hasEveryExpectedWriterJoined(int joinedCount) {
-        JobState job = context.job;
-        if (context.sessions.getAll().stream()
+        JobState job = context.getJob();
+        if (membership.sessions.getAll().stream()
                 .anyMatch(session ->
-                        session.getRole() != Role.JOINED && !context.exclusions.isExcluded(session.writerId))) {
+                        session.getRole() != Role.JOINED && !membership.exclusions.isExcluded(session.writerId))) {
             return false;
         }
         if (job.getMembersCount() == 0) {
@@ -171,22 +184,23 @@ final class Alignment implements Phase {
         }
         // An uninvited Join means that processes are connecting, and the previous members may be among them.
         return !hasUninvitedJoin
-                || job.getMembersList().stream().allMatch(writerId -> context.sessions.find(writerId) != null);
+                || job.getMembersList().stream()
+                        .allMatch(writerId -> membership.sessions.findSession(writerId) != null);
     }
 
     private RunningRound alignMembers(Decision decision) {
-        RunningRound running = new RunningRound(context, round, decision.members());
-        for (RegisteredWriter surplus : context.sessions.listWithRole(Role.JOINED)) {
+        RunningRound running = new RunningRound(context, membership, epochs, round, decision.members());
+        for (RegisteredWriter surplus : membership.sessions.listWithRole(Role.JOINED)) {
             surplus.markStandby();
-            Duration exclusion = context.exclusions.getRemainingTime(surplus.writerId);
+            Duration exclusion = membership.exclusions.getRemainingTime(surplus.writerId);
             if (exclusion.isZero()) {
-                context.refuseJoin(
+                membership.refuseJoin(
                         surplus,
                         RefusalCode.REFUSAL_CODE_SURPLUS,
                         "The job has its " + decision.members().size() + " writers",
                         JobCoordinator.STANDBY_RETRY_DELAY);
             } else {
-                context.refuseJoin(
+                membership.refuseJoin(
                         surplus,
                         RefusalCode.REFUSAL_CODE_EXCLUDED,
                         "The writer lagged or was lost repeatedly",
@@ -196,7 +210,7 @@ final class Alignment implements Phase {
         context.history.recordAlignment(
                 summary.setMemberCount(decision.members().size())
                         .setMovedSliceCount(decision.assignment().movedSliceCount())
-                        .setResumeEpoch(context.job.getCommitted().getEpoch() + 1));
+                        .setResumeEpoch(context.getJob().getCommitted().getEpoch() + 1));
         return running;
     }
 }

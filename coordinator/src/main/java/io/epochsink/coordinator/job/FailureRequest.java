@@ -1,5 +1,6 @@
 package io.epochsink.coordinator.job;
 
+import io.epochsink.coordinator.job.context.JobContext;
 import io.epochsink.protocol.v1.JobState;
 import java.time.Duration;
 import org.slf4j.Logger;
@@ -43,7 +44,7 @@ final class FailureRequest {
     }
 
     boolean isObsolete() {
-        return !context.job
+        return !context.getJob()
                 .getLayout()
                 .getSchemaJson()
                 .equals(alignedJob.getLayout().getSchemaJson());

@@ -2,7 +2,15 @@ package io.epochsink.coordinator.job;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
-import io.epochsink.coordinator.job.RegisteredWriter.Role;
+import io.epochsink.coordinator.job.context.JobContext;
+import io.epochsink.coordinator.job.context.JobEnvironment;
+import io.epochsink.coordinator.job.context.WriterStream;
+import io.epochsink.coordinator.job.epoch.EpochContext;
+import io.epochsink.coordinator.job.epoch.EpochPipeline;
+import io.epochsink.coordinator.job.membership.JobMembership;
+import io.epochsink.coordinator.job.membership.RegisteredWriter;
+import io.epochsink.coordinator.job.membership.RegisteredWriter.Role;
+import io.epochsink.coordinator.job.membership.Registration;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.SliceLists;
@@ -47,6 +55,8 @@ public final class JobCoordinator {
     private static final Logger LOG = LoggerFactory.getLogger(JobCoordinator.class);
 
     private final JobContext context;
+    private final JobMembership membership;
+    private final EpochContext epochs;
     private final Registration registration;
     /** Discovered slices that the replicated state lacks, by name. */
     private final Map<String, Slice> newSlices = new LinkedHashMap<>();
@@ -63,14 +73,16 @@ public final class JobCoordinator {
     private @Nullable SchemaRequest schemaRequest;
 
     public JobCoordinator(JobEnvironment environment, String clusterUuid, JobState job) {
-        context = new JobContext(environment, job, this::advanceState, this::removeRefusedSessions);
-        registration = new Registration(context);
+        context = new JobContext(environment, job, this::advanceState);
+        membership = new JobMembership(context, this::removeRefusedSessions);
+        epochs = new EpochContext(context);
+        registration = new Registration(context, membership.sessions);
         round = RoundId.newBuilder()
                 .setClusterUuid(clusterUuid)
                 .setTerm(job.getOwner().getTerm())
                 .setIncarnation(job.getOwner().getIncarnation())
                 .build();
-        phase = new Stopped(context, "node " + job.getOwner().getNodeId() + " took the job");
+        phase = new Stopped(context, membership, "node " + job.getOwner().getNodeId() + " took the job");
         // Now, so that the Joins that follow the announcement of the new owner find a round open.
         advanceState();
     }
@@ -81,17 +93,17 @@ public final class JobCoordinator {
 
     /** {@code tableShared} says whether another job writes to this job's table. */
     public void onJobState(JobState job, boolean tableShared) {
-        context.tableShared = tableShared;
-        if (!job.equals(context.job)) {
-            context.job = job;
-            context.sliceLoads.recordCheckpoint(job.getCommitted());
+        epochs.setTableShared(tableShared);
+        if (!job.equals(context.getJob())) {
+            context.setJob(job);
+            membership.sliceLoads.recordCheckpoint(job.getCommitted());
             context.alarm.wakeNow();
         }
     }
 
     /** Sets what receives each epoch that is about to be prepared, although it may never be. */
     public void setEncodedEpochListener(Consumer<PreparedEpoch> listener) {
-        context.onEpochEncoded = listener;
+        epochs.setEncodedEpochListener(listener);
     }
 
     public void onMessage(WriterStream stream, WriterMessage message) {
@@ -110,46 +122,48 @@ public final class JobCoordinator {
     }
 
     public void onStreamClosed(WriterStream stream) {
-        context.storageChecker.removeStream(stream);
-        for (RegisteredWriter session : context.sessions.listOnStream(stream)) {
+        membership.storageChecker.removeStream(stream);
+        for (RegisteredWriter session : membership.sessions.listOnStream(stream)) {
             if (phase instanceof RunningRound running) {
                 running.dropMember(session, "disconnected");
             }
-            context.sessions.remove(session);
+            membership.sessions.removeSession(session);
             context.alarm.wakeNow();
         }
     }
 
     public JobStatus getStatus() {
-        return JobStatusReader.readStatus(context, phase);
+        return JobStatusReader.readStatus(context, membership, phase);
     }
 
     /** Ends the term. The writers learn of that from the new owner's announcement. */
     public void close() {
         context.alarm.close();
-        context.reportMemory.close();
-        context.storageChecker.close();
+        epochs.close();
+        membership.storageChecker.close();
     }
 
     private void removeRefusedSessions(WriterStream stream) {
-        for (RegisteredWriter session : context.sessions.listOnStream(stream)) {
+        for (RegisteredWriter session : membership.sessions.listOnStream(stream)) {
             context.sendRefusal(
                     stream,
-                    context.storageChecker
+                    membership
+                            .storageChecker
                             .createRefusal(stream, session.writerId)
                             .setRound(round));
             if (phase instanceof RunningRound running) {
                 running.releaseMember(session, "staged a file that object storage does not have");
             }
-            context.sessions.remove(session);
+            membership.sessions.removeSession(session);
         }
     }
 
     private void onJoin(WriterStream stream, Join join) {
-        if (context.storageChecker.isRefused(stream)) {
+        if (membership.storageChecker.isRefused(stream)) {
             context.sendRefusal(
                     stream,
-                    context.storageChecker
+                    membership
+                            .storageChecker
                             .createRefusal(stream, join.getWriterId())
                             .setJoinSequence(join.getSequence()));
             return;
@@ -170,46 +184,46 @@ public final class JobCoordinator {
         // Each writer of the group gets its own refusal.
         report.getPeerReportsList().stream()
                 .map(Report::getWriterId)
-                .filter(writerId -> context.sessions.findOnStream(writerId, stream) != null)
+                .filter(writerId -> membership.sessions.findOnStream(writerId, stream) != null)
                 .distinct()
                 .forEach(writerId -> refuseWrongRound(stream, writerId, report.getRound()));
     }
 
     private void onStagingStatus(WriterStream stream, StagingStatus status) {
-        RegisteredWriter session = context.sessions.findOnStream(status.getWriterId(), stream);
+        RegisteredWriter session = membership.sessions.findOnStream(status.getWriterId(), stream);
         if (session != null && isMember(session, status.getRound()) && phase instanceof RunningRound running) {
             running.onStagingStatus(session, status);
         }
     }
 
     private void onDraftReport(WriterStream stream, Report draft) {
-        RegisteredWriter session = context.sessions.findOnStream(draft.getWriterId(), stream);
+        RegisteredWriter session = membership.sessions.findOnStream(draft.getWriterId(), stream);
         if (session != null && isMember(session, draft.getRound()) && phase instanceof RunningRound running) {
             running.onDraftReport(session, draft);
         }
     }
 
     private void onRecordsWaiting(WriterStream stream, RecordsWaiting message) {
-        RegisteredWriter session = context.sessions.findOnStream(message.getWriterId(), stream);
+        RegisteredWriter session = membership.sessions.findOnStream(message.getWriterId(), stream);
         if (session != null && isMember(session, message.getRound()) && phase instanceof RunningRound running) {
             running.pipeline.onRecordsWaiting();
         }
     }
 
     private void onLeave(WriterStream stream, Leave leave) {
-        RegisteredWriter session = context.sessions.findOnStream(leave.getWriterId(), stream);
+        RegisteredWriter session = membership.sessions.findOnStream(leave.getWriterId(), stream);
         if (session != null && leave.getJoinSequence() >= session.joinSequence) {
             if (phase instanceof RunningRound running) {
                 running.releaseMember(session, "left");
             }
-            context.sessions.remove(session);
+            membership.sessions.removeSession(session);
             context.alarm.wakeNow();
         }
     }
 
     private void onAddSlices(WriterStream stream, AddSlices message) {
-        if (!message.getJobUuid().equals(context.job.getUuid())
-                || context.job.getSpec().getFixedSliceCount() > 0) {
+        if (!message.getJobUuid().equals(context.getJob().getUuid())
+                || context.getJob().getSpec().getFixedSliceCount() > 0) {
             refuseMessage(stream, "AddSlices needs the job's UUID, and a job without a fixed number of slices");
         } else if (!message.getSlicesList().stream().allMatch(JobCoordinator::isValidSlice)) {
             refuseMessage(
@@ -237,7 +251,7 @@ public final class JobCoordinator {
 
     private void onRequestSchema(WriterStream stream, RequestSchema message) {
         int sizeBytes = message.getSchemaJsonBytes().size();
-        if (context.job.getSpec().getUnknownFieldPolicy() != UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN) {
+        if (context.getJob().getSpec().getUnknownFieldPolicy() != UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN) {
             refuseMessage(stream, "RequestSchema needs a job with on_unknown_field: add_column");
         } else if (sizeBytes == 0 || sizeBytes > Limits.MAX_SCHEMA_BYTES) {
             refuseMessage(
@@ -257,7 +271,7 @@ public final class JobCoordinator {
 
     /** Returns the sender's session if it is a member of the running round; refuses the message otherwise. */
     private @Nullable RegisteredWriter findMember(WriterStream stream, String writerId, RoundId messageRound) {
-        RegisteredWriter session = context.sessions.findOnStream(writerId, stream);
+        RegisteredWriter session = membership.sessions.findOnStream(writerId, stream);
         if (session != null && isMember(session, messageRound)) {
             return session;
         }
@@ -284,7 +298,7 @@ public final class JobCoordinator {
     }
 
     private void advanceState() {
-        if (!Jobs.isRunnable(context.job) && !(phase instanceof Stopped)) {
+        if (!Jobs.isRunnable(context.getJob()) && !(phase instanceof Stopped)) {
             stopJob();
         }
         if (endedPipeline != null) {
@@ -312,56 +326,56 @@ public final class JobCoordinator {
         }
         if (requestedFailure != null) {
             if (requestedFailure.isDue()) {
-                context.propose(round, CoordinatorRecord.newBuilder().setFailJob(requestedFailure.reason));
+                context.proposeRecord(round, CoordinatorRecord.newBuilder().setFailJob(requestedFailure.reason));
             }
             return true;
         }
         if (!newSlices.isEmpty()) {
-            context.job.getSlicesList().forEach(slice -> newSlices.remove(slice.getName()));
+            context.getJob().getSlicesList().forEach(slice -> newSlices.remove(slice.getName()));
         }
-        if (newSlices.isEmpty() || !Jobs.isRunnable(context.job)) {
+        if (newSlices.isEmpty() || !Jobs.isRunnable(context.getJob())) {
             return false;
         }
         CoordinatorRecord.Builder record = CoordinatorRecord.newBuilder();
-        SliceLists.findExceededLimit(Iterables.concat(context.job.getSlicesList(), newSlices.values()))
+        SliceLists.findExceededLimit(Iterables.concat(context.getJob().getSlicesList(), newSlices.values()))
                 .ifPresentOrElse(
                         record::setFailJob,
                         () -> record.setAppendSlices(AppendSlices.newBuilder().addAllSlices(newSlices.values())));
-        context.propose(round, record);
+        context.proposeRecord(round, record);
         return true;
     }
 
     /** Returns whether a request waits for its record or for the committer. No round is useful until then. */
     private boolean proposeSchemaRequest() {
-        boolean isRecorded = !context.job.getRequestedSchemaJson().isEmpty();
+        boolean isRecorded = !context.getJob().getRequestedSchemaJson().isEmpty();
         if (schemaRequest == null
                 || isRecorded
-                || !Jobs.isRunnable(context.job)
+                || !Jobs.isRunnable(context.getJob())
                 || !schemaRequest
                         .getExpectedSchemaJson()
-                        .equals(context.job.getLayout().getSchemaJson())) {
+                        .equals(context.getJob().getLayout().getSchemaJson())) {
             schemaRequest = null;
             return isRecorded;
         }
-        context.propose(round, CoordinatorRecord.newBuilder().setRequestSchema(schemaRequest));
+        context.proposeRecord(round, CoordinatorRecord.newBuilder().setRequestSchema(schemaRequest));
         return true;
     }
 
     private void openRound(String reason) {
         endRunningRound();
-        long number = Math.max(round.getNumber(), context.job.getRound().getNumber()) + 1;
+        long number = Math.max(round.getNumber(), context.getJob().getRound().getNumber()) + 1;
         round = round.toBuilder().setNumber(number).build();
-        phase = new Alignment(context, round, reason);
+        phase = new Alignment(context, membership, epochs, round, reason);
     }
 
     private void stopJob() {
         endRunningRound();
         requestedFailure = null;
         newSlices.clear();
-        Stopped stopped = new Stopped(context, "the job was resumed");
+        Stopped stopped = new Stopped(context, membership, "the job was resumed");
         LOG.warn("Job {} stops: {}", context.name, stopped.getReason());
         phase = stopped;
-        for (RegisteredWriter session : context.sessions.getAll()) {
+        for (RegisteredWriter session : membership.sessions.getAll()) {
             if (session.getRole() != Role.STANDBY) {
                 session.markStandby();
                 stopped.onJoin(session);

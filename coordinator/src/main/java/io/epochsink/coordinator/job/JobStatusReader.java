@@ -1,6 +1,9 @@
 package io.epochsink.coordinator.job;
 
-import io.epochsink.coordinator.job.RegisteredWriter.Role;
+import io.epochsink.coordinator.job.context.JobContext;
+import io.epochsink.coordinator.job.membership.JobMembership;
+import io.epochsink.coordinator.job.membership.RegisteredWriter;
+import io.epochsink.coordinator.job.membership.RegisteredWriter.Role;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobState;
@@ -36,25 +39,26 @@ public final class JobStatusReader {
         return committed.hasSourceTimeMicros() ? status.setSourceTimeMicros(committed.getSourceTimeMicros()) : status;
     }
 
-    static JobStatus readStatus(JobContext context, Phase phase) {
-        JobStatus.Builder status = readReplicatedStatus(context.job);
+    static JobStatus readStatus(JobContext context, JobMembership membership, Phase phase) {
+        JobStatus.Builder status = readReplicatedStatus(context.getJob());
         int standbyCount = 0;
-        for (RegisteredWriter session : context.sessions.getAll()) {
+        for (RegisteredWriter session : membership.sessions.getAll()) {
             boolean standby = session.getRole() == Role.STANDBY;
             standbyCount += standby ? 1 : 0;
             status.addWriters(WriterStatus.newBuilder()
                     .setWriterId(session.writerId)
                     .setProcess(session.stream.getDescription())
                     .setState(
-                            standby && context.exclusions.isExcluded(session.writerId)
+                            standby && membership.exclusions.isExcluded(session.writerId)
                                     ? "excluded"
                                     : session.getRole().name().toLowerCase(Locale.ROOT)));
         }
         status.setStandbyCount(standbyCount).setSessionCount(status.getWritersCount() - standbyCount);
         context.history.populateStatus(status);
         phase.populateStatus(status);
-        if (Jobs.isRunnable(context.job)) {
-            context.storageChecker
+        if (Jobs.isRunnable(context.getJob())) {
+            membership
+                    .storageChecker
                     .findError()
                     .ifPresent(error -> status.setBlockedBy(
                             status.getBlockedBy().isEmpty() ? error : error + ". " + status.getBlockedBy()));

@@ -1,5 +1,6 @@
 package io.epochsink.coordinator.job;
 
+import io.epochsink.coordinator.job.membership.RegisteredWriter;
 import io.epochsink.protocol.v1.JobStatus;
 
 /** What a job coordinator is doing. {@link JobCoordinator} makes every transition. */

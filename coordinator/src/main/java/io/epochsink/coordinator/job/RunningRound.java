@@ -3,7 +3,20 @@ package io.epochsink.coordinator.job;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
-import io.epochsink.coordinator.job.RegisteredWriter.Role;
+import io.epochsink.coordinator.job.budget.ReportMemory;
+import io.epochsink.coordinator.job.context.JobContext;
+import io.epochsink.coordinator.job.context.WriterStream;
+import io.epochsink.coordinator.job.epoch.EpochContext;
+import io.epochsink.coordinator.job.epoch.EpochPipeline;
+import io.epochsink.coordinator.job.epoch.PendingEpoch;
+import io.epochsink.coordinator.job.membership.JobMembership;
+import io.epochsink.coordinator.job.membership.Member;
+import io.epochsink.coordinator.job.membership.MemberGroup;
+import io.epochsink.coordinator.job.membership.MissingReports;
+import io.epochsink.coordinator.job.membership.RegisteredWriter;
+import io.epochsink.coordinator.job.membership.RegisteredWriter.Role;
+import io.epochsink.coordinator.job.membership.Sessions;
+import io.epochsink.coordinator.job.membership.StandbyArrivals;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.JobState;
@@ -26,13 +39,15 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The steady state: a fixed set of members reports epoch after epoch. It decides when that set must change. */
-final class RunningRound implements Phase {
+public final class RunningRound implements Phase {
     /** Standbys wait for the round's first epoch, so that a stream of arrivals cannot starve the job; but no longer. */
     private static final Duration MAX_ADMISSION_DELAY = Duration.ofSeconds(3);
 
     final EpochPipeline pipeline;
     final JobState alignedJob;
     private final JobContext context;
+    private final JobMembership membership;
+
     private final RoundId round;
     private final long alignedNanos;
     private final StandbyArrivals arrivals;
@@ -42,12 +57,19 @@ final class RunningRound implements Phase {
     private @Nullable String lossReason;
 
     /** Sends Align to {@code sessions}, which are the members that the replicated state names, in its order. */
-    RunningRound(JobContext context, RoundId round, List<RegisteredWriter> sessions) {
+    RunningRound(
+            JobContext context,
+            JobMembership membership,
+            EpochContext epochs,
+            RoundId round,
+            List<RegisteredWriter> sessions) {
         this.context = context;
+        this.membership = membership;
+
         this.round = round;
-        alignedJob = context.job;
+        alignedJob = context.getJob();
         alignedNanos = context.loop.getNanoTime();
-        arrivals = new StandbyArrivals(context);
+        arrivals = new StandbyArrivals(context, membership.sessions);
         checkState(
                 alignedJob.getMembersList().equals(Lists.transform(sessions, session -> session.writerId)),
                 "The members of round %s differ from those that the replicated log has recorded",
@@ -63,15 +85,15 @@ final class RunningRound implements Phase {
             session.markAligned();
         }
         Sessions.groupByStream(sessions).forEach(this::alignProcess);
-        pipeline = new EpochPipeline(context, round, groups);
+        pipeline = new EpochPipeline(context, membership, epochs, round, groups);
     }
 
     @Override
     public void onJoin(RegisteredWriter session) {
         dropMember(session, "lost its alignment");
         arrivals.recordJoin(session.writerId);
-        Duration exclusion = context.exclusions.getRemainingTime(session.writerId);
-        context.refuseJoin(
+        Duration exclusion = membership.exclusions.getRemainingTime(session.writerId);
+        membership.refuseJoin(
                 session,
                 exclusion.isZero() ? RefusalCode.REFUSAL_CODE_NO_OPEN_ROUND : RefusalCode.REFUSAL_CODE_EXCLUDED,
                 "Round " + round.getNumber() + " is running; the writer is a standby until another opens",
@@ -99,10 +121,11 @@ final class RunningRound implements Phase {
             return;
         }
         epoch.addReports(group, group.acceptReport(report));
-        context.storageChecker.checkReport(session.stream, alignedJob, report);
-        context.lagDetector.recordReport(epoch);
+        membership.storageChecker.checkReport(session.stream, alignedJob, report);
+        membership.lagDetector.recordReport();
         if (epoch.isComplete()) {
-            context.memberLimit.recordCompleteEpoch(epoch.reservation);
+            membership.lagDetector.recordCompleteEpoch(epoch.hasBacklog());
+            membership.memberLimit.recordCompleteEpoch(epoch.reservation);
             context.alarm.wakeNow();
         }
     }
@@ -131,7 +154,7 @@ final class RunningRound implements Phase {
     /** Ends the round if {@code session} is a member, and counts that against the writer. */
     void dropMember(RegisteredWriter session, String cause) {
         if (session.getRole() == Role.MEMBER) {
-            context.exclusions.recordLoss(session.writerId);
+            membership.exclusions.recordLoss(session.writerId);
             releaseMember(session, cause);
         }
     }
@@ -149,7 +172,7 @@ final class RunningRound implements Phase {
 
     @Override
     public Outcome advanceState() {
-        if (!Jobs.isInRound(context.job, round, RoundStatus.ROUND_STATUS_ASSIGNED)) {
+        if (!Jobs.isInRound(context.getJob(), round, RoundStatus.ROUND_STATUS_ASSIGNED)) {
             return new OpenNewRound(describeJobChange());
         }
         if (lossReason != null) {
@@ -161,9 +184,10 @@ final class RunningRound implements Phase {
         }
         pipeline.announceProgress();
         PendingEpoch incomplete = pipeline.findIncompleteEpoch();
-        if (incomplete != null && context.lagDetector.hasTimedOut()) {
+        if (incomplete != null && membership.lagDetector.hasTimedOut()) {
             List<MemberGroup> missing = listMissingGroups(incomplete);
-            if (context.lagDetector.shouldEndRound(incomplete, missing, membersByWriterId.size())) {
+            if (membership.lagDetector.shouldEndRound(
+                    incomplete.closedNanos, incomplete.countStagingMembers(), missing, membersByWriterId.size())) {
                 return new OpenNewRound(
                         "epoch " + incomplete.number + " lacks reports from " + MissingReports.joinWriterIds(missing));
             }
@@ -193,12 +217,7 @@ final class RunningRound implements Phase {
                     .sorted()
                     .forEach(status::addMissingSlices);
         }
-        context.memberLimit.describeDelay().ifPresent(status::setBlockedBy);
-    }
-
-    static String describeUncommittedEpoch(JobState job) {
-        return "Epoch %d is prepared, and its commit to table %s is pending"
-                .formatted(job.getCommitted().getEpoch() + 1, job.getSpec().getTable());
+        membership.memberLimit.describeDelay().ifPresent(status::setBlockedBy);
     }
 
     /** Forms the groups of one process, and sends its Align. */
@@ -230,7 +249,7 @@ final class RunningRound implements Phase {
 
     private void endRoundOnOverflow(PendingEpoch epoch) {
         if (lossReason == null) {
-            context.memberLimit.recordOverflow(epoch.reservation);
+            membership.memberLimit.recordOverflow(epoch.reservation);
             lossReason = "the reports of epoch " + epoch.number + " have more files than the coordinator can hold";
             context.alarm.wakeNow();
         }
@@ -247,8 +266,8 @@ final class RunningRound implements Phase {
 
     /** Standbys are admitted between two epochs, when a new round discards no staged file. */
     private boolean shouldAdmitStandbys() {
-        if (context.sessions.getAll().size() <= membersByWriterId.size()
-                || membersByWriterId.size() >= context.memberLimit.getTargetMemberCount()
+        if (membership.sessions.getAll().size() <= membersByWriterId.size()
+                || membersByWriterId.size() >= membership.memberLimit.getTargetMemberCount()
                 || pipeline.hasUnpreparedEpoch()
                 || !(pipeline.hasPreparedEpoch()
                         || context.alarm.checkOrArmTimeout(alignedNanos, MAX_ADMISSION_DELAY))) {
@@ -256,10 +275,10 @@ final class RunningRound implements Phase {
         }
         long nowNanos = context.loop.getNanoTime();
         return arrivals.pollCompletion()
-                && context.sessions.listWithRole(Role.STANDBY).stream()
+                && membership.sessions.listWithRole(Role.STANDBY).stream()
                         .anyMatch(session -> session.waiting
                                 && context.alarm.checkOrArmTimeout(
-                                        nowNanos, context.exclusions.getRemainingTime(session.writerId)));
+                                        nowNanos, membership.exclusions.getRemainingTime(session.writerId)));
     }
 
     private List<MemberGroup> listMissingGroups(PendingEpoch epoch) {
@@ -269,7 +288,7 @@ final class RunningRound implements Phase {
     }
 
     private String describeJobChange() {
-        JobState job = context.job;
+        JobState job = context.getJob();
         if (job.getSpec().getWriterCount() != alignedJob.getSpec().getWriterCount()) {
             return "rescale from %d to %d writers"
                     .formatted(

@@ -1,5 +1,8 @@
 package io.epochsink.coordinator.job;
 
+import io.epochsink.coordinator.job.context.JobContext;
+import io.epochsink.coordinator.job.membership.JobMembership;
+import io.epochsink.coordinator.job.membership.RegisteredWriter;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.v1.JobStatus;
 import io.epochsink.protocol.v1.RefusalCode;
@@ -7,23 +10,25 @@ import io.epochsink.protocol.v1.RefusalCode;
 /** The job is waiting for its table, paused or failed. All its writers are standbys. */
 final class Stopped implements Phase {
     private final JobContext context;
+    private final JobMembership membership;
     private final String resumeReason;
 
     /** {@code resumeReason} is the reason of the round that ends this phase. */
-    Stopped(JobContext context, String resumeReason) {
+    Stopped(JobContext context, JobMembership membership, String resumeReason) {
         this.context = context;
+        this.membership = membership;
         this.resumeReason = resumeReason;
     }
 
     @Override
     public Outcome advanceState() {
-        return Jobs.isRunnable(context.job) ? new OpenNewRound(resumeReason) : new Stay();
+        return Jobs.isRunnable(context.getJob()) ? new OpenNewRound(resumeReason) : new Stay();
     }
 
     @Override
     public void onJoin(RegisteredWriter session) {
-        boolean stopped = context.job.getPaused() || Jobs.isFailed(context.job);
-        context.refuseJoin(
+        boolean stopped = context.getJob().getPaused() || Jobs.isFailed(context.getJob());
+        membership.refuseJoin(
                 session,
                 stopped ? RefusalCode.REFUSAL_CODE_JOB_STOPPED : RefusalCode.REFUSAL_CODE_NO_OPEN_ROUND,
                 getReason(),
@@ -36,12 +41,12 @@ final class Stopped implements Phase {
     }
 
     String getReason() {
-        if (Jobs.isFailed(context.job)) {
-            return context.job.getFailure();
+        if (Jobs.isFailed(context.getJob())) {
+            return context.getJob().getFailure();
         }
-        return context.job.getPaused()
+        return context.getJob().getPaused()
                 ? "The job is paused"
                 : "The job's watermark has not been read from table "
-                        + context.job.getSpec().getTable();
+                        + context.getJob().getSpec().getTable();
     }
 }

@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.EvictingQueue;
 import io.epochsink.coordinator.job.JobCoordinator;
 import io.epochsink.coordinator.job.JobStatusReader;
-import io.epochsink.coordinator.job.ReportMemory;
+import io.epochsink.coordinator.job.budget.ReportMemory;
 import io.epochsink.coordinator.pool.PoolStatus;
 import io.epochsink.coordinator.pool.Pools;
 import io.epochsink.coordinator.state.ClusterTransitions;

@@ -1,7 +1,7 @@
 package io.epochsink.coordinator.node;
 
-import io.epochsink.coordinator.job.JobEnvironment;
-import io.epochsink.coordinator.job.ReportMemory;
+import io.epochsink.coordinator.job.budget.ReportMemory;
+import io.epochsink.coordinator.job.context.JobEnvironment;
 import io.epochsink.coordinator.state.ReplicatedLog;
 import io.epochsink.coordinator.table.CommitEnvironment;
 import io.epochsink.runtime.EventLoop;

@@ -1,6 +1,6 @@
 package io.epochsink.coordinator.node;
 
-import io.epochsink.coordinator.job.JobObserver;
+import io.epochsink.coordinator.job.context.JobObserver;
 import io.epochsink.coordinator.table.CommitObserver;
 import io.epochsink.protocol.v1.ClusterState;
 

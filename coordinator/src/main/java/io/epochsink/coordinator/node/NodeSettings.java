@@ -1,6 +1,6 @@
 package io.epochsink.coordinator.node;
 
-import io.epochsink.coordinator.job.JobSettings;
+import io.epochsink.coordinator.job.context.JobSettings;
 import io.epochsink.coordinator.table.CommitSettings;
 import java.time.Duration;
 

@@ -2,7 +2,7 @@ package io.epochsink.coordinator.node;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
-import io.epochsink.coordinator.job.WriterStream;
+import io.epochsink.coordinator.job.context.WriterStream;
 import io.epochsink.coordinator.pool.PoolStream;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.CoordinatorBatch;

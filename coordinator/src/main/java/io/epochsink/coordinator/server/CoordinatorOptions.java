@@ -3,7 +3,7 @@ package io.epochsink.coordinator.server;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
-import io.epochsink.coordinator.job.JobSettings;
+import io.epochsink.coordinator.job.context.JobSettings;
 import io.epochsink.coordinator.node.NodeSettings;
 import io.epochsink.coordinator.raft.ClusterConfig;
 import io.epochsink.coordinator.raft.ClusterTimeouts;

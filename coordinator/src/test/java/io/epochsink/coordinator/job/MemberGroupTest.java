@@ -3,6 +3,9 @@ package io.epochsink.coordinator.job;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import io.epochsink.coordinator.job.membership.Member;
+import io.epochsink.coordinator.job.membership.MemberGroup;
+import io.epochsink.coordinator.job.membership.RegisteredWriter;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.Report;
 import java.util.List;

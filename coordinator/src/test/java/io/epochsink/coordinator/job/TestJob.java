@@ -1,6 +1,11 @@
 package io.epochsink.coordinator.job;
 
 import com.google.protobuf.ByteString;
+import io.epochsink.coordinator.job.budget.ReportMemory;
+import io.epochsink.coordinator.job.context.JobEnvironment;
+import io.epochsink.coordinator.job.context.JobObserver;
+import io.epochsink.coordinator.job.context.JobSettings;
+import io.epochsink.coordinator.job.context.WriterStream;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.Transition;
 import io.epochsink.protocol.StagedFileNames;
@@ -35,12 +40,12 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** A job of four slices whose writers "a" and "b" are aligned, with epoch 1 closed. Nothing commits its epochs. */
-final class TestJob implements Warehouse {
+public final class TestJob implements Warehouse {
     /** The limit of the replicated log. */
     private static final int MAX_RECORD_BYTES = 4_000_000;
 
     /** A process with one writer. */
-    final class WriterProcess implements WriterStream {
+    public final class WriterProcess implements WriterStream {
         final List<CoordinatorMessage> received = new ArrayList<>();
         private final String writerId;
 
@@ -68,13 +73,13 @@ final class TestJob implements Warehouse {
             loop.runDueTasks();
         }
 
-        void sendJoin(long sequence) {
+        public void sendJoin(long sequence) {
             sendMessage(WriterMessage.newBuilder()
                     .setJoin(Join.newBuilder().setWriterId(writerId).setSequence(sequence))
                     .build());
         }
 
-        void sendReport(Report.Builder report) {
+        public void sendReport(Report.Builder report) {
             sendMessage(WriterMessage.newBuilder().setReport(report).build());
         }
 
@@ -88,7 +93,7 @@ final class TestJob implements Warehouse {
         }
 
         /** Returns a valid report of epoch 1, with ten records of each slice in one file. */
-        Report.Builder createReport() {
+        public Report.Builder createReport() {
             Align align = received.stream()
                     .filter(CoordinatorMessage::hasAlign)
                     .findFirst()
@@ -122,11 +127,11 @@ final class TestJob implements Warehouse {
     final ManualEventLoop loop = new ManualEventLoop();
     final List<CompletedEpoch> writtenEpochs = new ArrayList<>();
     final CompletableFuture<Boolean> schemaCheck = new CompletableFuture<>();
-    final ReportMemory reportMemory = new ReportMemory(JobSettings.DEFAULTS.reportMemoryBytes());
+    public final ReportMemory reportMemory = new ReportMemory(JobSettings.DEFAULTS.reportMemoryBytes());
     Function<String, CompletableFuture<OptionalLong>> fileSizeReader =
             location -> CompletableFuture.completedFuture(OptionalLong.of(100));
-    final WriterProcess first = new WriterProcess("a");
-    final WriterProcess second = new WriterProcess("b");
+    public final WriterProcess first = new WriterProcess("a");
+    public final WriterProcess second = new WriterProcess("b");
     private ClusterState state = ClusterTransitions.INITIAL_STATE.toBuilder()
             .setLastTerm(1)
             .putJobs(
@@ -150,7 +155,7 @@ final class TestJob implements Warehouse {
             "",
             getJob());
 
-    TestJob() {
+    public TestJob() {
         first.sendJoin(1);
         second.sendJoin(1);
     }

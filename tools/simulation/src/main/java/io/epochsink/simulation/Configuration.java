@@ -1,6 +1,6 @@
 package io.epochsink.simulation;
 
-import io.epochsink.coordinator.job.JobSettings;
+import io.epochsink.coordinator.job.context.JobSettings;
 import io.epochsink.coordinator.node.NodeSettings;
 import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.JobSpec;

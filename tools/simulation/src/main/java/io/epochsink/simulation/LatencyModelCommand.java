@@ -1,6 +1,6 @@
 package io.epochsink.simulation;
 
-import io.epochsink.coordinator.job.JobSettings;
+import io.epochsink.coordinator.job.context.JobSettings;
 import io.epochsink.coordinator.node.NodeSettings;
 import io.epochsink.coordinator.table.CommitSettings;
 import io.epochsink.coordinator.table.HedgingMode;

@@ -31,13 +31,13 @@
   violation: 'P8|Exception'
 
 - mechanism: Saved waits for COMMITTED
-  file: job/EpochPipeline
-  guard: 'Checkpoint committed = <<context.job.getCommitted()>>;'
-  replacement: 'Jobs.getLastPrepared(context.job)'
+  file: epoch/EpochPipeline
+  guard: 'Checkpoint committed = <<context.getJob().getCommitted()>>;'
+  replacement: 'Jobs.getLastPrepared(context.getJob())'
   violation: 'P1|announced as saved'
 
 - mechanism: Saved compares the digest
-  file: job/EpochPipeline
+  file: epoch/EpochPipeline
   guard: 'noneMatch(epoch -> <<epoch.endsAt(committed)>>)'
   replacement: 'epoch.number == committed.getEpoch()'
   violation: 'P1|P2'
@@ -49,7 +49,7 @@
   test: 'simulation.CoordinatorFailureTest#roundIdsDoNotRepeatWhenOneBackupIsRestoredRepeatedly'
 
 - mechanism: the window bounds unsaved epochs
-  file: job/EpochPipeline
+  file: epoch/EpochPipeline
   guard: 'unsavedEpochs.size() >= getWindow()'
   replacement: 'false'
   violation: 'P7'

@@ -1,0 +1,121 @@
+package io.epochsink.coordinator.job.context;
+
+import com.google.common.collect.EvictingQueue;
+import io.epochsink.protocol.v1.EpochTimeline;
+import io.epochsink.protocol.v1.JobStatus;
+import io.epochsink.protocol.v1.Refusal;
+import io.epochsink.protocol.v1.RefusalSummary;
+import io.epochsink.protocol.v1.RoundId;
+import io.epochsink.protocol.v1.RoundSummary;
+import io.epochsink.runtime.EventLoop;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Queue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Logs a job's rounds, refusals and saved epochs, passes them to the observer, and keeps the recent ones. */
+public final class JobHistory {
+    private static final Logger LOG = LoggerFactory.getLogger(JobHistory.class);
+    /** A storm of thousands of refusals must not make logging the bottleneck of the round. */
+    private static final int MAX_REFUSAL_LINES_PER_SECOND = 10;
+
+    private static final long LATE_PREPARE_MICROS = 1_000_000;
+
+    private final String job;
+    private final EventLoop loop;
+    private final JobObserver observer;
+    private final Queue<RoundSummary.Builder> rounds = EvictingQueue.create(20);
+    private final Queue<RefusalSummary> refusals = EvictingQueue.create(20);
+    private final Queue<EpochTimeline> epochs = EvictingQueue.create(120);
+    private long refusalSecondNanos;
+    private int refusalCountInSecond;
+    private long lastSavedCloseNanos;
+
+    JobHistory(String job, EventLoop loop, JobObserver observer) {
+        this.job = job;
+        this.loop = loop;
+        this.observer = observer;
+        refusalSecondNanos = loop.getNanoTime();
+        lastSavedCloseNanos = loop.getNanoTime();
+    }
+
+    /** Returns the round's entry, which its alignment completes and passes to {@link #recordAlignment}. */
+    public RoundSummary.Builder recordOpening(RoundId round, String reason) {
+        LOG.info("Job {}: round {} of term {} opens: {}", job, round.getNumber(), round.getTerm(), reason);
+        RoundSummary.Builder summary =
+                RoundSummary.newBuilder().setRound(round).setReason(reason).setOpenedUnixMs(loop.getUnixMillis());
+        rounds.add(summary);
+        observer.onRoundOpened(job);
+        return summary;
+    }
+
+    public void recordAlignment(RoundSummary.Builder summary) {
+        summary.setAlignedUnixMs(loop.getUnixMillis());
+        LOG.info(
+                "Job {}: round {} aligned {} writers at epoch {}, {} ms after it opened and {} ms after the last Join;"
+                        + " {} slices moved",
+                job,
+                summary.getRound().getNumber(),
+                summary.getMemberCount(),
+                summary.getResumeEpoch(),
+                summary.getAlignedUnixMs() - summary.getOpenedUnixMs(),
+                summary.getAlignedUnixMs() - summary.getLastJoinUnixMs(),
+                summary.getMovedSliceCount());
+        observer.onRoundAligned(job, summary.build());
+    }
+
+    void recordRefusal(Refusal refusal) {
+        String code = refusal.getCode().name().replace("REFUSAL_CODE_", "").toLowerCase(Locale.ROOT);
+        refusals.add(RefusalSummary.newBuilder()
+                .setUnixMs(loop.getUnixMillis())
+                .setWriterId(refusal.getWriterId())
+                .setCode(code)
+                .setReason(refusal.getReason())
+                .build());
+        observer.onRefusal(job, refusal.getCode());
+        if (loop.getElapsed(refusalSecondNanos).toSeconds() > 0) {
+            refusalSecondNanos = loop.getNanoTime();
+            refusalCountInSecond = 0;
+        }
+        refusalCountInSecond++;
+        if (refusalCountInSecond <= MAX_REFUSAL_LINES_PER_SECOND) {
+            LOG.info("Job {}: refused writer {} ({}): {}", job, refusal.getWriterId(), code, refusal.getReason());
+        } else if (refusalCountInSecond == MAX_REFUSAL_LINES_PER_SECOND + 1) {
+            LOG.info("Job {}: further refusals in this second are counted in the metrics only", job);
+        }
+    }
+
+    /** Records that no member had an unsaved record at {@code nanos}. */
+    public void recordIdleUntil(long nanos) {
+        lastSavedCloseNanos = nanos;
+    }
+
+    public void recordSavedEpoch(EpochTimeline.Builder epoch, long closedNanos, String lastReporter) {
+        EpochTimeline timeline = epoch.setFreshnessMs(getFreshness().toMillis()).build();
+        lastSavedCloseNanos = closedNanos;
+        epochs.add(timeline);
+        if (timeline.getPreparedMicros() - timeline.getClosedMicros() >= LATE_PREPARE_MICROS) {
+            LOG.info(
+                    "Job {}: epoch {} was late. Its last report, from {}, took {} ms, its metadata {} ms more, and the log {} ms",
+                    job,
+                    epoch.getEpoch(),
+                    lastReporter,
+                    (timeline.getReportedMicros() - timeline.getClosedMicros()) / 1_000,
+                    (timeline.getWrittenMicros() - timeline.getReportedMicros()) / 1_000,
+                    (timeline.getPreparedMicros() - timeline.getWrittenMicros()) / 1_000);
+        }
+        observer.onEpochSaved(job, timeline);
+    }
+
+    public void populateStatus(JobStatus.Builder status) {
+        status.setFreshnessMs(getFreshness().toMillis())
+                .addAllRecentRefusals(refusals)
+                .addAllRecentEpochs(epochs);
+        rounds.forEach(status::addRecentRounds);
+    }
+
+    private Duration getFreshness() {
+        return loop.getElapsed(lastSavedCloseNanos);
+    }
+}

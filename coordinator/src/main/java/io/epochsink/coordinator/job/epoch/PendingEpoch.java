@@ -1,0 +1,251 @@
+package io.epochsink.coordinator.job.epoch;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.epochsink.coordinator.job.budget.ReportMemory;
+import io.epochsink.coordinator.job.membership.MemberGroup;
+import io.epochsink.coordinator.state.Jobs;
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.EpochTimeline;
+import io.epochsink.protocol.v1.InlineRows;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.PartitionValue;
+import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.protocol.v1.Report;
+import io.epochsink.protocol.v1.SliceRange;
+import io.epochsink.protocol.v1.StagedFile;
+import io.epochsink.runtime.EventLoop;
+import io.epochsink.table.api.CompletedEpoch;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** An epoch from its close until it is saved. */
+public final class PendingEpoch {
+    /** Exceeds every time zone offset, because an event time column may hold local times. */
+    private static final Duration MAX_SOURCE_TIME_LEAD = Duration.ofHours(15);
+
+    public final long number;
+    public final long closedNanos;
+    public final ReportMemory.Reservation reservation;
+    public final DraftReports draft;
+    private final EventLoop loop;
+    private final long scheduledNanos;
+    private final long closedUnixMillis;
+    private final int memberCount;
+    private final SortedMap<Integer, Report> reportsByMember = new TreeMap<>();
+    private final EpochTimeline.Builder timeline = EpochTimeline.newBuilder();
+    private final Set<List<PartitionValue>> inlinePartitions = new HashSet<>();
+    private int reportCount;
+    private String lastReporter = "";
+    private int stagingMemberCount;
+    private boolean hasBacklog;
+
+    private @Nullable PreparedEpoch written;
+    private boolean prepared;
+
+    PendingEpoch(
+            EventLoop loop, long number, long scheduledNanos, int memberCount, ReportMemory.Reservation reservation) {
+        this.reservation = reservation;
+        this.loop = loop;
+        this.number = number;
+        this.scheduledNanos = scheduledNanos;
+        this.memberCount = memberCount;
+        draft = new DraftReports(memberCount);
+        closedNanos = loop.getNanoTime();
+        closedUnixMillis = loop.getUnixMillis();
+        Duration delay = loop.getElapsed(scheduledNanos);
+        timeline.setEpoch(number)
+                .setScheduledCloseUnixMs(closedUnixMillis - delay.toMillis())
+                .setClosedMicros(getElapsedMicros());
+    }
+
+    long getScheduledCloseUnixMillis() {
+        return timeline.getScheduledCloseUnixMs();
+    }
+
+    /** {@code parts} has the report of each member of {@code group}; the first has the files. */
+    public void addReports(MemberGroup group, List<Report> parts) {
+        for (int index = 0; index < parts.size(); index++) {
+            reportsByMember.put(group.members.get(index).index, parts.get(index));
+            hasBacklog |= parts.get(index).getHasBacklog();
+        }
+        reportCount += parts.size();
+        lastReporter = group.stream.getDescription();
+        draft.addReports(group, parts);
+        Report report = parts.get(0);
+        stagingMemberCount += report.getFilesCount() > 0 ? parts.size() : 0;
+        int previousPartitionCount = inlinePartitions.size();
+        for (InlineRows rows : report.getInlineRowsList()) {
+            inlinePartitions.add(rows.getPartitionList());
+            timeline.setInlineBytes(
+                    timeline.getInlineBytes() + rows.getContent().size());
+        }
+
+        timeline.setReportedMicros(getElapsedMicros())
+                .setFileCount(timeline.getFileCount()
+                        + report.getFilesCount()
+                        + inlinePartitions.size()
+                        - previousPartitionCount)
+                .setRowCount(timeline.getRowCount() + countDataRows(report));
+    }
+
+    /** Returns the description of the process that sent the latest report. */
+    String getLastReporter() {
+        return lastReporter;
+    }
+
+    public boolean isComplete() {
+        return reportCount == memberCount;
+    }
+
+    public boolean hasBacklog() {
+        return hasBacklog;
+    }
+
+    /** Returns how many members have shown, by staging a file for this epoch, that the object store works. */
+    public int countStagingMembers() {
+        return stagingMemberCount;
+    }
+
+    /** Returns the reports that have arrived, by member index. */
+    Collection<Report> getReports() {
+        return reportsByMember.values();
+    }
+
+    /** Sums up {@code reports}, which has one report of each member. */
+    CompletedEpoch createCompletedEpoch(JobState job, Checkpoint previous, Collection<Report> reports) {
+        long[] endOffsets = new long[Jobs.getSliceCount(job)];
+        long[] endFingerprints = new long[endOffsets.length];
+        BitSet coveredSlices = new BitSet();
+        long rowCount = 0;
+        long deadLetterCount = 0;
+        for (Report report : reports) {
+            for (SliceRange range : report.getRangesList()) {
+                checkState(
+                        !coveredSlices.get(range.getSlice()),
+                        "Slice %s has two owners in epoch %s",
+                        range.getSlice(),
+                        number);
+                coveredSlices.set(range.getSlice());
+                endOffsets[range.getSlice()] = range.getEndOffset();
+                endFingerprints[range.getSlice()] = range.getEndOffset() == range.getStartOffset()
+                        ? Jobs.getFingerprint(previous, range.getSlice())
+                        : range.getEndFingerprint();
+            }
+            rowCount += countDataRows(report);
+            deadLetterCount += sumRows(report.getDeadLetterFilesList());
+        }
+        checkState(
+                coveredSlices.cardinality() == endOffsets.length,
+                "Epoch %s covers %s of %s slices",
+                number,
+                coveredSlices.cardinality(),
+                endOffsets.length);
+        Checkpoint.Builder checkpoint = Checkpoint.newBuilder()
+                .setEpoch(number)
+                .setTotalRowCount(previous.getTotalRowCount() + rowCount)
+                .setTotalDeadLetterCount(previous.getTotalDeadLetterCount() + deadLetterCount);
+        for (long endOffset : endOffsets) {
+            checkpoint.addEndOffsets(endOffset);
+        }
+        if (Arrays.stream(endFingerprints).anyMatch(fingerprint -> fingerprint != 0)) {
+            Arrays.stream(endFingerprints).forEach(checkpoint::addEndFingerprints);
+        }
+        long sourceTimeMicros = computeSourceTime(previous, reports);
+        if (sourceTimeMicros != Long.MIN_VALUE) {
+            checkpoint.setSourceTimeMicros(sourceTimeMicros);
+        }
+        return new CompletedEpoch(job, previous, checkpoint.build(), closedUnixMillis, List.copyOf(reports));
+    }
+
+    /**
+     * Returns the minimum long if there is no watermark. It stays where it is while every slice is idle, and moves back only
+     * from a time in the future, which version 0.1.0 could report and store.
+     */
+    private long computeSourceTime(Checkpoint previous, Collection<Report> reports) {
+        long limitMicros = TimeUnit.MILLISECONDS.toMicros(closedUnixMillis + MAX_SOURCE_TIME_LEAD.toMillis());
+        long reportedMicros = reports.stream()
+                .filter(Report::hasSourceTimeMicros)
+                .mapToLong(Report::getSourceTimeMicros)
+                .min()
+                .orElse(Long.MIN_VALUE);
+        return LongStream.of(
+                        previous.hasSourceTimeMicros() ? previous.getSourceTimeMicros() : Long.MIN_VALUE,
+                        reportedMicros)
+                .filter(micros -> micros <= limitMicros)
+                .max()
+                .orElse(Long.MIN_VALUE);
+    }
+
+    /** Returns the epoch's PREPARED record; null until its manifest and ledger entry are stored. */
+    @Nullable
+    PreparedEpoch getWritten() {
+        return written;
+    }
+
+    void markWritten(PreparedEpoch epoch) {
+        written = epoch;
+        releaseReports();
+        timeline.setWrittenMicros(getElapsedMicros());
+    }
+
+    void releaseReports() {
+        reportsByMember.clear();
+        inlinePartitions.clear();
+        draft.clear();
+        reservation.release();
+    }
+
+    boolean isPrepared() {
+        return prepared;
+    }
+
+    void markPrepared() {
+        if (!prepared) {
+            prepared = true;
+            timeline.setPreparedMicros(getElapsedMicros());
+        }
+    }
+
+    /** Returns whether {@code checkpoint} is the end of this very epoch, and not of another with the same number. */
+    boolean endsAt(Checkpoint checkpoint) {
+        return written != null
+                && number == checkpoint.getEpoch()
+                && written.getCheckpoint().getDigest().equals(checkpoint.getDigest());
+    }
+
+    EpochTimeline.Builder completeTimeline() {
+        markPrepared();
+        return timeline.setSavedMicros(getElapsedMicros());
+    }
+
+    private long getElapsedMicros() {
+        return TimeUnit.NANOSECONDS.toMicros(loop.getNanoTime() - scheduledNanos);
+    }
+
+    private static long countDataRows(Report report) {
+        long rowCount = sumRows(report.getFilesList());
+        for (InlineRows rows : report.getInlineRowsList()) {
+            rowCount += rows.getRowCount();
+        }
+        return rowCount;
+    }
+
+    private static long sumRows(List<StagedFile> files) {
+        long rowCount = 0;
+        for (StagedFile file : files) {
+            rowCount += file.getRowCount();
+        }
+        return rowCount;
+    }
+}

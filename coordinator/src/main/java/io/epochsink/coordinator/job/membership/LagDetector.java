@@ -1,0 +1,141 @@
+package io.epochsink.coordinator.job.membership;
+
+import com.google.common.collect.Comparators;
+import io.epochsink.coordinator.job.context.JobContext;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Decides what to do about an epoch whose reports do not arrive, although the members' streams are alive.
+ *
+ * <p>Members are to blame only if others could stage their files. Otherwise the object store may be down, or all
+ * writers overloaded, and taking writers away would make that worse. Nor are they to blame while reports keep arriving,
+ * or while they stage a backlog: an exclusion discards the epoch and adds to the others' load, so a job that is catching
+ * up would lose writers in every round (journal/fleet.md). A group that sends StagingStatus gets that allowance only
+ * while its staging advances.
+ */
+public final class LagDetector {
+    /** How much longer an epoch is given when nothing shows that its missing members are at fault. */
+    private static final int UNKNOWN_FAULT_TIMEOUT_FACTOR = 4;
+
+    /** Writers limit the bytes of an epoch, so a larger backlog does not make one epoch take longer. */
+    private static final Duration MAX_BACKLOG_ALLOWANCE = Duration.ofMinutes(1);
+
+    /** A new coordinator does not know for how long the job has been stalled. */
+    private static final Duration INITIAL_BACKLOG_ALLOWANCE = Duration.ofSeconds(12);
+
+    private static final int MAX_DOUBLING_COUNT = 4;
+
+    private final JobContext context;
+    private final Sessions sessions;
+    private final Exclusions exclusions;
+
+    /**
+     * Extends both timeouts. It grows by the time for which the job completed no epoch, and halves with each epoch that
+     * empties the writers' logs. The staging time of a complete epoch is not added, so a slow writer cannot sustain it.
+     */
+    private Duration backlogAllowance = INITIAL_BACKLOG_ALLOWANCE;
+
+    /** Doubles the timeout of stalled groups, in case storage is too slow for any writer to meet it. */
+    private int consecutiveTimeoutCount;
+
+    /** The latest close or accepted report. */
+    private long lastProgressNanos;
+
+    /** The latest close or completion of an epoch; {@link #backlogAllowance} accounts for the time before it. */
+    private long accountedNanos;
+
+    LagDetector(JobContext context, Sessions sessions, Exclusions exclusions) {
+        this.context = context;
+        this.sessions = sessions;
+        this.exclusions = exclusions;
+        accountedNanos = context.loop.getNanoTime();
+    }
+
+    public void recordClose() {
+        Duration delay = context.loop
+                .getElapsed(accountedNanos)
+                .minusMillis(context.getJob().getSpec().getEpochIntervalMs());
+        if (!delay.isNegative()) {
+            backlogAllowance = Comparators.min(backlogAllowance.plus(delay), MAX_BACKLOG_ALLOWANCE);
+        }
+        accountedNanos = context.loop.getNanoTime();
+        lastProgressNanos = accountedNanos;
+    }
+
+    public void recordReport() {
+        lastProgressNanos = context.loop.getNanoTime();
+    }
+
+    public void recordCompleteEpoch(boolean hasBacklog) {
+        accountedNanos = context.loop.getNanoTime();
+        consecutiveTimeoutCount = 0;
+        if (!hasBacklog) {
+            backlogAllowance = backlogAllowance.dividedBy(2);
+        }
+    }
+
+    /** Returns whether the incomplete epoch has received no report for the shortest timeout. */
+    public boolean hasTimedOut() {
+        return context.alarm.checkOrArmTimeout(
+                lastProgressNanos, context.environment.settings().reportTimeout());
+    }
+
+    /** For an epoch that has timed out, returns whether to open a round, and excludes the members at fault. */
+    public boolean shouldEndRound(
+            long closedNanos, int stagingMemberCount, List<MemberGroup> missing, int memberCount) {
+        List<MemberGroup> overdueGroups = listOverdueGroups(missing, lastProgressNanos, 1);
+        List<Member> overdue = MissingReports.listMembers(overdueGroups);
+        if (overdue.isEmpty()) {
+            return false;
+        }
+        boolean replaceable = sessions.getAll().size() - overdue.size()
+                >= context.getJob().getSpec().getMinWriterCount();
+        boolean isMinority = 2 * overdue.size() <= memberCount;
+        boolean isWriterFault = replaceable
+                && isMinority
+                && (stagingMemberCount >= overdue.size()
+                        || overdueGroups.stream().noneMatch(MemberGroup::mayWaitForStorage));
+        // The other members may be idle or too few to be evidence, so trying other writers is the only test left.
+        boolean shouldExclude = replaceable && (isMinority || stagingMemberCount > 0 || hasFullStandbySet(memberCount));
+        boolean isDue = isWriterFault
+                || (shouldExclude
+                        ? listOverdueGroups(missing, closedNanos, UNKNOWN_FAULT_TIMEOUT_FACTOR)
+                                        .size()
+                                >= overdueGroups.size()
+                        : context.alarm.checkOrArmTimeout(closedNanos, getTimeout(UNKNOWN_FAULT_TIMEOUT_FACTOR)));
+        if (isDue) {
+            consecutiveTimeoutCount = Math.min(consecutiveTimeoutCount + 1, MAX_DOUBLING_COUNT);
+            if (shouldExclude) {
+                overdue.forEach(member -> exclusions.recordLag(member.session.writerId));
+            }
+        }
+        return isDue;
+    }
+
+    /** Returns the groups of {@code missing} that have stalled, or all of them once the allowance has passed too. */
+    private List<MemberGroup> listOverdueGroups(List<MemberGroup> missing, long startNanos, int factor) {
+        if (context.alarm.checkOrArmTimeout(startNanos, getTimeout(factor))) {
+            return missing;
+        }
+        Duration stallTimeout =
+                context.environment.settings().reportTimeout().multipliedBy((long) factor << consecutiveTimeoutCount);
+        return missing.stream()
+                .filter(group -> group.isDeclared
+                        && context.alarm.checkOrArmTimeout(startNanos, stallTimeout)
+                        && context.alarm.checkOrArmTimeout(group.getLastAdvanceNanos(), stallTimeout))
+                .toList();
+    }
+
+    private boolean hasFullStandbySet(int memberCount) {
+        return sessions.getAll().size() >= 2 * memberCount;
+    }
+
+    private Duration getTimeout(int factor) {
+        return context.environment
+                .settings()
+                .reportTimeout()
+                .multipliedBy(factor)
+                .plus(backlogAllowance);
+    }
+}

@@ -1,0 +1,59 @@
+package io.epochsink.coordinator.job.membership;
+
+import com.google.common.primitives.Ints;
+import io.epochsink.protocol.v1.AssignRound;
+import io.epochsink.protocol.v1.JobState;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.stream.IntStream;
+
+/** Gives the members of a job in a pool similar loads, so that a process's load follows its number of writers. */
+public final class LoadAssigner {
+    /** A member keeps its slices up to this multiple of the mean load, so that noise moves none. */
+    private static final double TOLERANCE = 1.25;
+
+    private LoadAssigner() {}
+
+    /** Assigns the slices of {@code job}, whose members and slice owners are those of the previous round. */
+    public static SliceAssigner.Assignment assignSlices(JobState job, List<String> members, double[] sliceLoads) {
+        int[] previousOwners = SliceAssigner.findPreviousOwners(job, members);
+        int[] owners = previousOwners.clone();
+        double[] memberLoads = new double[members.size()];
+        double maxLoad = TOLERANCE * Arrays.stream(sliceLoads).sum() / members.size();
+        List<Integer> slicesByLoad = IntStream.range(0, owners.length)
+                .boxed()
+                .sorted(Comparator.comparingDouble(slice -> -sliceLoads[slice]))
+                .toList();
+        List<Integer> unassigned = new ArrayList<>();
+        for (int slice : slicesByLoad) {
+            int owner = owners[slice];
+            if (owner != SliceAssigner.NO_OWNER
+                    && (memberLoads[owner] == 0 || memberLoads[owner] + sliceLoads[slice] <= maxLoad)) {
+                memberLoads[owner] += sliceLoads[slice];
+            } else {
+                unassigned.add(slice);
+            }
+        }
+        Queue<Integer> receivers =
+                new PriorityQueue<>(Comparator.<Integer>comparingDouble(member -> memberLoads[member])
+                        .thenComparing(Comparator.naturalOrder()));
+        IntStream.range(0, members.size()).forEach(receivers::add);
+        int movedSliceCount = 0;
+        for (int slice : unassigned) {
+            int owner = receivers.remove();
+            owners[slice] = owner;
+            memberLoads[owner] += sliceLoads[slice];
+            receivers.add(owner);
+            movedSliceCount += owner == previousOwners[slice] ? 0 : 1;
+        }
+        AssignRound record = AssignRound.newBuilder()
+                .addAllMembers(members)
+                .addAllSliceOwners(Ints.asList(owners))
+                .build();
+        return new SliceAssigner.Assignment(record, movedSliceCount);
+    }
+}

@@ -1,0 +1,77 @@
+package io.epochsink.coordinator.job.membership;
+
+import io.epochsink.coordinator.job.budget.ReportMemory;
+import io.epochsink.coordinator.job.context.JobContext;
+import io.epochsink.runtime.ExponentialBackoff;
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * Limits the members of a job whose reports have exceeded the report memory.
+ *
+ * <p>A writer that knows no budget cannot be made to shorten its epochs, but each of its reports has a limited number of
+ * files. So the job continues with as many writers as reports of the largest size did fit. If {@code min_writers} forbids
+ * that, each attempt stages its files in vain, so attempts are delayed with backoff.
+ */
+public final class MemberLimit {
+    private static final ExponentialBackoff BACKOFF =
+            new ExponentialBackoff(Duration.ofSeconds(1), Duration.ofMinutes(1));
+    /** The memory that other jobs had borrowed may be free again. */
+    private static final Duration EXPIRY = Duration.ofMinutes(10);
+
+    private static final int SMALL_EPOCHS_PER_INCREASE = 3;
+
+    private final JobContext context;
+    private long maxMemberCount = Long.MAX_VALUE;
+    private long fittingBytes;
+    private int consecutiveOverflowCount;
+    private int smallEpochCount;
+    private long lastOverflowNanos;
+
+    MemberLimit(JobContext context) {
+        this.context = context;
+    }
+
+    /** Returns how many members the job should have. */
+    public int getTargetMemberCount() {
+        int writerCount = context.getJob().getSpec().getWriterCount();
+        return context.loop.getElapsed(lastOverflowNanos).compareTo(EXPIRY) > 0
+                ? writerCount
+                : (int) Math.min(
+                        Math.max(maxMemberCount, context.getJob().getSpec().getMinWriterCount()), writerCount);
+    }
+
+    public void recordOverflow(ReportMemory.Reservation reservation) {
+        consecutiveOverflowCount++;
+        lastOverflowNanos = context.loop.getNanoTime();
+        fittingBytes = reservation.getUsedBytes();
+        maxMemberCount = fittingBytes / reservation.getLargestRequestBytes();
+    }
+
+    /** Raises the limit once reports stay much smaller, because a change costs a round, whose first epoch is small. */
+    public void recordCompleteEpoch(ReportMemory.Reservation reservation) {
+        consecutiveOverflowCount = 0;
+        long fittingCount = fittingBytes / reservation.getLargestRequestBytes();
+        smallEpochCount = fittingCount / 2 >= maxMemberCount ? smallEpochCount + 1 : 0;
+        if (smallEpochCount == SMALL_EPOCHS_PER_INCREASE) {
+            smallEpochCount = 0;
+            maxMemberCount = fittingCount;
+        }
+    }
+
+    /** Returns when the next epoch may close at the earliest. */
+    public long getRetryNanos() {
+        return consecutiveOverflowCount < 2
+                ? context.loop.getNanoTime()
+                : lastOverflowNanos
+                        + BACKOFF.getDelay(consecutiveOverflowCount - 2).toNanos();
+    }
+
+    public Optional<String> describeDelay() {
+        return consecutiveOverflowCount < 2
+                ? Optional.empty()
+                : Optional.of("The reports of the last " + consecutiveOverflowCount
+                        + " epochs had more files than the coordinator can hold;"
+                        + " upgrade the writers to a release that obeys the file budget, or lower min_writers");
+    }
+}

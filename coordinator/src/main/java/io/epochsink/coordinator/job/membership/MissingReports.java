@@ -1,0 +1,46 @@
+package io.epochsink.coordinator.job.membership;
+
+import io.epochsink.protocol.v1.StagingStep;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Describes the groups that have not reported an epoch. */
+public final class MissingReports {
+    private static final int MAX_NAMED_WRITERS = 5;
+
+    private MissingReports() {}
+
+    public static List<Member> listMembers(List<MemberGroup> groups) {
+        return groups.stream().flatMap(group -> group.members.stream()).toList();
+    }
+
+    public static String describeDelay(long epoch, List<MemberGroup> groups) {
+        String steps = groups.stream()
+                .map(group -> describeStep(group.getStep()))
+                .filter(step -> !step.isEmpty())
+                .distinct()
+                .collect(Collectors.joining(", or "));
+        return "Epoch " + epoch + " lacks reports from " + joinWriterIds(groups)
+                + (steps.isEmpty() ? "" : " (" + steps + ")");
+    }
+
+    public static String joinWriterIds(List<MemberGroup> groups) {
+        List<Member> members = listMembers(groups);
+        String writerIds = members.stream()
+                .limit(MAX_NAMED_WRITERS)
+                .map(member -> member.session.writerId)
+                .collect(Collectors.joining(", "));
+        int omittedCount = members.size() - MAX_NAMED_WRITERS;
+        return omittedCount > 0 ? writerIds + " and " + omittedCount + " more writers" : writerIds;
+    }
+
+    private static String describeStep(StagingStep step) {
+        return switch (step) {
+            case STAGING_STEP_READING_LOGS -> "waiting for the local disk or the application";
+            case STAGING_STEP_QUEUED -> "waiting for other jobs' files to be encoded and stored";
+            case STAGING_STEP_ENCODING -> "encoding files";
+            case STAGING_STEP_UPLOADING -> "waiting for object storage";
+            case STAGING_STEP_UNSPECIFIED, UNRECOGNIZED -> "";
+        };
+    }
+}

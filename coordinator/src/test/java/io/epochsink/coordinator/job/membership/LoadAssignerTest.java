@@ -1,0 +1,78 @@
+package io.epochsink.coordinator.job.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.JobState;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LoadAssignerTest {
+    private static final List<String> MEMBERS = List.of("a", "b", "c", "d");
+
+    private JobState job = JobState.newBuilder()
+            .setSpec(JobSpec.newBuilder().setFixedSliceCount(40))
+            .build();
+    private final double[] loads = new double[40];
+
+    @Test
+    void hotSliceStaysAndItsOwnerLosesTheOthers() {
+        Arrays.fill(loads, 1);
+        assignSlices();
+        int owner = job.getSliceOwners(7);
+
+        loads[7] = 30;
+
+        assertThat(assignSlices()).isEqualTo(9);
+        assertThat(job.getSliceOwners(7)).isEqualTo(owner);
+        assertThat(IntStream.range(0, 4).map(member -> Collections.frequency(job.getSliceOwnersList(), member)))
+                .containsExactlyInAnyOrder(1, 13, 13, 13);
+        assertThat(assignSlices()).isZero();
+    }
+
+    @Test
+    void noiseMovesNoSlice() {
+        Arrays.fill(loads, 1);
+        assignSlices();
+
+        Arrays.setAll(loads, slice -> slice % 4 == 0 ? 1.2 : 0.95);
+
+        assertThat(assignSlices()).isZero();
+    }
+
+    @Test
+    void loadsFollowTheRecentEpochs() {
+        SliceLoads sliceLoads = new SliceLoads();
+        Checkpoint earlier = Checkpoint.newBuilder()
+                .setEpoch(100)
+                .addEndOffsets(9_000)
+                .addEndOffsets(100)
+                .build();
+        Checkpoint latest = Checkpoint.newBuilder()
+                .setEpoch(110)
+                .addEndOffsets(9_010)
+                .addEndOffsets(400)
+                .build();
+        sliceLoads.recordCheckpoint(earlier);
+        sliceLoads.recordCheckpoint(latest);
+
+        assertThat(sliceLoads.computeLoads(job.toBuilder().setCommitted(latest).build()))
+                .startsWith(10, 300, 1);
+    }
+
+    @CanIgnoreReturnValue
+    private int assignSlices() {
+        SliceAssigner.Assignment assignment = LoadAssigner.assignSlices(job, MEMBERS, loads);
+        job = JobState.newBuilder()
+                .setSpec(job.getSpec())
+                .addAllMembers(MEMBERS)
+                .addAllSliceOwners(assignment.record().getSliceOwnersList())
+                .build();
+        return assignment.movedSliceCount();
+    }
+}

@@ -39,7 +39,7 @@ class ArchitectureTest {
             parquet             | storage
             table               | storage parquet
             table.api           | table.v1
-            compaction          | table storage
+            compaction          | table storage parquet
             coordinator.state   | ''
             coordinator.job     | coordinator.state table.api
             coordinator.table   | coordinator.state table.api table.v1

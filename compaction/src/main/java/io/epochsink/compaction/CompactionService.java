@@ -5,7 +5,7 @@ import io.epochsink.compaction.v1.PollRequest;
 import io.epochsink.compaction.v1.PollResponse;
 import io.epochsink.protocol.Limits;
 import io.epochsink.runtime.DaemonThreads;
-import io.epochsink.table.rewrite.RewriteExecutor;
+import io.epochsink.table.api.RewriteExecutor;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;

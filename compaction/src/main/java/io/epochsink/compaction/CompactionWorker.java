@@ -4,7 +4,7 @@ import io.epochsink.compaction.v1.CompactionGrpc;
 import io.epochsink.compaction.v1.PollRequest;
 import io.epochsink.compaction.v1.PollResponse;
 import io.epochsink.protocol.security.TransportSecurity;
-import io.epochsink.table.rewrite.RewriteExecutor;
+import io.epochsink.table.api.RewriteExecutor;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;

@@ -1,9 +1,9 @@
 package io.epochsink.compaction;
 
+import io.epochsink.compaction.rewrite.LocalRewriteExecutor;
 import io.epochsink.protocol.security.SecurityOptions;
 import io.epochsink.storage.CatalogOptions;
 import io.epochsink.storage.ObjectStorage;
-import io.epochsink.table.rewrite.LocalRewriteExecutor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;

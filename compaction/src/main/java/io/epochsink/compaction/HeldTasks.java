@@ -6,7 +6,7 @@ import io.epochsink.compaction.v1.PollResponse;
 import io.epochsink.compaction.v1.TaskOutcome;
 import io.epochsink.protocol.Limits;
 import io.epochsink.runtime.Futures;
-import io.epochsink.table.rewrite.RewriteExecutor;
+import io.epochsink.table.api.RewriteExecutor;
 import io.epochsink.table.v1.RewriteResult;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

@@ -5,7 +5,7 @@ import io.epochsink.compaction.v1.PollResponse;
 import io.epochsink.compaction.v1.TaskOutcome;
 import io.epochsink.protocol.Limits;
 import io.epochsink.table.api.ManifestLevels;
-import io.epochsink.table.rewrite.RewriteExecutor;
+import io.epochsink.table.api.RewriteExecutor;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
 import java.io.IOException;
@@ -83,6 +83,11 @@ final class TaskDispatcher implements RewriteExecutor {
     public synchronized int getCapacity() {
         int capacity = findUsableWorkers().mapToInt(worker -> worker.capacity).sum();
         return capacity > 0 ? capacity : localExecutor.getCapacity();
+    }
+
+    @Override
+    public void close() {
+        localExecutor.close();
     }
 
     /** Returns nothing if the worker is new and there are {@link #MAX_WORKERS} already. */

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochsink.compaction.v1.CompactionGrpc;
 import io.epochsink.compaction.v1.PollRequest;
 import io.epochsink.protocol.security.TransportSecurity;
-import io.epochsink.table.rewrite.RewriteExecutor;
+import io.epochsink.table.api.RewriteExecutor;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
 import io.grpc.ManagedChannel;

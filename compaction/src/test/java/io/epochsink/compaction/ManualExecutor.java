@@ -1,6 +1,6 @@
 package io.epochsink.compaction;
 
-import io.epochsink.table.rewrite.RewriteExecutor;
+import io.epochsink.table.api.RewriteExecutor;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
 import java.util.concurrent.BlockingQueue;
@@ -29,4 +29,7 @@ final class ManualExecutor implements RewriteExecutor {
     public int getCapacity() {
         return capacity;
     }
+
+    @Override
+    public void close() {}
 }

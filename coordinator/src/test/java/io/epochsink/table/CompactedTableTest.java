@@ -2,9 +2,10 @@ package io.epochsink.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.BuildResult;
+import io.epochsink.table.api.RewriteExecutor;
 import io.epochsink.table.metadata.TableLocations;
-import io.epochsink.table.rewrite.RewriteExecutor;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +20,8 @@ abstract class CompactedTableTest extends MaintainedTableTest {
     volatile CompletableFuture<Void> resultGate = CompletableFuture.completedFuture(null);
 
     @Override
-    RewriteExecutor selectExecutor(RewriteExecutor local) {
+    RewriteExecutor createExecutor(ObjectStorage storage) {
+        RewriteExecutor local = super.createExecutor(storage);
         return new RewriteExecutor() {
             @Override
             public CompletableFuture<RewriteResult> execute(RewriteTask task) {
@@ -31,6 +33,11 @@ abstract class CompactedTableTest extends MaintainedTableTest {
             @Override
             public int getCapacity() {
                 return local.getCapacity();
+            }
+
+            @Override
+            public void close() {
+                local.close();
             }
         };
     }

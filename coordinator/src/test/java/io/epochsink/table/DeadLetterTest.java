@@ -22,7 +22,7 @@ import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-class DeadLetterTest extends SimulatedTableTest {
+class DeadLetterTest extends RewritableTableTest {
     private static final String DEAD_LETTER_TABLE = DeadLetterTable.getTableName(TableFixture.TABLE);
 
     private final List<TestNode> nodes = new ArrayList<>();

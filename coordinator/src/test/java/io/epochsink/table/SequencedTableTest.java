@@ -15,7 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 
 /** The set-up of tests that run a whole table committer against the simulated table service. */
-abstract class SequencedTableTest extends SimulatedTableTest {
+abstract class SequencedTableTest extends RewritableTableTest {
     static final String DEAD_LETTER_TABLE = DeadLetterTable.getTableName(TableFixture.TABLE);
 
     TestJob job;

@@ -11,6 +11,7 @@ import io.epochsink.protocol.v1.StorageProperty;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.CompletedEpoch;
+import io.epochsink.table.api.RewriteExecutor;
 import io.epochsink.table.api.TableStore;
 import io.epochsink.table.api.Warehouse;
 import io.epochsink.table.catalog.CatalogClient;
@@ -21,15 +22,13 @@ import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.ledger.EpochWriter;
 import io.epochsink.table.maintenance.SharedResources;
 import io.epochsink.table.metadata.MetadataUploader;
-import io.epochsink.table.rewrite.LocalRewriteExecutor;
-import io.epochsink.table.rewrite.RewriteExecutor;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.catalog.TableIdentifier;
 
@@ -39,34 +38,32 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
     private final ObjectStorage storage;
     private final BlockingCalls calls = new BlockingCalls();
     private final EpochWriter epochWriter;
-    private final LocalRewriteExecutor localRewrites;
     private final SharedResources resources;
     private final Cache<String, CompletableFuture<Void>> storageChecksByTable =
             CacheBuilder.newBuilder().maximumSize(Limits.MAX_JOBS).build();
 
-    private IcebergWarehouse(Map<String, String> catalogProperties, UnaryOperator<RewriteExecutor> selectExecutor) {
+    private IcebergWarehouse(
+            Map<String, String> catalogProperties, Function<ObjectStorage, RewriteExecutor> createExecutor) {
         catalog = new CatalogClient(catalogProperties);
         storage = ObjectStorage.create(catalogProperties);
-        localRewrites = new LocalRewriteExecutor(storage);
-        resources =
-                new SharedResources(storage, new MetadataUploader(storage), calls, selectExecutor.apply(localRewrites));
+        resources = new SharedResources(storage, new MetadataUploader(storage), calls, createExecutor.apply(storage));
         epochWriter = new EpochWriter(resources.uploader());
     }
 
     /**
-     * Performs no I/O, so it succeeds while the catalog is unreachable.
+     * Opens a warehouse that compacts nothing. Performs no I/O, so it succeeds while the catalog is unreachable.
      *
      * @param catalogProperties Iceberg's standard catalog and {@code s3.*} properties
      * @throws IllegalArgumentException if a property is invalid
      */
     public static IcebergWarehouse open(Map<String, String> catalogProperties) {
-        return open(catalogProperties, UnaryOperator.identity());
+        return open(catalogProperties, storage -> RewriteExecutor.NONE);
     }
 
-    /** {@code selectExecutor} receives the executor that runs rewrites in this process, and returns the one to use. */
+    /** {@code createExecutor} receives the warehouse's storage. The warehouse closes the executor that it returns. */
     public static IcebergWarehouse open(
-            Map<String, String> catalogProperties, UnaryOperator<RewriteExecutor> selectExecutor) {
-        return new IcebergWarehouse(catalogProperties, selectExecutor);
+            Map<String, String> catalogProperties, Function<ObjectStorage, RewriteExecutor> createExecutor) {
+        return new IcebergWarehouse(catalogProperties, createExecutor);
     }
 
     /** Connects to the catalog in the background. If that fails, the first call tries again and reports the cause. */
@@ -137,7 +134,7 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
 
     @Override
     public void close() {
-        localRewrites.close();
+        resources.rewriteExecutor().close();
         calls.close();
         resources.uploader().close();
         catalog.close();

@@ -3,7 +3,8 @@ package io.epochsink.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
-import io.epochsink.table.rewrite.RewriteExecutor;
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.table.api.RewriteExecutor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,7 +19,7 @@ abstract class SimulatedTableTest {
 
     @BeforeEach
     void startService(@TempDir Path directory) throws IOException {
-        fixture = new TableFixture(directory, this::selectExecutor);
+        fixture = new TableFixture(directory, this::createExecutor);
         committer = openCommitter();
     }
 
@@ -31,8 +32,8 @@ abstract class SimulatedTableTest {
         return fixture.openCommitter();
     }
 
-    RewriteExecutor selectExecutor(RewriteExecutor local) {
-        return local;
+    RewriteExecutor createExecutor(ObjectStorage storage) {
+        return RewriteExecutor.NONE;
     }
 
     /** Starts the job {@code parcels}. {@code tableProperties} alternates keys and values. */

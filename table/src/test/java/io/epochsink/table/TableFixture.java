@@ -12,11 +12,11 @@ import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.storage.StoredObject;
+import io.epochsink.table.api.RewriteExecutor;
 import io.epochsink.table.api.TableStore;
 import io.epochsink.table.audit.TableAuditor;
 import io.epochsink.table.catalog.CatalogClient;
 import io.epochsink.table.metadata.StagedFiles;
-import io.epochsink.table.rewrite.RewriteExecutor;
 import io.epochsink.tablesim.TableSim;
 import io.epochsink.tablesim.api.TableSimClient;
 import java.io.IOException;
@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.DataFile;
@@ -57,16 +58,16 @@ final class TableFixture implements AutoCloseable {
     private final List<TableStore> stores = new ArrayList<>();
 
     TableFixture(Path directory) throws IOException {
-        this(directory, UnaryOperator.identity());
+        this(directory, storage -> RewriteExecutor.NONE);
     }
 
-    TableFixture(Path directory, UnaryOperator<RewriteExecutor> selectExecutor) throws IOException {
+    TableFixture(Path directory, Function<ObjectStorage, RewriteExecutor> createExecutor) throws IOException {
         service = TableSim.start(directory);
         simulator = service.createClient();
         properties = new HashMap<>(service.getCatalogProperties());
         properties.put(CatalogProperties.FILE_IO_IMPL, ObjectStorageFileIO.class.getName());
         storage = ObjectStorage.create(properties);
-        warehouse = IcebergWarehouse.open(properties, selectExecutor);
+        warehouse = IcebergWarehouse.open(properties, createExecutor);
         externalCatalog.initialize("external", properties);
     }
 

@@ -1,6 +1,7 @@
 package io.epochsink.coordinator.server;
 
 import io.epochsink.compaction.CompactionService;
+import io.epochsink.compaction.rewrite.LocalRewriteExecutor;
 import io.epochsink.storage.CatalogOptions;
 import io.epochsink.table.IcebergWarehouse;
 import java.io.IOException;
@@ -34,7 +35,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         ServerConfig config = options.buildConfig();
         CompactionService compaction = new CompactionService();
-        IcebergWarehouse warehouse = IcebergWarehouse.open(catalog.loadProperties(), compaction::startDispatcher);
+        IcebergWarehouse warehouse = IcebergWarehouse.open(
+                catalog.loadProperties(), storage -> compaction.startDispatcher(new LocalRewriteExecutor(storage)));
         CoordinatorServer server = CoordinatorServer.start(config, warehouse, compaction);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server), "shutdown"));
         warehouse.startConnecting();

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import io.epochsink.admin.AdminClient;
 import io.epochsink.admin.JobFile;
 import io.epochsink.compaction.CompactionService;
+import io.epochsink.compaction.rewrite.LocalRewriteExecutor;
 import io.epochsink.ports.PortAllocator;
 import io.epochsink.protocol.security.TransportSecurity;
 import io.epochsink.table.IcebergWarehouse;
@@ -41,7 +42,7 @@ final class TestServers implements AutoCloseable {
         tableSim = TableSim.start(directory.resolve("table-sim"));
         Map<String, String> properties = new HashMap<>(tableSim.getCatalogProperties());
         properties.remove("io-impl");
-        warehouse = IcebergWarehouse.open(properties);
+        warehouse = IcebergWarehouse.open(properties, LocalRewriteExecutor::new);
         for (int index = 0; index < nodeCount; index++) {
             ports.add(reservePorts());
         }

@@ -7,15 +7,15 @@ import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.table.api.MaintenanceStore.LiveManifest;
 import io.epochsink.table.api.Rewrite;
+import io.epochsink.table.api.RewriteExecutor;
 import io.epochsink.table.api.StoredFile;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.RequestBuilder;
 import io.epochsink.table.commit.SnapshotChange;
 import io.epochsink.table.metadata.DamagedFileException;
+import io.epochsink.table.metadata.DeleteFiles;
 import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.metadata.TableLocations;
-import io.epochsink.table.rewrite.DeleteFiles;
-import io.epochsink.table.rewrite.ManifestRewriter;
 import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
@@ -56,7 +56,7 @@ public final class RewriteFiles {
     public static RewriteTask completeTask(LoadedTable table, RewriteTask task) {
         TableLayout layout = table.getDataLayout();
         return task.toBuilder()
-                .setFormatVersion(ManifestRewriter.TASK_FORMAT_VERSION)
+                .setFormatVersion(RewriteExecutor.TASK_FORMAT_VERSION)
                 .setTable(table.getName())
                 .setLocationsJson(table.getLocations().toJson())
                 .setSchemaJson(layout.getSchemaJson())

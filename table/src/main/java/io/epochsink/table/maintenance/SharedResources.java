@@ -1,8 +1,8 @@
 package io.epochsink.table.maintenance;
 
 import io.epochsink.storage.ObjectStorage;
+import io.epochsink.table.api.RewriteExecutor;
 import io.epochsink.table.metadata.MetadataUploader;
-import io.epochsink.table.rewrite.RewriteExecutor;
 import java.util.concurrent.Executor;
 
 /**

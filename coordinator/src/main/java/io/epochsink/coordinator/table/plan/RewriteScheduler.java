@@ -177,7 +177,7 @@ final class RewriteScheduler {
                 current.view().getVersion(), claimed, settings, context.loop().getNanoTime())) {
             // Each kind has a share, so that neither long tasks nor a backlog of short ones starves the other.
             boolean isFirstLevel = planned.getLevel() == ManifestLevels.MERGED;
-            int limit = Math.max(1, capacity / 2);
+            int limit = Math.min(capacity, Math.max(1, capacity / 2));
             if (running.stream()
                             .filter(other -> (other.getLevel() == ManifestLevels.MERGED) == isFirstLevel)
                             .count()

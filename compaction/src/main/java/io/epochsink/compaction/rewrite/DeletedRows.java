@@ -1,0 +1,184 @@
+package io.epochsink.compaction.rewrite;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.ListMultimap;
+import io.epochsink.compaction.rewrite.rows.RowReader;
+import io.epochsink.compaction.rewrite.rows.StoredParquetFile;
+import io.epochsink.table.api.Rewrite;
+import io.epochsink.table.metadata.DamagedFileException;
+import io.epochsink.table.metadata.DeleteFiles;
+import io.epochsink.table.v1.RewriteTask;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.MetadataColumns;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.avro.Avro;
+import org.apache.iceberg.avro.InternalReader;
+import org.apache.iceberg.deletes.Deletes;
+import org.apache.iceberg.deletes.PositionDeleteIndex;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.io.CloseableIterator;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.util.BinPacking;
+import org.apache.iceberg.util.CharSequenceMap;
+import org.apache.iceberg.util.StructLikeSet;
+
+/** Finds the positions of the rows that delete files remove from data files, for one task. Thread-safe. */
+final class DeletedRows {
+    /** The most keys in memory, unless one file has more. Further keys take further passes over the data file. */
+    private static final long MAX_KEYS_PER_PASS = 100_000;
+
+    private static final long MAX_KEYS_PER_FILE = 500_000;
+    private static final Schema POSITION_SCHEMA =
+            new Schema(MetadataColumns.DELETE_FILE_PATH, MetadataColumns.DELETE_FILE_POS);
+
+    private final TaskContext context;
+    private final DeleteFiles deletes;
+
+    /** By the locations of the delete file and of the data file. A position takes about one byte. */
+    private final Map<String, CharSequenceMap<PositionDeleteIndex>> positionIndexes = new ConcurrentHashMap<>();
+
+    /** Consecutive data files mostly have the same equality deletes. */
+    private final Cache<List<DeleteFile>, StructLikeSet> keySets =
+            CacheBuilder.newBuilder().maximumSize(1).build();
+
+    DeletedRows(TaskContext context) {
+        this.context = context;
+        RewriteTask task = context.task();
+        deletes = DeleteFiles.readManifests(
+                task.getDeleteManifestsList().stream()
+                        .filter(manifest ->
+                                task.getInputsList().stream().anyMatch(input -> Rewrite.mayDeleteFrom(manifest, input)))
+                        .toList(),
+                context.io(),
+                context.specs());
+    }
+
+    /** Returns whether {@link #findPositions} supports every delete file that applies to {@code file}. */
+    boolean canResolve(DataFile file) {
+        return file.recordCount() <= Integer.MAX_VALUE
+                && deletes.findDeletes(file).stream().allMatch(this::isSupported);
+    }
+
+    /** Returns the delete files that may name a row of {@code file}. It reads position deletes, and no data file. */
+    List<DeleteFile> findCandidates(DataFile file) {
+        return deletes.findDeletes(file).stream()
+                .filter(delete -> DeleteFiles.isEqualityDelete(delete)
+                        || !isSupported(delete)
+                        || findPositionIndex(delete, file).isPresent())
+                .toList();
+    }
+
+    BitSet findPositions(DataFile file) {
+        BitSet positions = new BitSet();
+        ListMultimap<Set<Integer>, DeleteFile> filesByKeyFields = ArrayListMultimap.create();
+        for (DeleteFile delete : deletes.findDeletes(file)) {
+            if (DeleteFiles.isEqualityDelete(delete)) {
+                filesByKeyFields.put(Set.copyOf(delete.equalityFieldIds()), delete);
+            } else {
+                findPositionIndex(delete, file)
+                        .ifPresent(index -> index.forEach(position -> {
+                            if (position < file.recordCount()) {
+                                positions.set((int) position);
+                            }
+                        }));
+            }
+        }
+        filesByKeyFields.asMap().forEach((fieldIds, files) -> {
+            Schema keySchema = TypeUtil.select(context.schema(), fieldIds);
+            for (List<DeleteFile> pass : new BinPacking.ListPacker<DeleteFile>(MAX_KEYS_PER_PASS, 1, false)
+                    .pack(files, DeleteFile::recordCount)) {
+                addMatchingRows(
+                        file,
+                        keySchema,
+                        keySets.asMap().computeIfAbsent(pass, unused -> readKeys(pass, keySchema)),
+                        positions);
+            }
+        });
+        return positions;
+    }
+
+    private boolean isSupported(DeleteFile delete) {
+        return (delete.format() == FileFormat.PARQUET || delete.format() == FileFormat.AVRO)
+                && (!DeleteFiles.isEqualityDelete(delete)
+                        || (delete.recordCount() <= MAX_KEYS_PER_FILE
+                                && delete.equalityFieldIds().stream()
+                                        .allMatch(id -> context.schema().findField(id) != null)));
+    }
+
+    private void addMatchingRows(DataFile file, Schema keySchema, StructLikeSet keys, BitSet positions) {
+        try (RowReader rows = new RowReader(new StoredParquetFile(context.storage(), file), keySchema)) {
+            for (int position = 0; rows.hasNext(); position++) {
+                if (keys.contains(rows.next())) {
+                    positions.set(position);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot read " + file.location(), e);
+        }
+    }
+
+    @SuppressWarnings("CollectionUndefinedEquality") // CharSequenceMap compares the characters of its keys.
+    private Optional<PositionDeleteIndex> findPositionIndex(DeleteFile delete, DataFile file) {
+        return Optional.ofNullable(positionIndexes
+                .computeIfAbsent(
+                        delete.location(),
+                        unused -> readDeleteFile(delete, POSITION_SCHEMA, Deletes::toPositionIndexes))
+                .get(file.location()));
+    }
+
+    private StructLikeSet readKeys(List<DeleteFile> files, Schema keySchema) {
+        StructLikeSet keys = StructLikeSet.create(keySchema.asStruct());
+        for (DeleteFile delete : files) {
+            var unused = readDeleteFile(delete, keySchema, rows -> Iterables.addAll(keys, rows));
+        }
+        return keys;
+    }
+
+    /** {@code reader} consumes all rows. A truncated Avro file ends early without an error, so they are counted. */
+    private <T> T readDeleteFile(
+            DeleteFile delete, Schema projection, Function<CloseableIterable<StructLike>, T> reader) {
+        try (CloseableIterator<StructLike> rows = openDeleteFile(delete, projection)) {
+            AtomicLong rowCount = new AtomicLong();
+            T result = reader.apply(CloseableIterable.withNoopClose(
+                    (Iterable<StructLike>) () -> Iterators.transform(rows, row -> {
+                        rowCount.incrementAndGet();
+                        return row;
+                    })));
+            if (rowCount.get() != delete.recordCount()) {
+                throw new DamagedFileException(
+                        delete.location(), "it has %s rows, expected %d".formatted(rowCount, delete.recordCount()));
+            }
+            return result;
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot read " + delete.location(), e);
+        }
+    }
+
+    private CloseableIterator<StructLike> openDeleteFile(DeleteFile delete, Schema projection) {
+        if (delete.format() == FileFormat.PARQUET) {
+            return new RowReader(new StoredParquetFile(context.storage(), delete), projection);
+        }
+        return Avro.read(context.io().newInputFile(delete.location(), delete.fileSizeInBytes()))
+                .project(projection)
+                .createResolvingReader(InternalReader::create)
+                .<StructLike>build()
+                .iterator();
+    }
+}

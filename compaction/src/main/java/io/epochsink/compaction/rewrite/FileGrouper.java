@@ -1,0 +1,132 @@
+package io.epochsink.compaction.rewrite;
+
+import io.epochsink.table.api.ManifestLevels;
+import io.epochsink.table.v1.RewriteTask;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.util.BinPacking;
+import org.apache.iceberg.util.StructLikeWrapper;
+
+/** Chooses the groups of files that each become one file. */
+final class FileGrouper {
+    /** A file of at least this share of the target size is final. */
+    private static final double FINAL_SIZE_RATIO = 0.75;
+    /** Below this share of the target size, to rewrite a file costs less than to keep one more. */
+    private static final double NEGLIGIBLE_SIZE_RATIO = 1.0 / 512;
+
+    /** A file is rewritten only if that grows it by this factor, which bounds how often a row is rewritten. */
+    private static final double MIN_GROWTH = 1.25;
+
+    /** In a partition that still gets data, files wait for a group of the final size, or of this count and growth. */
+    private static final int MIN_INTERMEDIATE_FILE_COUNT = 16;
+
+    private static final double MIN_INTERMEDIATE_GROWTH = 4;
+
+    /** A task's time follows its rows, so a file of very small rows is full at this count. */
+    private static final double MAX_ROWS_PER_FILE = 100e6;
+
+    private final RewriteTask task;
+
+    FileGrouper(RewriteTask task) {
+        this.task = task;
+    }
+
+    /** Returns the file's size, or more if it is nearer to the limit on rows than to the target size. */
+    static long computeWeightBytes(DataFile file, RewriteTask task) {
+        return Math.max(file.fileSizeInBytes(), (long) (file.recordCount() * getMinBytesPerRow(task)));
+    }
+
+    static boolean isFinalSize(long sizeBytes, RewriteTask task) {
+        return sizeBytes >= task.getTargetFileBytes() * FINAL_SIZE_RATIO;
+    }
+
+    /** Every group has files of one partition, in the order of {@code files}. */
+    List<List<LiveFile>> groupFiles(List<LiveFile> files, PartitionSpec spec) {
+        StructLikeWrapper keys = StructLikeWrapper.forType(spec.partitionType());
+        return files.stream()
+                .collect(Collectors.groupingBy(
+                        live -> keys.copyFor(live.file().partition()), LinkedHashMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .flatMap(this::groupPartition)
+                .toList();
+    }
+
+    /** Returns the size that the file's rows are expected to have in a final file. */
+    long estimateFinalBytes(LiveFile live) {
+        return live.isPlain() && task.getFinalBytesPerRow() > 0
+                ? Math.min(live.weightBytes(), (long)
+                        (live.file().recordCount() * Math.max(task.getFinalBytesPerRow(), getMinBytesPerRow(task))))
+                : live.weightBytes();
+    }
+
+    private Stream<List<LiveFile>> groupPartition(List<LiveFile> files) {
+        List<LiveFile> plain = files.stream().filter(LiveFile::isPlain).toList();
+        if (task.getLevel() == ManifestLevels.MERGED) {
+            return groupSmallFiles(plain).filter(group -> group.size() > 1);
+        }
+        boolean isActive =
+                files.stream().anyMatch(file -> file.getDataSequenceNumber() > task.getInactiveSequenceNumber());
+        return Stream.concat(
+                packFiles(plain, this::estimateFinalBytes),
+                groupSmallFiles(files.stream().filter(file -> !file.isPlain()).toList())
+                        .map(group -> isActive ? restrictActiveGroup(group) : group)
+                        .filter(group -> group.size() > 1));
+    }
+
+    private Stream<List<LiveFile>> groupSmallFiles(List<LiveFile> files) {
+        return packFiles(
+                        files.stream()
+                                .filter(file -> !isFinalSize(file.weightBytes(), task))
+                                .toList(),
+                        LiveFile::weightBytes)
+                .map(group -> dropDominantFiles(group, MIN_GROWTH));
+    }
+
+    private List<LiveFile> restrictActiveGroup(List<LiveFile> group) {
+        long totalBytes = sumWeights(group);
+        if (isFinalSize(totalBytes, task) || isNegligible(totalBytes)) {
+            return group;
+        }
+        List<LiveFile> similar = dropDominantFiles(group, MIN_INTERMEDIATE_GROWTH);
+        return similar.size() >= MIN_INTERMEDIATE_FILE_COUNT ? similar : List.of();
+    }
+
+    /** Keeps neighbours in time together, so that the bounds of an output stay narrow. */
+    private Stream<List<LiveFile>> packFiles(List<LiveFile> files, Function<LiveFile, Long> sizeFunction) {
+        return new BinPacking.ListPacker<LiveFile>(task.getTargetFileBytes(), 2, false)
+                .pack(files, sizeFunction).stream();
+    }
+
+    private List<LiveFile> dropDominantFiles(List<LiveFile> group, double minGrowth) {
+        long[] sizes = group.stream().mapToLong(LiveFile::weightBytes).sorted().toArray();
+        long totalBytes = sumWeights(group);
+        for (int index = sizes.length - 1; index > 0; index--) {
+            long maxBytes = sizes[index];
+            if (isNegligible(maxBytes) || totalBytes >= maxBytes * minGrowth) {
+                return group.stream()
+                        .filter(file -> file.weightBytes() <= maxBytes)
+                        .toList();
+            }
+            totalBytes -= maxBytes;
+        }
+        return List.of();
+    }
+
+    private boolean isNegligible(long sizeBytes) {
+        return sizeBytes <= task.getTargetFileBytes() * NEGLIGIBLE_SIZE_RATIO;
+    }
+
+    private static double getMinBytesPerRow(RewriteTask task) {
+        return task.getTargetFileBytes() / MAX_ROWS_PER_FILE;
+    }
+
+    private static long sumWeights(List<LiveFile> files) {
+        return files.stream().mapToLong(LiveFile::weightBytes).sum();
+    }
+}

@@ -1,0 +1,97 @@
+package io.epochsink.compaction.rewrite;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochsink.runtime.DaemonThreads;
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.storage.Prefetcher;
+import io.epochsink.table.api.Rewrite;
+import io.epochsink.table.api.RewriteExecutor;
+import io.epochsink.table.metadata.DeleteFiles;
+import io.epochsink.table.metadata.Manifests;
+import io.epochsink.table.metadata.VerifiedManifest;
+import io.epochsink.table.v1.ManifestInfo;
+import io.epochsink.table.v1.RewriteResult;
+import io.epochsink.table.v1.RewriteTask;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.ManifestWriter;
+
+/** Executes rewrite tasks. It is thread-safe. */
+public final class ManifestRewriter implements AutoCloseable {
+    private static final Prefetcher.Window MANIFEST_WINDOW = new Prefetcher.Window(64, 2 << 20);
+
+    /** The windows of its users limit the number of threads. */
+    private final ExecutorService threads = Executors.newCachedThreadPool(DaemonThreads.createFactory("rewrite-step"));
+
+    private final GroupCompactor compactor = new GroupCompactor(threads);
+    private final ObjectStorage storage;
+
+    public ManifestRewriter(ObjectStorage storage) {
+        this.storage = storage;
+    }
+
+    /** Blocks until every file of the result is stored. */
+    public RewriteResult rewrite(RewriteTask task) {
+        checkArgument(
+                task.getFormatVersion() == RewriteExecutor.TASK_FORMAT_VERSION,
+                "Cannot execute a rewrite task of format version %s, expected %s",
+                task.getFormatVersion(),
+                RewriteExecutor.TASK_FORMAT_VERSION);
+        TaskContext context = TaskContext.create(task, storage);
+        try {
+            return Rewrite.dropsDeleteFiles(task)
+                    ? dropDeleteFiles(context)
+                    : new DataRewrite(context, readInputs(context)).rewriteFiles(compactor);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot write a manifest of table " + task.getTable(), e);
+        }
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+        compactor.close();
+    }
+
+    private List<LiveFile> readInputs(TaskContext context) {
+        return new Prefetcher<>(
+                        context.task().getInputsList(),
+                        ManifestInfo::getSizeBytes,
+                        input -> InputManifest.readFiles(context, input),
+                        MANIFEST_WINDOW,
+                        threads)
+                .takeAll().stream().flatMap(List::stream).toList();
+    }
+
+    private static RewriteResult dropDeleteFiles(TaskContext context) throws IOException {
+        RewriteResult.Builder result = RewriteResult.newBuilder();
+        ManifestWriter<DeleteFile> writer = ManifestFiles.writeDeleteManifest(
+                Manifests.TABLE_FORMAT_VERSION,
+                context.getInputSpec(),
+                context.createManifestFile(context.task().getLevel()),
+                null);
+        try (writer) {
+            for (ManifestInfo input : context.task().getInputsList()) {
+                for (DeleteFile file :
+                        VerifiedManifest.download(input, context.io()).readDeleteFiles(context.specs())) {
+                    writer.delete(file.copyWithoutStats(), file.dataSequenceNumber(), file.fileSequenceNumber());
+                    result.setRemovedBytes(result.getRemovedBytes() + file.fileSizeInBytes());
+                    if (DeleteFiles.isEqualityDelete(file)) {
+                        result.setRemovedEqualityDeleteCount(
+                                result.getRemovedEqualityDeleteCount() + file.recordCount());
+                    } else {
+                        result.setRemovedPositionDeleteCount(
+                                result.getRemovedPositionDeleteCount() + file.recordCount());
+                    }
+                }
+            }
+        }
+        return result.setRemovedFiles(Manifests.toInfo(writer.toManifestFile())).build();
+    }
+}

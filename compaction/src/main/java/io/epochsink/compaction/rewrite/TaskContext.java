@@ -1,0 +1,47 @@
+package io.epochsink.compaction.rewrite;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.storage.ObjectStorageFileIO;
+import io.epochsink.table.metadata.TableLocations;
+import io.epochsink.table.v1.RewriteTask;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.OutputFile;
+
+/** A rewrite task with its table's description parsed, and with the storage that applies the table's settings. */
+record TaskContext(
+        RewriteTask task,
+        ObjectStorage storage,
+        FileIO io,
+        TableLocations locations,
+        Schema schema,
+        Map<Integer, PartitionSpec> specs) {
+    static TaskContext create(RewriteTask task, ObjectStorage processStorage) {
+        ObjectStorage storage = processStorage.withProperties(task.getStoragePropertiesList());
+        Schema schema = SchemaParser.fromJson(task.getSchemaJson());
+        return new TaskContext(
+                task,
+                storage,
+                new ObjectStorageFileIO(storage),
+                TableLocations.parseJson(TableLocations.LAYOUT_KEY, task.getLocationsJson()),
+                schema,
+                task.getPartitionSpecsJsonList().stream()
+                        .map(json -> PartitionSpecParser.fromJson(schema, json))
+                        .collect(Collectors.toMap(PartitionSpec::specId, spec -> spec)));
+    }
+
+    PartitionSpec getInputSpec() {
+        return requireNonNull(specs.get(task.getInputs(0).getSpecId()), "The task lacks the spec of its inputs");
+    }
+
+    OutputFile createManifestFile(int level) {
+        return io.newOutputFile(locations.createRewrittenManifestLocation(task.getMaxBaseSequenceNumber(), level));
+    }
+}

@@ -1,0 +1,92 @@
+package io.epochsink.compaction.rewrite.rows;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.storage.Prefetcher;
+import io.epochsink.storage.ThreadPools;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.function.Supplier;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.StructLike;
+
+/** Rewrites data files row by row: without their deleted rows, in the current schema, and sorted. Thread-safe. */
+public final class RowRewriter implements AutoCloseable {
+    private static final long DEFAULT_SORT_BUFFER_BYTES = 48 << 20;
+    private static final int MAX_CONCURRENT_READS = 128;
+    private static final Prefetcher.Window READ_WINDOW = new Prefetcher.Window(64, 16 << 20);
+
+    private final ExecutorService readThreads = ThreadPools.createElasticPool("rewrite-read", MAX_CONCURRENT_READS);
+    private final long sortBufferBytes;
+
+    public record Input(DataFile file, BitSet deletedPositions) {}
+
+    /**
+     * Where the rows go.
+     *
+     * @param partition a builder that holds the files' partition
+     * @param locations returns a new, unique location at each call
+     */
+    public record Output(DataFiles.Builder partition, Supplier<String> locations, long maxFileBytes) {}
+
+    private interface RowConsumer {
+        void accept(StructLike row) throws IOException;
+    }
+
+    public RowRewriter() {
+        this(DEFAULT_SORT_BUFFER_BYTES);
+    }
+
+    RowRewriter(long sortBufferBytes) {
+        this.sortBufferBytes = sortBufferBytes;
+    }
+
+    /** Blocks until the outputs are stored. Rows with equal sort keys keep the order of {@code inputs}. */
+    public List<DataFile> rewriteFiles(ObjectStorage storage, List<Input> inputs, OutputFormat format, Output output) {
+        try (RollingWriter writer = new RollingWriter(storage, format, output)) {
+            if (format.getOrder().isSorted()) {
+                try (RowSorter sorter = new RowSorter(format.getSchema(), format.getOrder(), sortBufferBytes)) {
+                    readLiveRows(storage, inputs, format.getSchema(), sorter::addRow);
+                    sorter.writeSortedRows(writer);
+                }
+            } else {
+                readLiveRows(storage, inputs, format.getSchema(), writer::writeRow);
+            }
+            return writer.finishFiles();
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot rewrite " + inputs.size() + " data files: " + e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public void close() {
+        readThreads.shutdown();
+    }
+
+    private void readLiveRows(ObjectStorage storage, List<Input> inputs, Schema schema, RowConsumer consumer)
+            throws IOException {
+        try (Prefetcher<Input, StoredParquetFile> files = new Prefetcher<>(
+                inputs,
+                input -> input.file().fileSizeInBytes(),
+                input -> new StoredParquetFile(storage, input.file()),
+                READ_WINDOW,
+                readThreads)) {
+            for (Input input : inputs) {
+                try (RowReader rows = new RowReader(files.takeNext(), schema)) {
+                    for (int position = 0; rows.hasNext(); position++) {
+                        StructLike row = requireNonNull(rows.next());
+                        if (!input.deletedPositions().get(position)) {
+                            consumer.accept(row);
+                        }
+                    }
+                }
+            }
+        }
+    }
+}

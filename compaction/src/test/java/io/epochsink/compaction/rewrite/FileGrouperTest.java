@@ -1,0 +1,106 @@
+package io.epochsink.compaction.rewrite;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.table.api.ManifestLevels;
+import io.epochsink.table.metadata.Manifests;
+import io.epochsink.table.metadata.VerifiedManifest;
+import io.epochsink.table.v1.RewriteTask;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.ManifestWriter;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.inmemory.InMemoryFileIO;
+import org.apache.iceberg.io.FileIO;
+import org.junit.jupiter.api.Test;
+
+class FileGrouperTest {
+    private static final RewriteTask TASK = RewriteTask.newBuilder()
+            .setLevel(ManifestLevels.FINAL)
+            .setTargetFileBytes(512_000)
+            .setInactiveSequenceNumber(1)
+            .build();
+    private static final PartitionSpec SPEC = PartitionSpec.unpartitioned();
+
+    @Test
+    void packsNeighboursUpToTheTargetSize() {
+        assertThat(groupSizes(200_000, 200_001, 200_002, 200_003, 200_004))
+                .containsExactly(List.of(200_000L, 200_001L), List.of(200_002L, 200_003L));
+    }
+
+    @Test
+    void leavesFilesNearTheTargetSize() {
+        assertThat(groupSizes(400_000, 110_000)).isEmpty();
+    }
+
+    @Test
+    void doesNotRewriteLargeFileForFewLateRows() {
+        assertThat(groupSizes(300_000, 10, 20)).containsExactly(List.of(10L, 20L));
+    }
+
+    @Test
+    void rewritesTinyFilesWhateverTheirRatio() {
+        assertThat(groupSizes(900, 10)).containsExactly(List.of(900L, 10L));
+    }
+
+    @Test
+    void activePartitionWaitsForAFinalFileOrForManySmallOnes() {
+        RewriteTask active = TASK.toBuilder().setInactiveSequenceNumber(0).build();
+        assertThat(groupSizes(active, LiveFile.Encoding.FINAL, 100_000, 100_000, 100_000))
+                .isEmpty();
+        assertThat(groupSizes(active, LiveFile.Encoding.FINAL, 100_000, 100_000, 100_000, 100_000))
+                .hasSize(1);
+        assertThat(groupSizes(
+                        active,
+                        LiveFile.Encoding.FINAL,
+                        LongStream.range(2_000, 2_016).toArray()))
+                .hasSize(1);
+    }
+
+    @Test
+    void everyPlainFileIsEncodedInGroupsOfTheExpectedFinalSize() {
+        RewriteTask task = TASK.toBuilder().setFinalBytesPerRow(250_000).build();
+        assertThat(groupSizes(task, LiveFile.Encoding.PLAIN, 500_000, 500_001, 500_002))
+                .containsExactly(List.of(500_000L, 500_001L), List.of(500_002L));
+    }
+
+    private static List<List<Long>> groupSizes(long... sizes) {
+        return groupSizes(TASK, LiveFile.Encoding.FINAL, sizes);
+    }
+
+    private static List<List<Long>> groupSizes(RewriteTask task, LiveFile.Encoding encoding, long... sizes) {
+        List<LiveFile> files = storeFiles(sizes).stream()
+                .map(file -> new LiveFile(file, encoding, file.fileSizeInBytes(), 1))
+                .toList();
+        return new FileGrouper(task)
+                .groupFiles(files, SPEC).stream()
+                        .map(group -> group.stream().map(LiveFile::getSizeBytes).toList())
+                        .toList();
+    }
+
+    /** A file has a sequence number only after it is read from a manifest. */
+    private static List<DataFile> storeFiles(long... sizes) {
+        FileIO io = new InMemoryFileIO();
+        ManifestWriter<DataFile> writer = Manifests.createWriter(SPEC, io.newOutputFile("manifest.avro"));
+        try (writer) {
+            for (long size : sizes) {
+                writer.add(
+                        DataFiles.builder(SPEC)
+                                .withPath(size + ".parquet")
+                                .withFileSizeInBytes(size)
+                                .withRecordCount(1)
+                                .build(),
+                        1);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return VerifiedManifest.download(Manifests.toInfo(writer.toManifestFile()), io)
+                .readDataFiles(Map.of(0, SPEC), List.of("*"));
+    }
+}

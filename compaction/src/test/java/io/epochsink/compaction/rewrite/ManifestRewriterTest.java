@@ -1,0 +1,93 @@
+package io.epochsink.compaction.rewrite;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import io.epochsink.storage.DeadLetterTable;
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.storage.ObjectStorageFileIO;
+import io.epochsink.table.api.ManifestLevels;
+import io.epochsink.table.api.RewriteExecutor;
+import io.epochsink.table.metadata.Manifests;
+import io.epochsink.table.metadata.TableLocations;
+import io.epochsink.table.v1.ManifestInfo;
+import io.epochsink.table.v1.RewriteResult;
+import io.epochsink.table.v1.RewriteTask;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.ManifestWriter;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.SchemaParser;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tasks that read no data file, so their manifests can list large files that do not exist. */
+class ManifestRewriterTest {
+    private static final long TARGET_BYTES = 512 << 20;
+    private static final PartitionSpec SPEC = PartitionSpec.unpartitioned();
+
+    private TableLocations locations;
+
+    @BeforeEach
+    void setLocations(@TempDir Path directory) {
+        String location = "file:" + directory;
+        locations = new TableLocations(UUID.randomUUID().toString(), location, location, location);
+    }
+
+    @Test
+    void workBeyondOneTargetSizeIsSplitIntoPendingManifests() throws IOException {
+        RewriteResult result = rewriteThreeFiles(() -> locations.createCompactedFileLocation(1), TARGET_BYTES, 10);
+
+        assertThat(result.hasRemovedFiles()).isFalse();
+        assertThat(result.getLiveFilesList()).hasSize(3).allSatisfy(manifest -> {
+            assertThat(locations.getManifestLevel(manifest.getLocation())).isEqualTo(ManifestLevels.PENDING);
+            assertThat(manifest.getExistingRowCount()).isEqualTo(10);
+        });
+    }
+
+    @Test
+    void smallFilesWithVeryManyRowsAreFinal() throws IOException {
+        RewriteResult result = rewriteThreeFiles(() -> locations.createFinalFileLocation(1), 1_000, 90_000_000);
+
+        ManifestInfo manifest = Iterables.getOnlyElement(result.getLiveFilesList());
+        assertThat(locations.getManifestLevel(manifest.getLocation())).isEqualTo(ManifestLevels.FINAL);
+        assertThat(manifest.getExistingFileCount()).isEqualTo(3);
+    }
+
+    private RewriteResult rewriteThreeFiles(Supplier<String> fileLocations, long sizeBytes, long rowCount)
+            throws IOException {
+        try (ObjectStorage storage = ObjectStorage.create(Map.of());
+                ManifestRewriter rewriter = new ManifestRewriter(storage)) {
+            ManifestWriter<DataFile> writer = Manifests.createWriter(
+                    SPEC,
+                    new ObjectStorageFileIO(storage)
+                            .newOutputFile(locations.createRewrittenManifestLocation(1, ManifestLevels.MERGED)));
+            try (writer) {
+                Stream.generate(fileLocations)
+                        .limit(3)
+                        .forEach(location -> writer.add(DataFiles.builder(SPEC)
+                                .withPath(location)
+                                .withFileSizeInBytes(sizeBytes)
+                                .withRecordCount(rowCount)
+                                .build()));
+            }
+            return rewriter.rewrite(RewriteTask.newBuilder()
+                    .setFormatVersion(RewriteExecutor.TASK_FORMAT_VERSION)
+                    .setLocationsJson(locations.toJson())
+                    .setSchemaJson(SchemaParser.toJson(DeadLetterTable.SCHEMA))
+                    .addPartitionSpecsJson(PartitionSpecParser.toJson(SPEC))
+                    .addInputs(Manifests.toInfo(writer.toManifestFile()))
+                    .setLevel(ManifestLevels.FINAL)
+                    .setTargetFileBytes(TARGET_BYTES)
+                    .build());
+        }
+    }
+}

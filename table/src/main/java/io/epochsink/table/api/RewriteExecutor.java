@@ -1,0 +1,38 @@
+package io.epochsink.table.api;
+
+import io.epochsink.table.v1.RewriteResult;
+import io.epochsink.table.v1.RewriteTask;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs rewrite tasks, in this process or in others. */
+public interface RewriteExecutor extends AutoCloseable {
+    /** The version of {@link RewriteTask} and of its result, which are sent between processes and never stored. */
+    int TASK_FORMAT_VERSION = 2;
+
+    /** For a warehouse that compacts nothing. Its capacity is 0, so no task is planned. */
+    RewriteExecutor NONE = new RewriteExecutor() {
+        @Override
+        public CompletableFuture<RewriteResult> execute(RewriteTask task) {
+            return CompletableFuture.failedFuture(
+                    new IllegalStateException("Cannot rewrite table " + task.getTable() + " without an executor"));
+        }
+
+        @Override
+        public int getCapacity() {
+            return 0;
+        }
+
+        @Override
+        public void close() {}
+    };
+
+    /** Does not block. The future always completes, and a failed task is planned again later. */
+    CompletableFuture<RewriteResult> execute(RewriteTask task);
+
+    /** Returns how many tasks one table may have outstanding. It can change as workers come and go. */
+    int getCapacity();
+
+    /** Interrupts the tasks that run in this process. */
+    @Override
+    void close();
+}

@@ -2,6 +2,7 @@ package io.epochsink.writer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.epochsink.storage.DeadLetterReason;
 import io.epochsink.writer.record.RecordLimits;
 import io.epochsink.writer.staging.RecordEncoding;
 import java.nio.ByteBuffer;
@@ -31,7 +32,12 @@ public final class Payload {
         byte[] bytes = json.getBytes(UTF_8);
         return RecordLimits.isExactUtf8(json, bytes)
                 ? ofJson(bytes)
-                : ofRejected("The record has an unpaired UTF-16 surrogate", bytes, 0, bytes.length);
+                : ofRejected(
+                        DeadLetterReason.MALFORMED_RECORD,
+                        "The record has an unpaired UTF-16 surrogate",
+                        bytes,
+                        0,
+                        bytes.length);
     }
 
     /** Returns a payload of one JSON object in UTF-8. */
@@ -61,9 +67,20 @@ public final class Payload {
 
     /** Returns a bad record with the given reason. Its first 64 KiB are kept for the dead-letter table. */
     public static Payload ofRejected(String reason, byte[] bytes, int start, int length) {
-        byte[] encoded = RecordLimits.encodeRejectedRecord(
-                reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)),
-                ByteBuffer.wrap(bytes, start, length));
+        return createRejected(truncateReason(reason), bytes, start, length);
+    }
+
+    /** Like {@link #ofRejected(String, byte[], int, int)}, with a reason that ends in the code of {@code type}. */
+    public static Payload ofRejected(DeadLetterReason type, String message, byte[] bytes, int start, int length) {
+        return createRejected(type.formatReason(truncateReason(message)), bytes, start, length);
+    }
+
+    private static String truncateReason(String reason) {
+        return reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH));
+    }
+
+    private static Payload createRejected(String reason, byte[] bytes, int start, int length) {
+        byte[] encoded = RecordLimits.encodeRejectedRecord(reason, ByteBuffer.wrap(bytes, start, length));
         return new Payload(RecordEncoding.REJECTED, encoded, 0, encoded.length);
     }
 
@@ -71,7 +88,7 @@ public final class Payload {
         Objects.checkFromIndexSize(start, length, bytes.length);
         if (length > MAX_BYTES) {
             String reason = "The record has " + length + " bytes; the limit is " + MAX_BYTES;
-            return ofRejected(reason, bytes, start, length);
+            return ofRejected(DeadLetterReason.OVERSIZED_RECORD, reason, bytes, start, length);
         }
         return new Payload(encoding, bytes, start, length);
     }

@@ -1,5 +1,6 @@
 package io.epochsink.writer.record;
 
+import io.epochsink.storage.DeadLetterReason;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -130,6 +131,7 @@ public final class Field {
         List<Field> matches = childrenByLowerCaseName.getOrDefault(childName.toLowerCase(Locale.ROOT), List.of());
         if (matches.size() > 1) {
             throw new InvalidValueException(
+                    DeadLetterReason.AMBIGUOUS_FIELD,
                     this,
                     InvalidValueException.quoteText(childName) + " differs only in letter case from both \""
                             + matches.get(0).name + "\" and \"" + matches.get(1).name + '"');
@@ -148,7 +150,7 @@ public final class Field {
                 problem += " (names are case-sensitive; it has \"" + candidate.name + "\")";
             }
         }
-        throw new InvalidValueException(this, problem);
+        throw new InvalidValueException(DeadLetterReason.UNKNOWN_FIELD, this, problem);
     }
 
     /** {@code expectedIndex} is a hint that saves the lookup when fields arrive in the order of the schema. */
@@ -158,7 +160,8 @@ public final class Field {
         }
         Field child = childrenById.get(childId);
         if (child == null) {
-            throw new InvalidValueException(this, "the table has no field with id " + childId);
+            throw new InvalidValueException(
+                    DeadLetterReason.UNKNOWN_FIELD, this, "the table has no field with id " + childId);
         }
         return child;
     }

@@ -3,6 +3,7 @@ package io.epochsink.writer.record;
 import com.google.common.base.Utf8;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.UnknownFieldPolicy;
+import io.epochsink.storage.DeadLetterReason;
 import io.epochsink.writer.record.JsonReader.Token;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -29,19 +30,20 @@ public final class JsonDecoder implements RecordDecoder {
         reader.startRecord(bytes, offset, length, measurePrefix(bytes, offset, length));
         try {
             if (reader.countRemainingBytes() == 0) {
-                throw new InvalidValueException("the record is empty");
+                throw InvalidValueException.ofMalformedRecord("the record is empty");
             }
             readFields(row.getRoot(), reader.readToken(), row);
             int trailingBytes = reader.countRemainingBytes();
             if (trailingBytes > 0) {
-                throw new InvalidValueException("the record has " + trailingBytes + " bytes after its JSON object");
+                throw InvalidValueException.ofMalformedRecord(
+                        "the record has " + trailingBytes + " bytes after its JSON object");
             }
         } catch (InvalidValueException e) {
             // A wrong encoding is the cause of whatever else was found.
             int prefixLength = measurePrefix(bytes, offset, length);
             throw Utf8.isWellFormed(bytes, offset + prefixLength, length - prefixLength)
                     ? e
-                    : new InvalidValueException("the record is not valid UTF-8");
+                    : InvalidValueException.ofMalformedRecord("the record is not valid UTF-8");
         }
     }
 
@@ -94,6 +96,7 @@ public final class JsonDecoder implements RecordDecoder {
         Token token = reader.readToken();
         if (token != Token.NULL && !ignoresUnknownFields) {
             throw new InvalidValueException(
+                    DeadLetterReason.UNKNOWN_FIELD,
                     struct,
                     "the table has no field " + InvalidValueException.quoteText(name)
                             + "; add the column, or set on_unknown_field in the job");

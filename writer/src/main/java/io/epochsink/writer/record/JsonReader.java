@@ -362,6 +362,7 @@ final class JsonReader {
     }
 
     private InvalidValueException createSyntaxError(String problem) {
-        return new InvalidValueException("invalid JSON at byte " + (position - recordStart) + ": " + problem);
+        return InvalidValueException.ofMalformedRecord(
+                "invalid JSON at byte " + (position - recordStart) + ": " + problem);
     }
 }

@@ -1,6 +1,7 @@
 package io.epochsink.writer.record;
 
 import com.google.common.primitives.Bytes;
+import io.epochsink.storage.DeadLetterReason;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 
@@ -12,7 +13,7 @@ public final class RecordLimits {
     /** Objects and arrays, counting the record itself. */
     public static final int MAX_NESTING_DEPTH = 64;
     /** How much of a record that exceeds {@link #MAX_RECORD_BYTES} reaches the dead-letter table. */
-    public static final int MAX_REJECTED_PREFIX_BYTES = 64 << 10;
+    public static final int MAX_REJECTED_PREFIX_BYTES = DeadLetterReason.MAX_REJECTED_PREFIX_BYTES;
 
     /** A string or binary partition value, after its transform. Each file's value travels in a report. */
     public static final int MAX_PARTITION_VALUE_BYTES = 2 << 10;
@@ -21,7 +22,9 @@ public final class RecordLimits {
 
     public static void checkRecordSize(int sizeBytes) throws InvalidValueException {
         if (sizeBytes > MAX_RECORD_BYTES) {
-            throw new InvalidValueException("the record has " + sizeBytes + " bytes; the limit is " + MAX_RECORD_BYTES);
+            throw new InvalidValueException(
+                    DeadLetterReason.OVERSIZED_RECORD,
+                    "the record has " + sizeBytes + " bytes; the limit is " + MAX_RECORD_BYTES);
         }
     }
 

@@ -2,6 +2,7 @@ package io.epochsink.writer.record;
 
 import io.epochsink.parquet.ColumnBatch;
 import io.epochsink.parquet.ColumnBuffer;
+import io.epochsink.storage.DeadLetterReason;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -188,6 +189,7 @@ public final class RowBuilder {
     private void checkRowBytes() throws InvalidValueException {
         if (rowBytes > RecordLimits.MAX_DECODED_BYTES) {
             throw new InvalidValueException(
+                    DeadLetterReason.INVALID_VALUE,
                     "the decoded record, with a null for each missing field, exceeds the limit of "
                             + RecordLimits.MAX_DECODED_BYTES + " bytes");
         }

@@ -32,14 +32,15 @@ public final class RowDecoder implements RecordDecoder {
         try {
             int version = input.readRawByte();
             if (version != VERSION) {
-                throw new InvalidValueException("the typed row has format version " + version + ", not " + VERSION);
+                throw InvalidValueException.ofMalformedRecord(
+                        "the typed row has format version " + version + ", not " + VERSION);
             }
             readFields(row.getRoot(), input, row);
             if (!input.isAtEnd()) {
-                throw new InvalidValueException("the typed row has trailing bytes");
+                throw InvalidValueException.ofMalformedRecord("the typed row has trailing bytes");
             }
         } catch (IOException | NumberFormatException e) {
-            throw new InvalidValueException("the typed row is truncated or malformed");
+            throw InvalidValueException.ofMalformedRecord("the typed row is truncated or malformed");
         }
     }
 

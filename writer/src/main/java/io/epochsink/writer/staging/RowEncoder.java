@@ -56,7 +56,7 @@ public final class RowEncoder {
             }
             root.checkRequiredChildren(selectedByIndex);
         } catch (InvalidValueException e) {
-            throw new IllegalArgumentException("Cannot select columns " + columnNames + ": " + e.getReason(), e);
+            throw new IllegalArgumentException("Cannot select columns " + columnNames + ": " + e.getMessage(), e);
         }
         return new RowEncoder(root, selected, truncatesTimestamps);
     }
@@ -69,7 +69,7 @@ public final class RowEncoder {
     public byte[] encodeValues(@Nullable Object... values) {
         try {
             if (values.length != selectedColumns.length) {
-                throw new InvalidValueException(
+                throw InvalidValueException.ofMalformedRecord(
                         "expected " + selectedColumns.length + " values, but found " + values.length);
             }
             RowValueWriter writer = new RowValueWriter(truncatesTimestamps);
@@ -96,6 +96,6 @@ public final class RowEncoder {
     }
 
     private static IllegalArgumentException convertFailure(InvalidValueException failure) {
-        return new IllegalArgumentException("Cannot encode a row: " + failure.getReason(), failure);
+        return new IllegalArgumentException("Cannot encode a row: " + failure.getMessage(), failure);
     }
 }

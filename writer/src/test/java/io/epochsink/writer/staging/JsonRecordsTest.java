@@ -248,8 +248,8 @@ class JsonRecordsTest {
         assertThat(fixture.readDeadLetters(epoch))
                 .map(row -> row.getField("reason"))
                 .containsExactly(
-                        "record: \"Id\" differs only in letter case from both \"id\" and \"ID\"",
-                        "invalid JSON at byte 8: expected a value");
+                        "record: \"Id\" differs only in letter case from both \"id\" and \"ID\" [ambiguous_field]",
+                        "invalid JSON at byte 8: expected a value [malformed_record]");
     }
 
     private static Schema createSchema(String type) {

@@ -102,7 +102,7 @@ class ParquetEpochStagerTest {
                                 20L,
                                 StagingFixture.EPOCH,
                                 ByteBuffer.wrap(halfValid.getBytes(UTF_8)),
-                                "field weight (double): expected a number, but found true"),
+                                "field weight (double): expected a number, but found true [invalid_value]"),
                         List.of(
                                 "parcels",
                                 0,

@@ -35,8 +35,8 @@ final class AvroCompiler {
             avro.startRecord();
             reader.readValue();
             if (input.position < input.end) {
-                throw new InvalidValueException("the record does not match its schema: " + (input.end - input.position)
-                        + " bytes remain after its last field");
+                throw InvalidValueException.ofMalformedRecord("the record does not match its schema: "
+                        + (input.end - input.position) + " bytes remain after its last field");
             }
         };
     }

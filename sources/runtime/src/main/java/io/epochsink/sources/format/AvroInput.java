@@ -24,8 +24,8 @@ final class AvroInput {
     int readIndex(int count) throws InvalidValueException {
         long index = input.readSignedVarint();
         if (index < 0 || index >= count) {
-            throw new InvalidValueException("the record does not match its schema: an enum or union with " + count
-                    + " choices has the index " + index);
+            throw InvalidValueException.ofMalformedRecord("the record does not match its schema: an enum or union with "
+                    + count + " choices has the index " + index);
         }
         return (int) index;
     }
@@ -50,8 +50,8 @@ final class AvroInput {
 
     void skipValue(Schema type, int depth) throws InvalidValueException {
         if (depth > RecordLimits.MAX_NESTING_DEPTH || ++skippedValueCount > MAX_SKIPPED_VALUE_COUNT) {
-            throw new InvalidValueException("the record exceeds the limit of " + RecordLimits.MAX_NESTING_DEPTH
-                    + " levels or " + MAX_SKIPPED_VALUE_COUNT + " values");
+            throw InvalidValueException.ofMalformedRecord("the record exceeds the limit of "
+                    + RecordLimits.MAX_NESTING_DEPTH + " levels or " + MAX_SKIPPED_VALUE_COUNT + " values");
         }
         switch (type.getType()) {
             case NULL -> {}

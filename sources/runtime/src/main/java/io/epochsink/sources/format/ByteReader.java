@@ -32,7 +32,8 @@ final class ByteReader {
                 return value;
             }
         }
-        throw new InvalidValueException("the record does not match its schema: an integer is truncated or too long");
+        throw InvalidValueException.ofMalformedRecord(
+                "the record does not match its schema: an integer is truncated or too long");
     }
 
     long readSignedVarint() throws InvalidValueException {
@@ -51,7 +52,7 @@ final class ByteReader {
     int skipBytes(long length) throws InvalidValueException {
         int start = position;
         if (length < 0 || length > end - start) {
-            throw new InvalidValueException("the record does not match its schema: a value has " + length
+            throw InvalidValueException.ofMalformedRecord("the record does not match its schema: a value has " + length
                     + " bytes, but " + (end - start) + " remain");
         }
         position += (int) length;

@@ -68,14 +68,14 @@ final class JsonMapper {
         ObjectText mapped = new ObjectText();
         try (JsonParser parser = createParser()) {
             if (parser.nextToken() != JsonToken.START_OBJECT) {
-                throw new InvalidValueException("the record is not a JSON object");
+                throw InvalidValueException.ofMalformedRecord("the record is not a JSON object");
             }
             copyFields(parser, root, mapped, mapped);
             if (parser.nextToken() != null) {
-                throw new InvalidValueException("the record has bytes after its JSON object");
+                throw InvalidValueException.ofMalformedRecord("the record has bytes after its JSON object");
             }
         } catch (IOException e) {
-            throw new InvalidValueException("invalid JSON: "
+            throw InvalidValueException.ofMalformedRecord("invalid JSON: "
                     + (e instanceof JsonProcessingException invalid ? invalid.getOriginalMessage() : e.getMessage()));
         }
         byte[] text = mapped.finishObject();

@@ -66,13 +66,13 @@ final class MessageIndex {
                 addOccurrence(field, tagPosition);
                 expectedIndex = field.getIndex() + 1;
             } else if (!ignoresUnknown) {
-                throw new InvalidValueException(
+                throw InvalidValueException.ofMalformedRecord(
                         "the record does not match its schema: message %s has no field %d of wire type %d"
                                 .formatted(message.getFullName(), number, wireType));
             }
         }
         if (input.position > end) {
-            throw new InvalidValueException(
+            throw InvalidValueException.ofMalformedRecord(
                     "the record does not match its schema: a field ends after its message " + message.getFullName());
         }
     }
@@ -103,7 +103,7 @@ final class MessageIndex {
                 yield length;
             }
             default ->
-                throw new InvalidValueException(
+                throw InvalidValueException.ofMalformedRecord(
                         "the record does not match its schema: it has an invalid tag or a group");
         };
     }

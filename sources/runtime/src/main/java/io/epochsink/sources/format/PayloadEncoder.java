@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.epochsink.sources.options.ColumnMapping;
 import io.epochsink.sources.schema.SchemaRegistry;
+import io.epochsink.storage.DeadLetterReason;
 import io.epochsink.writer.Payload;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -69,7 +70,8 @@ public final class PayloadEncoder {
                     registry, RegistryHeader.readSchemaId(bytes, start), Instant.ofEpochMilli(record.timestamp()));
             if (rejection.isPresent() || isWaiting) {
                 return rejection
-                        .map(reason -> Payload.ofRejected(reason, bytes, start, length))
+                        .map(reason ->
+                                Payload.ofRejected(DeadLetterReason.UNUSABLE_SCHEMA, reason, bytes, start, length))
                         .orElse(null);
             }
         }
@@ -79,6 +81,7 @@ public final class PayloadEncoder {
         byte[] payload = prependMetadata(record, bytes, start, length);
         return payload.length > Payload.MAX_BYTES
                 ? Payload.ofRejected(
+                        DeadLetterReason.OVERSIZED_RECORD,
                         "The record has " + payload.length + " bytes; the limit is " + Payload.MAX_BYTES,
                         bytes,
                         start,

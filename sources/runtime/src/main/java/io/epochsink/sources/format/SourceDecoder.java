@@ -14,6 +14,7 @@ import io.epochsink.sources.schema.ProtobufSchema;
 import io.epochsink.sources.schema.RecordSchema;
 import io.epochsink.sources.schema.SchemaException;
 import io.epochsink.sources.schema.SchemaRegistry;
+import io.epochsink.storage.DeadLetterReason;
 import io.epochsink.writer.record.Field;
 import io.epochsink.writer.record.InvalidValueException;
 import io.epochsink.writer.record.JsonDecoder;
@@ -131,7 +132,8 @@ final class SourceDecoder implements RecordDecoder {
                         schema.deriveRowType(Optional.ofNullable(message).map(Descriptor::getFullName)), root);
             } catch (SchemaException e) {
                 return () -> {
-                    throw new InvalidValueException("the record's schema has no table: " + e.getMessage());
+                    throw new InvalidValueException(
+                            DeadLetterReason.UNUSABLE_SCHEMA, "the record's schema has no table: " + e.getMessage());
                 };
             }
         }
@@ -180,7 +182,7 @@ final class SourceDecoder implements RecordDecoder {
 
     private RecordSchema readSchema(SchemaRegistry registry) throws InvalidValueException {
         if (!RegistryHeader.isPresent(input.bytes, input.position, input.end - input.position)) {
-            throw new InvalidValueException(
+            throw InvalidValueException.ofMalformedRecord(
                     "the record does not start with a zero byte and a schema id; for such records, set source.schema_file"
                             + " instead of source.schema_registry_url");
         }
@@ -193,8 +195,10 @@ final class SourceDecoder implements RecordDecoder {
                 .orTimeout(REGISTRY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
         if (schema.getFormat() != format.options().format()) {
-            throw new InvalidValueException("schema " + id + " is " + schema.getFormat() + ", but source.format is "
-                    + format.options().format());
+            throw new InvalidValueException(
+                    DeadLetterReason.UNUSABLE_SCHEMA,
+                    "schema " + id + " is " + schema.getFormat() + ", but source.format is "
+                            + format.options().format());
         }
         return schema;
     }
@@ -209,7 +213,8 @@ final class SourceDecoder implements RecordDecoder {
         while (true) {
             long index = remainingCount == 0 ? 0 : input.readSignedVarint();
             if (remainingCount < 0 || index < 0 || index >= candidates.size()) {
-                throw new InvalidValueException("the record's message indexes name no message of its schema");
+                throw InvalidValueException.ofMalformedRecord(
+                        "the record's message indexes name no message of its schema");
             }
             if (--remainingCount <= 0) {
                 return candidates.get((int) index);

@@ -2,6 +2,7 @@ package io.epochsink.sources.format;
 
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.sources.options.ColumnMapping;
+import io.epochsink.storage.DeadLetterReason;
 import io.epochsink.writer.record.Field;
 import io.epochsink.writer.record.FieldKind;
 import io.epochsink.writer.record.InvalidValueException;
@@ -89,8 +90,10 @@ record Target(
     /** Call it for a value other than null that has no column. */
     void checkDroppable() throws InvalidValueException {
         if (!ignoresUnknown) {
-            throw new InvalidValueException("record: the table has no field " + InvalidValueException.quoteText(path)
-                    + "; add the column, or set on_unknown_field in the job");
+            throw new InvalidValueException(
+                    DeadLetterReason.UNKNOWN_FIELD,
+                    "record: the table has no field " + InvalidValueException.quoteText(path)
+                            + "; add the column, or set on_unknown_field in the job");
         }
     }
 }

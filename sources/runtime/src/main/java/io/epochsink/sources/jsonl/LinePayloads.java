@@ -1,5 +1,6 @@
 package io.epochsink.sources.jsonl;
 
+import io.epochsink.storage.DeadLetterReason;
 import io.epochsink.writer.Payload;
 
 /** Makes the payload of one line. */
@@ -9,6 +10,10 @@ interface LinePayloads {
     /** {@code prefix} holds the first {@code prefixLength} bytes of the line. */
     static Payload rejectLongLine(long lineLength, byte[] prefix, int prefixLength) {
         return Payload.ofRejected(
-                "The line has " + lineLength + " bytes; the limit is " + Payload.MAX_BYTES, prefix, 0, prefixLength);
+                DeadLetterReason.OVERSIZED_RECORD,
+                "The line has " + lineLength + " bytes; the limit is " + Payload.MAX_BYTES,
+                prefix,
+                0,
+                prefixLength);
     }
 }

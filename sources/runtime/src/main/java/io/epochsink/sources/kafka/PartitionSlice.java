@@ -5,6 +5,7 @@ import io.epochsink.sources.format.PayloadEncoder;
 import io.epochsink.sources.options.KafkaOptions;
 import io.epochsink.sources.spi.JobFailures;
 import io.epochsink.sources.spi.SourceException;
+import io.epochsink.storage.DeadLetterReason;
 import io.epochsink.writer.AppendResult;
 import io.epochsink.writer.Payload;
 import io.epochsink.writer.SliceWriter;
@@ -223,7 +224,10 @@ final class PartitionSlice {
             throw new SourceException(loss + ". To record that as a bad record and continue, update the job with"
                     + " source.on_lost_offsets: bad_record, and resume it");
         }
-        if (slice.tryAppend(nextOffset, logStartOffset, Payload.ofRejected(loss, new byte[0], 0, 0))
+        if (slice.tryAppend(
+                        nextOffset,
+                        logStartOffset,
+                        Payload.ofRejected(DeadLetterReason.LOST_OFFSETS, loss, new byte[0], 0, 0))
                 == AppendResult.APPENDED) {
             LOG.warn("Job {}: {}", writer.getJobName(), loss);
             resetPosition();
@@ -240,7 +244,7 @@ final class PartitionSlice {
 
     private static Payload createTombstonePayload(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
         byte[] key = copyBytes(record.key());
-        return Payload.ofRejected(TOMBSTONE_REASON, key, 0, key.length);
+        return Payload.ofRejected(DeadLetterReason.TOMBSTONE, TOMBSTONE_REASON, key, 0, key.length);
     }
 
     private static byte[] copyBytes(@Nullable ByteBuffer buffer) {

@@ -98,7 +98,8 @@ class JsonlSourceTest {
                 .extracting(Appended::encoding)
                 .containsExactly(
                         RecordEncoding.JSON, RecordEncoding.REJECTED, RecordEncoding.JSON, RecordEncoding.JSON);
-        assertThat(records.get(1).text()).startsWith("The line has 12582912 bytes; the limit is 4194304\0{\"text\"");
+        assertThat(records.get(1).text())
+                .startsWith("The line has 12582912 bytes; the limit is 4194304 [oversized_record]\0{\"text\"");
         assertThat(records.get(2).text()).isEqualTo(FIRST);
         assertThat(List.of(records.get(0), records.get(3)))
                 .allMatch(record -> record.text().equals(largest));

@@ -1,7 +1,10 @@
 package io.epochsink.writer;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.epochsink.writer.log.AppendStatus;
 import io.epochsink.writer.log.SliceAppender;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 
 /** The public view of a slice's appender. */
@@ -80,6 +83,12 @@ final class DefaultSliceWriter implements SliceWriter {
     @Override
     public void markCaughtUp() {
         appender.markCaughtUp();
+    }
+
+    @Override
+    public void markEndOffset(Instant time, long endOffset) {
+        checkArgument(endOffset >= 0, "endOffset of slice %s must not be negative, but is %s", name, endOffset);
+        appender.addEndSample(time.toEpochMilli(), endOffset);
     }
 
     @Override

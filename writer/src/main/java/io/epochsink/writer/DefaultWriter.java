@@ -1,6 +1,8 @@
 package io.epochsink.writer;
 
 import io.epochsink.protocol.SliceLists;
+import io.epochsink.protocol.v1.AddSlices;
+import io.epochsink.protocol.v1.IdentityChange;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.runtime.EventLoop;
 import io.epochsink.runtime.Secrets;
@@ -10,6 +12,7 @@ import io.epochsink.writer.session.SessionCounters;
 import io.epochsink.writer.session.SessionHost;
 import io.epochsink.writer.session.WriterSession;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +54,30 @@ final class DefaultWriter implements Writer {
         List<Slice> copy = List.copyOf(slices);
         // A list past the limits may not even fit a message.
         SliceLists.findExceededLimit(copy)
-                .ifPresentOrElse(this::failJob, () -> loop.execute(() -> session.addSlices(copy)));
+                .ifPresentOrElse(
+                        this::failJob,
+                        () -> loop.execute(
+                                () -> session.addSlices(AddSlices.newBuilder().addAllSlices(copy))));
+    }
+
+    @Override
+    public void markSlicesListed(Assignment assignment, Instant time) {
+        long unixMillis = time.toEpochMilli();
+        loop.execute(() -> session.markSlicesListed(assignment.round(), unixMillis));
+    }
+
+    @Override
+    public void changeIdentity(SliceWriter slice, String identity) {
+        IdentityChange.Builder change = IdentityChange.newBuilder()
+                .setSliceName(slice.getName())
+                .setExpectedIdentity(slice.getIdentity())
+                .setIdentity(identity);
+        loop.execute(() -> session.addSlices(AddSlices.newBuilder().addIdentityChanges(change)));
+    }
+
+    @Override
+    public void discardUnsavedRecords() {
+        loop.execute(session::discardUnsavedRecords);
     }
 
     @Override

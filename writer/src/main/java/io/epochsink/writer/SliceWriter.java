@@ -1,5 +1,6 @@
 package io.epochsink.writer;
 
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 
@@ -108,6 +109,16 @@ public interface SliceWriter {
      * timeout. The first call also lets the first epoch after a round close without further delay.
      */
     void markCaughtUp();
+
+    /**
+     * States that every record that had reached this slice of the source by {@code time} is before {@code endOffset}.
+     * Read the clock first, and then the source's end. Call it before the first append, and then every few seconds, also
+     * while the log is full.
+     *
+     * <p>Once every slice is saved up to such an offset, the earliest of their times is the job's saved-through time,
+     * which the source time never exceeds. A job whose application never calls this has no saved-through time.
+     */
+    void markEndOffset(Instant time, long endOffset);
 
     /** Returns whether {@link #markCaughtUp} was called in the last 10 seconds, and after the last append. */
     boolean isCaughtUp();

@@ -2,6 +2,7 @@ package io.epochsink.writer;
 
 import io.epochsink.protocol.v1.Slice;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -18,6 +19,25 @@ public interface Writer {
      * request is lost if the writer is not a member at that time, so repeat it until an assignment lists the slices.
      */
     void addSlices(List<Slice> slices);
+
+    /**
+     * States that at {@code time} the source had no slice that the {@link Assignment#jobSlices} of {@code assignment}
+     * lack. Read the clock before listing. The saved-through time of a job without a fixed slice count needs this call,
+     * from any one writer, besides {@link SliceWriter#markEndOffset}.
+     */
+    void markSlicesListed(Assignment assignment, Instant time);
+
+    /**
+     * Asks the coordinator to give {@code slice} another identity, after verifying that the source still has the slice's
+     * saved records. Like {@link #addSlices}, repeat it until an assignment has a slice writer with that identity.
+     */
+    void changeIdentity(SliceWriter slice, String identity);
+
+    /**
+     * Revokes this writer's slice writers, because the source has changed records that are appended but not saved. The
+     * next assignment reads from the saved offsets. It has no effect between rounds, so repeat it until they are revoked.
+     */
+    void discardUnsavedRecords();
 
     /**
      * Stops the job, because its source cannot be read correctly. If the writer is between rounds, the request is sent

@@ -4,8 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.writer.staging.RecordEncoding;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Keeps appended records in memory. It is in this package to read the content of a {@link Payload}. */
@@ -15,6 +20,8 @@ public final class FakeSliceWriter implements SliceWriter {
     private final int index;
     private final Slice slice;
     private final List<Appended> records = new ArrayList<>();
+    private final NavigableMap<Instant, Long> endOffsets = new TreeMap<>();
+    private long savedOffset;
     private long nextOffset;
     private long fingerprint;
     private int capacity = Integer.MAX_VALUE;
@@ -27,6 +34,7 @@ public final class FakeSliceWriter implements SliceWriter {
         this.index = index;
         this.slice = slice;
         this.nextOffset = nextOffset;
+        this.savedOffset = nextOffset;
     }
 
     /** Revokes this slice writer, and returns that of the next owner, which continues at its offset and fingerprint. */
@@ -35,6 +43,18 @@ public final class FakeSliceWriter implements SliceWriter {
         FakeSliceWriter successor = new FakeSliceWriter(index, slice, nextOffset);
         successor.fingerprint = fingerprint;
         return successor;
+    }
+
+    /** Like {@link #createSuccessor}, for a writer that has the appended records in its log, unsaved. */
+    public synchronized FakeSliceWriter createUnsavedSuccessor() {
+        FakeSliceWriter successor = createSuccessor();
+        successor.savedOffset = savedOffset;
+        return successor;
+    }
+
+    /** Returns the first end offset that was sampled after {@code time}. */
+    public synchronized Optional<Long> findEndOffsetAfter(Instant time) {
+        return Optional.ofNullable(endOffsets.higherEntry(time)).map(Map.Entry::getValue);
     }
 
     /** Refuses appends while {@code recordCount} records are held. */
@@ -144,8 +164,13 @@ public final class FakeSliceWriter implements SliceWriter {
     }
 
     @Override
-    public long getSavedOffset() {
-        throw new AssertionError("A source must resume at the next offset, not at the saved one");
+    public synchronized long getSavedOffset() {
+        return savedOffset;
+    }
+
+    @Override
+    public synchronized void markEndOffset(Instant time, long endOffset) {
+        endOffsets.put(time, endOffset);
     }
 
     @Override

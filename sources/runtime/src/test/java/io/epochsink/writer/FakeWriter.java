@@ -8,6 +8,7 @@ import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.sources.spi.Source;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +19,8 @@ import java.util.stream.IntStream;
 public final class FakeWriter implements Writer {
     private final CopyOnWriteArrayList<Slice> addedSlices = new CopyOnWriteArrayList<>();
     private final List<String> failures = new CopyOnWriteArrayList<>();
+    private volatile Instant listedTime = Instant.MIN;
+    private volatile boolean hasDiscardedRecords;
 
     public static void waitUntil(Callable<Boolean> condition) {
         await().atMost(Duration.ofMinutes(2)).pollInterval(Duration.ofMillis(5)).until(condition);
@@ -86,6 +89,14 @@ public final class FakeWriter implements Writer {
         return List.copyOf(addedSlices);
     }
 
+    public Instant getListedTime() {
+        return listedTime;
+    }
+
+    public boolean hasDiscardedRecords() {
+        return hasDiscardedRecords;
+    }
+
     public List<String> getFailures() {
         return List.copyOf(failures);
     }
@@ -111,6 +122,23 @@ public final class FakeWriter implements Writer {
                 .filter(slice ->
                         addedSlices.stream().noneMatch(added -> added.getName().equals(slice.getName())))
                 .toList());
+    }
+
+    @Override
+    public void markSlicesListed(Assignment assignment, Instant time) {
+        listedTime = time;
+    }
+
+    @Override
+    public void changeIdentity(SliceWriter slice, String identity) {
+        int index = slice.getSlice();
+        addedSlices.set(
+                index, addedSlices.get(index).toBuilder().setIdentity(identity).build());
+    }
+
+    @Override
+    public void discardUnsavedRecords() {
+        hasDiscardedRecords = true;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.epochsink.writer.log;
 
+import com.google.common.collect.Streams;
 import io.epochsink.protocol.v1.SliceRange;
 import io.epochsink.writer.staging.StagingInput;
 import java.util.List;
@@ -53,5 +54,14 @@ public final class LogEpoch {
     /** Returns the records. Their cursors throw UncheckedIOException if the log is corrupt or was truncated. */
     public StagingInput getInput() {
         return input;
+    }
+
+    /** Returns, for each slice, how much of its source is before the end of this epoch. */
+    public List<SliceCoverage> listCoverage() {
+        return Streams.zip(
+                        appenders.stream(),
+                        summary.ranges().stream(),
+                        (appender, range) -> appender.getCoverage(range.getEndOffset()))
+                .toList();
     }
 }

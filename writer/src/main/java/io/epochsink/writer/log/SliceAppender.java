@@ -32,6 +32,7 @@ public final class SliceAppender {
     private final LogIdentity identity;
     private final CompletableFuture<Void> firstRead = new CompletableFuture<>();
     private final NavigableMap<Long, CompletableFuture<Boolean>> savedFutures = new TreeMap<>();
+    private final EndSamples endSamples = new EndSamples();
     private @Nullable CompletableFuture<Void> writable;
     private long savedOffset;
     private boolean isRevoked;
@@ -145,6 +146,12 @@ public final class SliceAppender {
         firstRead.complete(null);
     }
 
+    public void addEndSample(long unixMillis, long endOffset) {
+        synchronized (log) {
+            endSamples.addSample(unixMillis, endOffset);
+        }
+    }
+
     /** Returns whether the source has recently confirmed the end of the slice, and has appended nothing since. */
     public boolean isCaughtUp() {
         synchronized (log) {
@@ -174,6 +181,12 @@ public final class SliceAppender {
         }
     }
 
+    SliceCoverage getCoverage(long offset) {
+        synchronized (log) {
+            return endSamples.getCoverage(slice, offset);
+        }
+    }
+
     LogIdentity getIdentity() {
         return identity;
     }
@@ -184,6 +197,7 @@ public final class SliceAppender {
 
     void markSaved(long offset) {
         savedOffset = Math.max(savedOffset, offset);
+        endSamples.removeSuperseded(savedOffset);
         completeSavedFutures(savedFutures.headMap(savedOffset, false), true);
     }
 

@@ -32,6 +32,7 @@ final class GroupMember {
     final WriterAssignment assignment;
     final Session session;
     final CompletableFuture<Rewind> rewind;
+    final CoverageReporter coverage;
     private final boolean hasEventTime;
     private final SourceTimes reportedTimes;
     private final SourceTimes savedTimes;
@@ -45,6 +46,7 @@ final class GroupMember {
         this.assignment = assignment;
         this.rewind = rewind;
         this.session = session;
+        coverage = new CoverageReporter(align.getSpec().getSource());
         hasEventTime = !align.getSpec().getEventTimeColumn().isEmpty();
         reportedTimes = earlierSavedTimes.copySlices(assignment.getSlicesList());
         savedTimes = earlierSavedTimes.copySlices(assignment.getSlicesList());
@@ -74,6 +76,7 @@ final class GroupMember {
                 .setLogBytes(summary.log().bytes())
                 .setMaxLogBytes(summary.log().maxBytes())
                 .setSourceError(Ascii.truncate(session.getSourceError(), maxSourceErrorChars, "..."));
+        coverage.findCoverage(records).ifPresent(report::setCoverage);
         if (hasEventTime) {
             times.addEpoch(assignment.getSlicesList(), staged.eventTimes());
             times.getMinimum(summary).ifPresent(report::setSourceTimeMicros);

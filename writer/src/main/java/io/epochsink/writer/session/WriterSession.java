@@ -14,7 +14,6 @@ import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.RequestSchema;
 import io.epochsink.protocol.v1.RoundId;
-import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.protocol.v1.WriterMessage;
 import io.epochsink.runtime.EventLoop;
@@ -25,7 +24,6 @@ import io.epochsink.writer.record.SchemaChangeException;
 import io.epochsink.writer.staging.BadRecordException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +68,7 @@ public final class WriterSession {
     private SourceTimes savedTimes = new SourceTimes();
     private long sourceTimeGeneration;
     private @Nullable StagingGroup group;
+    private @Nullable CoverageReporter coverage;
     private boolean hasAnnouncedAssignment;
     private String jobUuid = "";
     private long savedEpoch = -1;
@@ -101,10 +100,22 @@ public final class WriterSession {
     }
 
     /** Sends AddSlices, if the writer is a member. */
-    public void addSlices(List<Slice> slices) {
+    public void addSlices(AddSlices.Builder message) {
         if (state == State.MEMBER) {
-            send(WriterMessage.newBuilder()
-                    .setAddSlices(AddSlices.newBuilder().setJobUuid(jobUuid).addAllSlices(slices)));
+            send(WriterMessage.newBuilder().setAddSlices(message.setJobUuid(jobUuid)));
+        }
+    }
+
+    public void markSlicesListed(RoundId listedRound, long unixMillis) {
+        if (coverage != null && isCurrentRound(listedRound)) {
+            coverage.markSlicesListed(unixMillis);
+        }
+    }
+
+    /** Gives up the round and empties the log, if the writer is a member. */
+    public void discardUnsavedRecords() {
+        if (state == State.MEMBER) {
+            rejoinWithEmptyLog();
         }
     }
 
@@ -204,6 +215,7 @@ public final class WriterSession {
                         : new SourceTimes(),
                 new MemberSession());
         savedTimes = member.getSavedTimes();
+        coverage = member.coverage;
         sourceTimeGeneration = align.getLayout().getSourceTimeGeneration();
         if (jobFailure != null) {
             sendFailJob(jobFailure);
@@ -297,6 +309,12 @@ public final class WriterSession {
         if (group != null) {
             group.stop();
         }
+    }
+
+    /** The log may be corrupt, or hold a bad record that an operator corrects in the source. */
+    private void rejoinWithEmptyLog() {
+        logWorker.discardRecords();
+        rejoinAfter(failureBackoff.nextDelay());
     }
 
     private void rejoinAfter(Duration delay) {
@@ -442,12 +460,6 @@ public final class WriterSession {
                                 }
                             },
                             failure -> LOG.error("Cannot describe a bad record of job {}", jobName, failure));
-        }
-
-        /** The log may be corrupt, or hold a bad record that an operator corrects in the source. */
-        private void rejoinWithEmptyLog() {
-            logWorker.discardRecords();
-            rejoinAfter(failureBackoff.nextDelay());
         }
     }
 }

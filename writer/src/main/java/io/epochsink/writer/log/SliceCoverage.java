@@ -1,0 +1,13 @@
+package io.epochsink.writer.log;
+
+/**
+ * How much of a slice's source is before some offset.
+ *
+ * @param isSampled whether the source has supplied any end offset
+ * @param coveredUnixMillis every record that had reached the slice by this time is before the offset
+ * @param remainingOffsetCount from the offset to the latest sampled end
+ */
+public record SliceCoverage(int slice, boolean isSampled, long coveredUnixMillis, long remainingOffsetCount) {
+    /** The {@code coveredUnixMillis} of an offset that has reached no sampled end. */
+    public static final long NO_TIME = Long.MIN_VALUE;
+}

@@ -59,7 +59,8 @@ class StoredFormatFixturesTest {
                         headLocation,
                         18,
                         2,
-                        "1970-01-01T00:00:03Z"));
+                        "1970-01-01T00:00:03Z",
+                        null));
     }
 
     @Test

@@ -8,10 +8,11 @@ import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitRequest;
 import java.time.Instant;
 import org.apache.iceberg.Table;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The table-wide source time. Epoch N of a {@link TestJob} has the source time N seconds. */
+/** The table-wide times. Epoch N of a {@link TestJob} has the source time N seconds, and is saved through N minutes. */
 class TableSourceTimeTest extends SimulatedTableTest {
     private static final String KEY = "epochsink.table-source-time";
 
@@ -45,6 +46,18 @@ class TableSourceTimeTest extends SimulatedTableTest {
 
         committer.commitEpoch(backfill);
         assertSourceTime(1);
+    }
+
+    @Test
+    void savedThroughTimeIsTheMinimumOverTheJobsThatAreNotRetired() {
+        assertSavedThrough("1970-01-01T00:02:00Z");
+        assertThat(fixture.loadTable().properties().get("epochsink.watermark." + runningJob.getName()))
+                .contains("\"saved_through\":\"1970-01-01T00:04:00Z\"");
+        retireStoppedJob();
+        resetRunningJob(SourceTimeEdit.Reset.newBuilder());
+        assertSavedThrough("1970-01-01T00:04:00Z");
+        fixture.startJob(committer, TestJob.createSpec("backfill"));
+        assertSavedThrough(null);
     }
 
     @Test
@@ -140,5 +153,12 @@ class TableSourceTimeTest extends SimulatedTableTest {
         Table table = fixture.loadTable();
         assertThat(table.properties()).doesNotContainKey(KEY);
         assertThat(table.currentSnapshot().summary()).doesNotContainKey(KEY);
+    }
+
+    private void assertSavedThrough(@Nullable String expected) {
+        Table table = fixture.loadTable();
+        assertThat(table.properties().get("epochsink.table-saved-through")).isEqualTo(expected);
+        assertThat(table.currentSnapshot().summary().get("epochsink.table-saved-through"))
+                .isEqualTo(expected);
     }
 }

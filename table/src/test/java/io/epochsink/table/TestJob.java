@@ -9,6 +9,7 @@ import io.epochsink.parquet.ParquetLayout;
 import io.epochsink.protocol.StagedFileNames;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.Column;
+import io.epochsink.protocol.v1.Completeness;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PartitionValue;
@@ -191,7 +192,11 @@ final class TestJob {
                 .setEpoch(epoch)
                 .setTotalRowCount(checkpoint.getTotalRowCount() + (long) WRITER_COUNT * rowsPerFile)
                 .setTotalDeadLetterCount(checkpoint.getTotalDeadLetterCount() + (long) WRITER_COUNT * deadLetterCount)
-                .setSourceTimeMicros(epoch * 1_000_000);
+                .setSourceTimeMicros(epoch * 1_000_000)
+                .setCompleteness(Completeness.newBuilder()
+                        .setSavedThroughUnixMs(epoch * 60_000)
+                        .setInputDigest(7)
+                        .setFirstCloseUnixMs(1));
         List<Report> reports = new ArrayList<>();
         lastStagedLocations = new ArrayList<>();
         for (int writer = 0; writer < WRITER_COUNT; writer++) {

@@ -36,6 +36,7 @@ public record TableVersion(
         String locations) {
     public static final String DEAD_LETTER_PROPERTY = "epochsink.dead-letter-locations";
     public static final String SOURCE_TIME_PROPERTY = "epochsink.table-source-time";
+    public static final String SAVED_THROUGH_PROPERTY = "epochsink.table-saved-through";
 
     /** A tag or a branch. A retention value is null if the reference does not set it. */
     public record Reference(

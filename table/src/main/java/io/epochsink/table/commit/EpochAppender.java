@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.Completeness;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.table.api.CommitIntent.JobEpochs;
 import io.epochsink.table.api.InvalidJobException;
@@ -88,7 +89,7 @@ public final class EpochAppender {
                     Long.toString(epoch.getCheckpoint().getEpoch()));
             Optional<Instant> sourceTime = findSourceTime(epoch.getCheckpoint());
             sourceTime.ifPresent(time -> summary.put(Summaries.SOURCE_TIME_PREFIX + job.job(), time.toString()));
-            request.getSourceTime().setJobTime(job.job(), sourceTime);
+            request.getSourceTime().setJobTimes(job.job(), sourceTime, findSavedThrough(epoch.getCheckpoint()));
         }
         Snapshot snapshot = request.addSnapshot(SnapshotChange.createAppend(manifests, summary));
         for (JobEpochs job : included) {
@@ -105,7 +106,8 @@ public final class EpochAppender {
                             Ledger.getEntryLocation(checkpoint),
                             checkpoint.getTotalRowCount(),
                             checkpoint.getTotalDeadLetterCount(),
-                            findSourceTime(checkpoint).map(Instant::toString).orElse(null)));
+                            findSourceTime(checkpoint).map(Instant::toString).orElse(null),
+                            findSavedThrough(checkpoint).map(Instant::toString).orElse(null)));
         }
     }
 
@@ -113,6 +115,12 @@ public final class EpochAppender {
         return checkpoint.hasSourceTimeMicros() && checkpoint.getSourceTimeMicros() != Long.MIN_VALUE
                 ? Optional.of(Instant.EPOCH.plus(checkpoint.getSourceTimeMicros(), ChronoUnit.MICROS))
                 : Optional.empty();
+    }
+
+    private static Optional<Instant> findSavedThrough(Checkpoint checkpoint) {
+        return Optional.of(checkpoint.getCompleteness())
+                .filter(Completeness::hasSavedThroughUnixMs)
+                .map(completeness -> Instant.ofEpochMilli(completeness.getSavedThroughUnixMs()));
     }
 
     private static void checkContinuity(LoadedTable base, JobEpochs job) {

@@ -1,28 +1,42 @@
 package io.epochsink.table.commit;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobSourceTime;
-import io.epochsink.table.metadata.JobWatermark;
+import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.metadata.SourceTimeEdits;
 import io.epochsink.table.metadata.Summaries;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.apache.iceberg.MetadataUpdate;
 
 /**
- * The minimum source time over a table's jobs, as it changes along the snapshots of one request.
+ * The minimum source time and saved-through time over a table's jobs, along the snapshots of one request.
  *
  * <p>It is derived from the watermarks in the table and not from the cluster's jobs, so paused and deleted jobs and
  * those of other clusters count too, until they are retired.
  */
 final class TableSourceTime {
+    private record JobTimes(Optional<Instant> sourceTime, Optional<Instant> savedThrough) {}
+
+    private static final Map<String, Function<JobTimes, Optional<Instant>>> TIMES_BY_KEY = ImmutableMap.of(
+            Summaries.TABLE_SOURCE_TIME,
+            JobTimes::sourceTime,
+            TableVersion.SAVED_THROUGH_PROPERTY,
+            JobTimes::savedThrough);
+
     private final LoadedTable base;
     /** Has an entry for each job that is not retired. */
-    private final Map<String, Optional<Instant>> timesByJob = new HashMap<>();
+    private final Map<String, JobTimes> timesByJob = new HashMap<>();
 
     private final Map<String, SourceTimeEdits> changedEdits = new HashMap<>();
 
@@ -30,18 +44,18 @@ final class TableSourceTime {
         this.base = base;
         for (String job : base.getJobNames()) {
             if (!isRetired(job)) {
-                timesByJob.put(job, findTimeOnMain(job));
+                timesByJob.put(job, readTimesOnMain(job));
             }
         }
     }
 
-    void setJobTime(String job, Optional<Instant> time) {
-        timesByJob.put(job, time);
+    void setJobTimes(String job, Optional<Instant> sourceTime, Optional<Instant> savedThrough) {
+        timesByJob.put(job, new JobTimes(sourceTime, savedThrough));
     }
 
     /** Makes a submitted job count, with the time of an earlier job of its name if there was one. */
     void registerJob(String job) {
-        timesByJob.put(job, findTimeOnMain(job));
+        timesByJob.put(job, readTimesOnMain(job));
         SourceTimeEdits edits = readEdits(job);
         if (edits.retiredEpoch() != null) {
             changedEdits.put(job, new SourceTimeEdits(edits.generation(), null));
@@ -54,13 +68,15 @@ final class TableSourceTime {
     }
 
     void resetJobTime(String job, Optional<Instant> time) {
-        timesByJob.replace(job, findTimeOnMain(job).flatMap(previous -> time));
+        JobTimes onMain = readTimesOnMain(job);
+        timesByJob.replace(job, new JobTimes(onMain.sourceTime().flatMap(previous -> time), onMain.savedThrough()));
         SourceTimeEdits edits = readEdits(job);
         changedEdits.put(job, new SourceTimeEdits(edits.generation() + 1, edits.retiredEpoch()));
     }
 
     void addToSummary(Map<String, String> summary) {
-        findMinimum().ifPresent(time -> summary.put(Summaries.TABLE_SOURCE_TIME, time.toString()));
+        TIMES_BY_KEY.forEach(
+                (key, selector) -> findMinimum(selector).ifPresent(time -> summary.put(key, time.toString())));
     }
 
     void addToProperties(Map<String, String> properties) {
@@ -69,22 +85,28 @@ final class TableSourceTime {
     }
 
     Optional<MetadataUpdate> findPropertyRemoval() {
-        return findMinimum().isEmpty() && base.getMetadata().properties().containsKey(Summaries.TABLE_SOURCE_TIME)
-                ? Optional.of(new MetadataUpdate.RemoveProperties(Set.of(Summaries.TABLE_SOURCE_TIME)))
-                : Optional.empty();
+        Set<String> keys = ImmutableSet.copyOf(Sets.intersection(
+                Maps.filterValues(
+                                TIMES_BY_KEY, selector -> findMinimum(selector).isEmpty())
+                        .keySet(),
+                base.getMetadata().properties().keySet()));
+        return keys.isEmpty() ? Optional.empty() : Optional.of(new MetadataUpdate.RemoveProperties(keys));
     }
 
-    private Optional<Instant> findMinimum() {
-        return timesByJob.containsValue(Optional.<Instant>empty())
+    private Optional<Instant> findMinimum(Function<JobTimes, Optional<Instant>> selector) {
+        List<Optional<Instant>> times =
+                timesByJob.values().stream().map(selector).toList();
+        return times.contains(Optional.<Instant>empty())
                 ? Optional.empty()
-                : timesByJob.values().stream().map(Optional::orElseThrow).min(Comparator.naturalOrder());
+                : times.stream().map(Optional::orElseThrow).min(Comparator.naturalOrder());
     }
 
     /** A watermark outlives a rollback of {@code main}, after which it says nothing about the rows that remain. */
-    private Optional<Instant> findTimeOnMain(String job) {
+    private JobTimes readTimesOnMain(String job) {
         return Optional.ofNullable(base.getWatermarks().get(job))
                 .filter(watermark -> base.isOnMain(watermark.snapshot().sequenceNumber()))
-                .flatMap(JobWatermark::parseSourceTime);
+                .map(watermark -> new JobTimes(watermark.parseSourceTime(), watermark.parseSavedThrough()))
+                .orElse(new JobTimes(Optional.empty(), Optional.empty()));
     }
 
     private boolean isRetired(String job) {

@@ -99,6 +99,7 @@ public final class DeadLetterAppender {
                 Ledger.openAt(storage, committed.ledgerLocation()).getEntryLocation(publication.last()),
                 previous.rowCount() + addedRowCount,
                 publication.totalCount(),
+                null,
                 null);
     }
 

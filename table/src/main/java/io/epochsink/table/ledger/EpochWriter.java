@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.epochsink.parquet.ParquetLayout;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.Completeness;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.Report;
@@ -22,6 +23,7 @@ import io.epochsink.table.metadata.MetadataUploader;
 import io.epochsink.table.metadata.StoredMessages;
 import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.v1.EpochManifest;
+import io.epochsink.table.v1.LedgerCompleteness;
 import io.epochsink.table.v1.LedgerEntry;
 import io.epochsink.table.v1.LedgerOwner;
 import io.epochsink.table.v1.LedgerSlice;
@@ -128,6 +130,9 @@ public final class EpochWriter {
         if (checkpoint.hasSourceTimeMicros()) {
             entry.setSourceTimeMicros(checkpoint.getSourceTimeMicros());
         }
+        if (checkpoint.hasCompleteness()) {
+            entry.setCompleteness(toLedgerCompleteness(checkpoint.getCompleteness()));
+        }
         epoch.reports().forEach(report -> entry.addOwners(toOwner(report, checkpoint)));
         for (Slice slice : job.getSlicesList()) {
             entry.addSlices(LedgerSlice.newBuilder()
@@ -136,6 +141,15 @@ public final class EpochWriter {
                     .setStartOffset(slice.getStartOffset()));
         }
         return entry;
+    }
+
+    private static LedgerCompleteness.Builder toLedgerCompleteness(Completeness completeness) {
+        LedgerCompleteness.Builder stored = LedgerCompleteness.newBuilder()
+                .setInputDigest(completeness.getInputDigest())
+                .setFirstCloseUnixMs(completeness.getFirstCloseUnixMs());
+        return completeness.hasSavedThroughUnixMs()
+                ? stored.setSavedThroughUnixMs(completeness.getSavedThroughUnixMs())
+                : stored;
     }
 
     private static LedgerOwner toOwner(Report report, Checkpoint checkpoint) {

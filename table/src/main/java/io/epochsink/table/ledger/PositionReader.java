@@ -2,6 +2,7 @@ package io.epochsink.table.ledger;
 
 import com.google.protobuf.ByteString;
 import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.Completeness;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.InvalidJobException;
@@ -9,6 +10,7 @@ import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.TableStore;
 import io.epochsink.table.api.Watermark;
 import io.epochsink.table.v1.EntryReference;
+import io.epochsink.table.v1.LedgerCompleteness;
 import io.epochsink.table.v1.LedgerEntry;
 import io.epochsink.table.v1.LedgerOwner;
 import java.util.List;
@@ -70,6 +72,18 @@ public final class PositionReader {
         if (entry.hasSourceTimeMicros()) {
             checkpoint.setSourceTimeMicros(entry.getSourceTimeMicros());
         }
+        if (entry.hasCompleteness()) {
+            checkpoint.setCompleteness(toCompleteness(entry.getCompleteness()));
+        }
         return checkpoint.build();
+    }
+
+    private static Completeness.Builder toCompleteness(LedgerCompleteness stored) {
+        Completeness.Builder completeness = Completeness.newBuilder()
+                .setInputDigest(stored.getInputDigest())
+                .setFirstCloseUnixMs(stored.getFirstCloseUnixMs());
+        return stored.hasSavedThroughUnixMs()
+                ? completeness.setSavedThroughUnixMs(stored.getSavedThroughUnixMs())
+                : completeness;
     }
 }

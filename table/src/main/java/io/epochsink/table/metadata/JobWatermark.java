@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param ledger the location of the epoch's ledger entry; empty at epoch 0
  * @param rowCount the rows that the job has added to this table in all its epochs
  * @param sourceTime the source-time watermark, in ISO 8601
+ * @param savedThrough the time by which every record that had reached the source is saved, in ISO 8601
  */
 public record JobWatermark(
         String jobUuid,
@@ -31,7 +32,8 @@ public record JobWatermark(
         String ledger,
         long rowCount,
         long deadLetterCount,
-        @Nullable String sourceTime) {
+        @Nullable String sourceTime,
+        @Nullable String savedThrough) {
     public static final String PROPERTY_PREFIX = "epochsink.watermark.";
 
     public JobWatermark {
@@ -43,7 +45,7 @@ public record JobWatermark(
     /** Returns the watermark of a job that starts at {@code snapshot}. */
     public static JobWatermark createInitial(String jobUuid, Snapshot snapshot) {
         return new JobWatermark(
-                jobUuid, 0, "", SnapshotPosition.of(snapshot), snapshot.sequenceNumber(), "", 0, 0, null);
+                jobUuid, 0, "", SnapshotPosition.of(snapshot), snapshot.sequenceNumber(), "", 0, 0, null, null);
     }
 
     /** Throws {@link InvalidJobException} if {@code json} is not a watermark. */
@@ -57,8 +59,16 @@ public record JobWatermark(
 
     /** Returns empty if the job has no source time, or another client has replaced it with text that is no time. */
     public Optional<Instant> parseSourceTime() {
+        return parseTime(sourceTime);
+    }
+
+    public Optional<Instant> parseSavedThrough() {
+        return parseTime(savedThrough);
+    }
+
+    private static Optional<Instant> parseTime(@Nullable String text) {
         try {
-            return Optional.ofNullable(sourceTime).map(Instant::parse);
+            return Optional.ofNullable(text).map(Instant::parse);
         } catch (DateTimeParseException e) {
             return Optional.empty();
         }
@@ -74,7 +84,8 @@ public record JobWatermark(
                 ledger,
                 rowCount,
                 deadLetterCount,
-                time.map(Instant::toString).orElse(null));
+                time.map(Instant::toString).orElse(null),
+                savedThrough);
     }
 
     public ByteString decodeDigest() {

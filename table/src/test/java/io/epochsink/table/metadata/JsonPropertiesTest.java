@@ -27,7 +27,7 @@ class JsonPropertiesTest {
 
     @Test
     void watermarkHasTheDocumentedFields() {
-        JobWatermark watermark = new JobWatermark("u", 0, "", new SnapshotPosition(2, 3), 1, "", 4, 5, null);
+        JobWatermark watermark = new JobWatermark("u", 0, "", new SnapshotPosition(2, 3), 1, "", 4, 5, null, null);
 
         assertThat(watermark.toJson()).isEqualTo("""
                 {"version":1,"job_uuid":"u","epoch":0,"digest":"","snapshot_id":2,"sequence_number":3,\
@@ -38,7 +38,7 @@ class JsonPropertiesTest {
     @ParameterizedTest
     @ValueSource(strings = {"job_uuid", "digest", "snapshot_id", "dead_letter_count"})
     void watermarkWithMissingFieldIsRejected(String field) {
-        String json = new JobWatermark("u", 0, "", new SnapshotPosition(2, 3), 1, "", 4, 5, null)
+        String json = new JobWatermark("u", 0, "", new SnapshotPosition(2, 3), 1, "", 4, 5, null, null)
                 .toJson()
                 .replace(field, "unknown_field");
 

@@ -81,6 +81,8 @@ public final class ClusterTransitions {
             case COORDINATOR_RECORD -> applyCoordinatorRecord(state, record.getCoordinatorRecord());
             case COMMITTER_RECORD -> applyCommitterRecord(state, record.getCommitterRecord());
             case FINISH_DRAIN -> DeadLetterDrains.finishDrain(state, record.getFinishDrain());
+            case SUBMIT_REQUEST -> TableRequests.submitRequest(state, record.getSubmitRequest());
+            case FINISH_REQUEST -> TableRequests.finishRequest(state, record.getFinishRequest());
             case BODY_NOT_SET -> throw new RejectedRecordException("The record has no body");
         };
     }

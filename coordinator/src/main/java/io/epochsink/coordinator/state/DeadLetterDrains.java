@@ -6,10 +6,20 @@ import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.NodeState;
 import io.epochsink.protocol.v1.Ownership;
 import java.util.Comparator;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /** Keeps a committer for a table until the dead letters of its deleted jobs are published. */
 public final class DeadLetterDrains {
     private DeadLetterDrains() {}
+
+    /** Returns the tables that have a committer: for a job, a drain or a pending request. */
+    public static SortedSet<String> listCommittedTables(ClusterState state) {
+        SortedSet<String> tables = new TreeSet<>(state.getTablesMap().keySet());
+        tables.addAll(state.getDeadLetterDrainsMap().keySet());
+        state.getPendingRequestsList().forEach(request -> tables.add(request.getTable()));
+        return tables;
+    }
 
     /**
      * Returns the owner of the table's committer. For a table without jobs that is the first usable node, at term 0: such

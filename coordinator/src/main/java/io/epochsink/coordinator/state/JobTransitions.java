@@ -15,6 +15,7 @@ import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobUpdate;
 import io.epochsink.protocol.v1.Ownership;
 import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.protocol.v1.RefuseSchema;
 import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.RoundStatus;
 import io.epochsink.protocol.v1.SchemaRequest;
@@ -72,6 +73,7 @@ final class JobTransitions {
             case ADOPT_WATERMARK -> adoptWatermark(job, update.getAdoptWatermark());
             case CHANGE_LAYOUT -> changeLayout(job, update.getChangeLayout());
             case FAIL_JOB -> fail(job, update.getFailJob());
+            case REFUSE_SCHEMA -> refuseSchema(job, update.getRefuseSchema());
             case VERIFY_TERM ->
                 job.toBuilder()
                         .setVerifiedTerm(Math.max(job.getVerifiedTerm(), update.getVerifyTerm()))
@@ -136,7 +138,18 @@ final class JobTransitions {
                 "The job is stopped, or its schema has changed");
         return endRound(job)
                 .setRequestedSchemaJson(request.getRequestedSchemaJson())
+                .setRequestedFieldIdentities(request.getFieldIdentities())
                 .build();
+    }
+
+    private static JobState refuseSchema(JobState job, RefuseSchema refusal) {
+        return Jobs.findSchemaRequest(job).equals(Optional.of(refusal.getRequest()))
+                ? endRound(job)
+                        .clearRequestedSchemaJson()
+                        .clearRequestedFieldIdentities()
+                        .setLayout(job.getLayout().toBuilder().setSchemaRefusal(refusal.getReason()))
+                        .build()
+                : job;
     }
 
     private static JobState commitEpoch(JobState job, CommitEpoch commit) {
@@ -167,8 +180,11 @@ final class JobTransitions {
                 .setCommitted(adoption.getCheckpoint())
                 .clearPrepared()
                 .setLayout(adoption.getLayout());
-        if (!adoption.getLayout().getSchemaJson().equals(job.getLayout().getSchemaJson())) {
-            next.clearRequestedSchemaJson();
+        if (!adoption.getLayout().getSchemaJson().equals(job.getLayout().getSchemaJson())
+                || !adoption.getLayout()
+                        .getFieldIdentities()
+                        .equals(job.getLayout().getFieldIdentities())) {
+            next.clearRequestedSchemaJson().clearRequestedFieldIdentities();
         }
         // Slices discovered since the watermark keep their start offsets, which the source may no longer have.
         int sliceCount = adoption.getSlicesCount();
@@ -190,6 +206,7 @@ final class JobTransitions {
                 ? job
                 : endRound(job)
                         .clearRequestedSchemaJson()
+                        .clearRequestedFieldIdentities()
                         .setFailure(reason.isEmpty() ? "No reason was given" : reason)
                         .build();
     }

@@ -5,8 +5,10 @@ import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.RoundStatus;
+import io.epochsink.protocol.v1.SchemaRequest;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -37,6 +39,17 @@ public final class Jobs {
         return job.getPreparedCount() == 0
                 ? job.getCommitted()
                 : job.getPrepared(job.getPreparedCount() - 1).getCheckpoint();
+    }
+
+    /** Returns the change of the table's schema for which the job waits. */
+    public static Optional<SchemaRequest> findSchemaRequest(JobState job) {
+        return job.getRequestedSchemaJson().isEmpty()
+                ? Optional.empty()
+                : Optional.of(SchemaRequest.newBuilder()
+                        .setExpectedSchemaJson(job.getLayout().getSchemaJson())
+                        .setRequestedSchemaJson(job.getRequestedSchemaJson())
+                        .setFieldIdentities(job.getRequestedFieldIdentities())
+                        .build());
     }
 
     public static boolean isFailed(JobState job) {

@@ -1,0 +1,77 @@
+package io.epochsink.coordinator.state;
+
+import static io.epochsink.coordinator.state.RejectedRecordException.require;
+
+import com.google.common.collect.Iterables;
+import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.FinishRequest;
+import io.epochsink.protocol.v1.RequestOutcome;
+import io.epochsink.protocol.v1.TableRequest;
+import java.util.List;
+import java.util.Optional;
+
+/** The queue of the requests for table sequencers. A pending request keeps a committer for its table. */
+public final class TableRequests {
+    private static final int MAX_PENDING_COUNT_PER_TABLE = 16;
+
+    /** A request that is repeated after its outcome was evicted is queued again, and settled from the table. */
+    private static final int MAX_FINISHED_COUNT = 256;
+
+    private static final int MAX_PENDING_BYTES = 16 << 20;
+
+    private TableRequests() {}
+
+    public static List<TableRequest> listPending(ClusterState state, String table) {
+        return state.getPendingRequestsList().stream()
+                .filter(request -> request.getTable().equals(table))
+                .toList();
+    }
+
+    public static Optional<RequestOutcome> findOutcome(ClusterState state, String id) {
+        return state.getFinishedRequestsList().stream()
+                .filter(finished -> finished.getId().equals(id))
+                .map(FinishRequest::getOutcome)
+                .findFirst();
+    }
+
+    /** Returns whether a request with this id is pending or finished. */
+    public static boolean containsRequest(ClusterState state, String id) {
+        return findPendingIndex(state, id) >= 0 || findOutcome(state, id).isPresent();
+    }
+
+    static ClusterState submitRequest(ClusterState state, TableRequest request) throws RejectedRecordException {
+        if (containsRequest(state, request.getId())) {
+            return state;
+        }
+        require(
+                listPending(state, request.getTable()).size() < MAX_PENDING_COUNT_PER_TABLE,
+                "Table %s has its limit of %d pending requests"
+                        .formatted(request.getTable(), MAX_PENDING_COUNT_PER_TABLE));
+        ClusterState next = state.toBuilder().addPendingRequests(request).build();
+        require(
+                next.getPendingRequestsList().stream()
+                                .mapToLong(TableRequest::getSerializedSize)
+                                .sum()
+                        <= MAX_PENDING_BYTES,
+                "The pending requests would exceed their limit of " + MAX_PENDING_BYTES + " bytes");
+        return next;
+    }
+
+    static ClusterState finishRequest(ClusterState state, FinishRequest record) {
+        int index = findPendingIndex(state, record.getId());
+        if (index < 0) {
+            return state;
+        }
+        ClusterState.Builder next =
+                state.toBuilder().removePendingRequests(index).addFinishedRequests(record);
+        if (next.getFinishedRequestsCount() > MAX_FINISHED_COUNT) {
+            next.removeFinishedRequests(0);
+        }
+        return next.build();
+    }
+
+    private static int findPendingIndex(ClusterState state, String id) {
+        return Iterables.indexOf(
+                state.getPendingRequestsList(), request -> request.getId().equals(id));
+    }
+}

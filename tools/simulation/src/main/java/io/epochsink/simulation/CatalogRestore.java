@@ -1,73 +1,104 @@
 package io.epochsink.simulation;
 
-import com.google.common.collect.Lists;
 import io.epochsink.coordinator.state.ClusterTransitions;
-import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.AlterJob;
 import io.epochsink.protocol.v1.JobSpec;
-import io.epochsink.protocol.v1.JobState;
 import io.epochsink.simulation.check.TablePair;
 import io.epochsink.simulation.check.TableSettings;
 import io.epochsink.simulation.runtime.Scheduler;
-import io.epochsink.simulation.writer.SimulatedDisk;
+import io.epochsink.simulation.store.SimulatedTable;
 import java.time.Duration;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A restore of one table and its dead-letter table from a backup of the catalog, while every process is down. The jobs
- * that lost saved epochs must stop. The operator then submits them again, so that epochs, sequence numbers and metadata
+ * A restore of a table, its dead-letter table or both from a backup of the catalog, while the coordinators are down. The
+ * jobs that lost saved epochs must stop. The operator then submits them again, so that epochs, sequence numbers and metadata
  * versions repeat beside the files and markers of the lost ones.
  */
 final class CatalogRestore {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogRestore.class);
-    /** Longer than any call of a dead process is delayed. */
+
+    /** Longer than any deletion of a dead process is delayed. A catalog that serializes commit calls can delay those longer. */
     private static final Duration DOWNTIME = Duration.ofSeconds(60);
 
-    private CatalogRestore() {}
+    private final World world;
 
-    static void restoreTables(World world, TablePair tables) {
+    CatalogRestore(World world) {
+        this.world = world;
+    }
+
+    /** Draws the time of the backup and the operator's reaction. */
+    void runRandomRestore(TablePair tables) {
         Scheduler scheduler = world.scheduler;
         Duration gracePeriod = TableSettings.getGracePeriod(tables.main());
         // The product may delete the files of a backup that is older than the grace period.
         long backupNanos = scheduler.getNowNanos()
                 - scheduler.getRandom().nextLong(gracePeriod.minusMillis(1).toNanos());
-        stopMachines(world);
-        boolean isRestored = tables.isRestorable(backupNanos);
-        if (isRestored) {
-            LOG.info("The catalog restores table {} to {} ms", tables.main().getName(), backupNanos / 1_000_000);
-            scheduler.countBranch("catalog restored");
-            Lists.reverse(tables.listTables()).forEach(table -> table.setState(table.getStateBefore(backupNanos)));
-            rewindCheckers(world, world.getLog().getState());
+        List<SimulatedTable> restored = tables.listTables();
+        stopMachines(false);
+        if (!tables.isRestorable(restored, backupNanos)) {
+            startMachines();
+            return;
         }
-        world.listMachines().forEach(Machine::startIfStopped);
-        if (isRestored && scheduler.drawChance(0.5)) {
-            world.awaitCompletion(() -> world.checkers.values().stream()
-                    .filter(JobChecker::isFailureExpected)
-                    .filter(checker -> !checker.hasConverged())
-                    .findFirst()
-                    .map(checker -> checker.describeProgress() + ", and has not stopped"));
+        restoreTables(restored, backupNanos);
+        startMachines();
+        if (scheduler.drawChance(0.5)) {
+            awaitStoppedJobs();
             world.runFor(gracePeriod.multipliedBy(2));
         }
-        if (isRestored) {
-            stopMachines(world);
-            rewindCheckers(world, ClusterTransitions.INITIAL_STATE);
+        if (scheduler.drawChance(0.5)) {
+            resubmitAffectedJobs();
+        } else {
+            stopMachines(false);
+            world.checkers.values().forEach(JobChecker::onLossAccepted);
             world.replaceClusterState(ClusterTransitions.INITIAL_STATE);
-            world.listMachines().forEach(Machine::startIfStopped);
+            startMachines();
         }
     }
 
-    private static void stopMachines(World world) {
-        world.listMachines().forEach(machine -> machine.kill(true));
+    void stopMachines(boolean keepsWritersRunning) {
+        (keepsWritersRunning ? world.coordinators : world.listMachines()).forEach(machine -> machine.kill(true));
         world.runFor(DOWNTIME);
-        world.writers.forEach(machine -> machine.getDisks().forEach(SimulatedDisk::erase));
     }
 
-    private static void rewindCheckers(World world, ClusterState state) {
+    void startMachines() {
+        world.listMachines().forEach(Machine::startIfStopped);
+    }
+
+    void restoreTables(List<SimulatedTable> tables, long backupNanos) {
+        world.scheduler.countBranch("catalog restored");
+        for (SimulatedTable table : tables) {
+            LOG.info("The catalog restores table {} to {} ms", table.getName(), backupNanos / 1_000_000);
+            table.setState(table.getStateBefore(backupNanos));
+            for (JobSpec job : world.configuration.jobs()) {
+                if (job.getTable().equals(table.getName())) {
+                    world.getChecker(job.getName()).onTableRestored(table.getState(), world.getJob(job.getName()));
+                }
+            }
+        }
+    }
+
+    void awaitStoppedJobs() {
+        world.awaitCompletion(() -> world.checkers.values().stream()
+                .filter(JobChecker::isFailureExpected)
+                .filter(checker -> !checker.hasConverged())
+                .findFirst()
+                .map(checker -> checker.describeProgress() + ", and has not stopped"));
+    }
+
+    void resubmitAffectedJobs() {
         for (JobSpec job : world.configuration.jobs()) {
-            world.getChecker(job.getName())
-                    .onTableRestored(
-                            TablePair.getEpoch(world.getTable(job.getTable()), job.getName()),
-                            state.getJobsOrDefault(job.getName(), JobState.getDefaultInstance()));
+            JobChecker checker = world.getChecker(job.getName());
+            if (checker.lacksCommittedEpoch()) {
+                LOG.info("Job {} is deleted and submitted again", job.getName());
+                world.alterJob(AlterJob.newBuilder()
+                        .setJob(job.getName())
+                        .setDelete(world.getJob(job.getName()).getUuid()));
+                checker.onLossAccepted();
+                world.submitJob(job);
+            }
         }
     }
 }

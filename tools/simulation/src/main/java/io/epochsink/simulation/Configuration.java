@@ -17,6 +17,7 @@ import java.util.random.RandomGenerator;
  *
  * @param sliceCount per job; a job whose spec has no fixed slice count discovers them
  * @param partitionCount of each table
+ * @param columnCount of each table
  * @param ungroupedProcessCount how many writer processes do not support staging groups
  * @param recordsPerSecond per job
  */
@@ -27,6 +28,7 @@ public record Configuration(
         List<JobSpec> jobs,
         int sliceCount,
         int partitionCount,
+        int columnCount,
         int ungroupedProcessCount,
         double recordsPerSecond,
         double skew,
@@ -52,7 +54,8 @@ public record Configuration(
         return Math.min(sliceCount, getWriterCapacity());
     }
 
-    static Configuration drawConfiguration(Scheduler scheduler) {
+    /** With {@code allowsSmallLimits}, the logs or the report memory can be too small for the load. */
+    static Configuration drawConfiguration(Scheduler scheduler, int jobCount, boolean allowsSmallLimits) {
         RandomGenerator random = scheduler.getRandom();
         int processCount = random.nextInt(1, 5);
         int writersPerProcess = random.nextInt(1, 4);
@@ -60,7 +63,7 @@ public record Configuration(
         boolean sharedTable = random.nextBoolean();
         String pool = scheduler.drawChance(0.25) ? "pool" : "";
         List<JobSpec> jobs = new ArrayList<>();
-        for (int count = scheduler.drawElement(List.of(1, 1, 2, 3)); jobs.size() < count; ) {
+        while (jobs.size() < jobCount) {
             int writerCount = random.nextInt(1, Math.min(sliceCount, processCount * writersPerProcess) + 1);
             jobs.add(JobSpec.newBuilder()
                     .setName("job" + jobs.size())
@@ -79,21 +82,28 @@ public record Configuration(
                     .putAllTableProperties(TableSettings.drawProperties(scheduler))
                     .build());
         }
+        int partitionCount = scheduler.drawElement(List.of(1, 1, 1, 1, 6, 6, 64, 1_000));
+        int columnCount = scheduler.drawElement(List.of(1, 1, 1, 10, 10, 10, 100, 1_000));
+
+        // A small table reaches the limits of a small memory, as a wide table with many partitions reaches the default
+        // ones.
+        boolean hasSmallReportMemory = allowsSmallLimits && partitionCount * columnCount <= 60 && random.nextBoolean();
         return new Configuration(
                 scheduler.drawElement(List.of(1, 2, 3)),
                 processCount,
                 writersPerProcess,
                 jobs,
                 sliceCount,
-                scheduler.drawElement(List.of(1, 1, 6)),
+                partitionCount,
+                columnCount,
                 scheduler.drawElement(List.of(0, 0, 1, processCount)),
                 scheduler.drawElement(List.of(1, 10, 10, 40)),
                 scheduler.drawElement(List.of(1, 3, 100)),
-                scheduler.drawElement(List.of(4 << 10, 16 << 10, 1 << 20)),
+                allowsSmallLimits ? scheduler.drawElement(List.of(4 << 10, 16 << 10, 1 << 20)) : 1 << 20,
                 scheduler.drawDuration(0.5, 60),
                 drawStoreProfile(scheduler),
                 createSettings(
-                        scheduler.drawElement(List.of(256L << 10, JobSettings.DEFAULTS.reportMemoryBytes())),
+                        hasSmallReportMemory ? 256 << 10 : JobSettings.DEFAULTS.reportMemoryBytes(),
                         scheduler.drawElement(List.of(0, 60, JobSettings.DEFAULTS.maxInlineBytes()))));
     }
 

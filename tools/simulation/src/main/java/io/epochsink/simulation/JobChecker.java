@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
+import com.google.common.collect.Sets;
 import io.epochsink.protocol.StagedFileNames;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.Checkpoint;
@@ -22,13 +23,16 @@ import io.epochsink.simulation.store.TableListener;
 import io.epochsink.simulation.store.TableState;
 import io.epochsink.simulation.writer.SimulatedSource;
 import io.epochsink.table.api.CompletedEpoch;
+import io.epochsink.table.api.Watermark;
 import io.epochsink.writer.SavedEpoch;
 import io.epochsink.writer.SliceWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -50,12 +54,26 @@ final class JobChecker {
     /** The writer ids of each staging group that an Align has formed. */
     private final Multimap<RoundId, List<String>> alignedGroups = LinkedHashMultimap.create();
 
+    /** The requests that were built while {@link #lacksCommittedEpoch} was true. */
+    private final Set<SimulatedRequest> requestsSinceRestore = Sets.newIdentityHashSet();
+
+    /** The content of {@link #tableEpochs} before the restore. */
+    private List<CompletedEpoch> epochsBeforeRestore = List.of();
+
+    private long recordedEpochBeforeRestore;
+    private long restoreNanos = Long.MIN_VALUE;
     private JobState job = JobState.getDefaultInstance();
     private long highestRecordedEpoch;
     private long tableRowCount;
-    private boolean failureExpected;
+    private boolean isRolledBack;
     private boolean wasRolledBack;
-    private boolean lostSavedEpochs;
+
+    /** Whether the restored table lacks the job's watermark, or the epoch that its state has as committed. */
+    private boolean lacksCommittedEpoch;
+
+    /** Whether a request from before the restore has added what the restored table lacked. */
+    private boolean hasRegainedCommittedEpoch;
+
     private LongConsumer freshnessRecorder = nanos -> {};
 
     JobChecker(Scheduler scheduler, String jobName, SimulatedSource source, ObjectStore objects) {
@@ -78,60 +96,101 @@ final class JobChecker {
     void observeTable(SimulatedTable table) {
         table.addListener(new TableListener() {
             @Override
+            public void onRequestBuilt(SimulatedRequest request) {
+                JobChecker.this.onRequestBuilt(request);
+            }
+
+            @Override
             public void onRequestApplied(SimulatedRequest request) {
+                // A request from before a restore can still wait in the catalog, and be pinned to the restored head.
+                boolean isAllowed = !isRolledBack && !requestsSinceRestore.contains(request);
                 request.epochs().stream()
                         .filter(epochs -> epochs.job().equals(jobName))
                         .flatMap(epochs -> epochs.epochs().stream())
-                        .forEach(epoch -> onEpochAdded(epoch.getCheckpoint(), table));
+                        .forEach(epoch -> onEpochAdded(epoch.getCheckpoint(), table, isAllowed));
             }
 
             @Override
             public void onVersion(TableState previous, TableState current) {
-                boolean isRolledBack = current.findWatermark(jobName)
+                isRolledBack = current.findWatermark(jobName)
                         .filter(watermark -> watermark.lastEpochOnMain() < watermark.epoch())
                         .isPresent();
                 wasRolledBack |= isRolledBack;
-                failureExpected = isRolledBack || lostSavedEpochs;
+                if (lacksCommittedEpoch && hasCommittedEpoch(current)) {
+                    lacksCommittedEpoch = false;
+                    hasRegainedCommittedEpoch = true;
+                }
             }
         });
     }
 
-    /** The table is back at {@code epoch}, and no process runs. The job continues from there unless {@code state} has saved more. */
-    void onTableRestored(long epoch, JobState state) {
+    void onRequestBuilt(SimulatedRequest request) {
+        if (lacksCommittedEpoch) {
+            requestsSinceRestore.add(request);
+        }
+    }
+
+    /** The table is back at {@code backup}. The job must stop if that lacks what {@code state} has, and continue otherwise. */
+    void onTableRestored(TableState backup, JobState state) {
         job = state;
-        lostSavedEpochs = state.getCommitted().getEpoch() > epoch;
-        if (epoch < tableEpochs.size()) {
-            failureExpected = lostSavedEpochs;
-        }
-        if (!lostSavedEpochs) {
-            List<CompletedEpoch> lost = tableEpochs.subList((int) epoch, tableEpochs.size());
-            tableRowCount -= lost.stream()
-                    .flatMap(entry -> entry.reports().stream())
-                    .flatMap(report -> report.getRangesList().stream())
-                    .mapToLong(SliceRange::getRecordCount)
-                    .sum();
-            lost.clear();
-            highestRecordedEpoch = Math.min(highestRecordedEpoch, epoch);
-        }
+        restoreNanos = scheduler.getNowNanos();
+        epochsBeforeRestore = List.copyOf(tableEpochs);
+        recordedEpochBeforeRestore = highestRecordedEpoch;
+        long epoch = backup.findWatermark(jobName).map(Watermark::epoch).orElse(0L);
+        List<CompletedEpoch> lost = tableEpochs.subList((int) epoch, tableEpochs.size());
+        tableRowCount -= lost.stream()
+                .flatMap(entry -> entry.reports().stream())
+                .flatMap(report -> report.getRangesList().stream())
+                .mapToLong(SliceRange::getRecordCount)
+                .sum();
+        lost.clear();
+        lacksCommittedEpoch = job.getAdopted() && !hasCommittedEpoch(backup);
+        highestRecordedEpoch =
+                lacksCommittedEpoch ? job.getCommitted().getEpoch() : Math.min(highestRecordedEpoch, epoch);
+    }
+
+    /** The operator accepts the loss that a restore has caused, and submits the job again. */
+    void onLossAccepted() {
+        job = JobState.getDefaultInstance();
+        lacksCommittedEpoch = false;
+        hasRegainedCommittedEpoch = false;
+        highestRecordedEpoch = Math.min(highestRecordedEpoch, tableEpochs.size());
     }
 
     long getTableRowCount() {
         return tableRowCount;
     }
 
+    boolean lacksCommittedEpoch() {
+        return lacksCommittedEpoch;
+    }
+
     boolean isFailureExpected() {
-        return failureExpected;
+        return isRolledBack || lacksCommittedEpoch;
     }
 
     /** Returns whether every record is saved and the job has all its writers, or it has failed as it should. */
     boolean hasConverged() {
-        if (failureExpected) {
+        if (isFailureExpected()) {
             return !job.getFailure().isEmpty();
         }
         return tableRowCount == source.getRecordCount()
                 && job.getCommitted().getTotalRowCount() + job.getCommitted().getTotalDeadLetterCount() == tableRowCount
                 && job.getRoundStatus() == RoundStatus.ROUND_STATUS_ASSIGNED
                 && job.getMembersCount() == job.getSpec().getWriterCount();
+    }
+
+    /** Returns, for each slice with unsaved records, when the first of them arrived. */
+    Map<Integer, Long> findOldestUnsavedRecords() {
+        Map<Integer, Long> arrivalNanosBySlice = new TreeMap<>();
+        for (int slice = 0; slice < source.getSliceCount(); slice++) {
+            Map.Entry<Long, Long> record =
+                    source.getRecords(slice).ceilingEntry(getEndOffset(highestRecordedEpoch, slice));
+            if (record != null) {
+                arrivalNanosBySlice.put(slice, record.getValue());
+            }
+        }
+        return arrivalNanosBySlice;
     }
 
     String describeProgress() {
@@ -144,10 +203,24 @@ final class JobChecker {
                         job.getSpec().getWriterCount());
     }
 
-    private void onEpochAdded(Checkpoint checkpoint, SimulatedTable table) {
+    private boolean hasCommittedEpoch(TableState table) {
+        return table.findWatermark(jobName)
+                        .filter(watermark -> watermark.jobUuid().equals(job.getUuid()))
+                        .isPresent()
+                && containsCheckpoint(tableEpochs, job.getCommitted());
+    }
+
+    private static boolean containsCheckpoint(List<CompletedEpoch> epochs, Checkpoint checkpoint) {
+        int number = (int) checkpoint.getEpoch();
+        return number == 0
+                || (number <= epochs.size()
+                        && epochs.get(number - 1).checkpoint().equals(checkpoint));
+    }
+
+    private void onEpochAdded(Checkpoint checkpoint, SimulatedTable table, boolean isAllowed) {
         CompletedEpoch epoch = objects.getLedgerEntry(checkpoint.getDigest());
         long number = checkpoint.getEpoch();
-        check(!failureExpected, () -> "P4: epoch " + number + " was added to a table that lacks an earlier one");
+        check(isAllowed, () -> "P4: epoch " + number + " was added to a table that lacks an earlier one");
         check(number == tableEpochs.size() + 1, () -> "P4: epoch " + number + " follows epoch " + tableEpochs.size());
         List<Integer> reportedSlices = epoch.reports().stream()
                 .flatMap(report -> report.getRangesList().stream())
@@ -189,16 +262,15 @@ final class JobChecker {
         Checkpoint committed = job.getCommitted();
         long number = committed.getEpoch();
         check(
-                number == 0
-                        || (number <= tableEpochs.size()
-                                && getEpoch(number).checkpoint().equals(committed)),
+                containsCheckpoint(lacksCommittedEpoch ? epochsBeforeRestore : tableEpochs, committed),
                 () -> "P1: epoch " + number + " is recorded as committed, and is not in the table");
         check(
                 job.getPreparedCount() <= 2 * job.getSpec().getMaxSnapshotsPerRequest(),
                 () -> "P7: " + job.getPreparedCount() + " epochs are prepared");
         check(
-                failureExpected
+                isFailureExpected()
                         || job.getFailure().isEmpty()
+                        || (hasRegainedCommittedEpoch && job.getFailure().contains("saved epoch"))
                         || (wasRolledBack && job.getFailure().contains("rolled back")),
                 () -> "The job stopped: " + job.getFailure());
         highestRecordedEpoch = Math.max(highestRecordedEpoch, number);
@@ -212,6 +284,7 @@ final class JobChecker {
                 .map(WriterAssignment::getWriterId)
                 .toList();
         alignedGroups.putAll(align.getRound(), Lists.partition(writerIds, align.getIsGroup() ? writerIds.size() : 1));
+        check(!lacksCommittedEpoch, () -> "P6: writers resume although the restored table lacks the committed epoch");
         long previousEpoch = align.getResumeEpoch() - 1;
         // A deposed coordinator may be out of date, but can still resume only where a committed epoch ended.
         boolean isCurrent =
@@ -251,9 +324,13 @@ final class JobChecker {
         }
     }
 
-    void checkSavedOffset(SliceWriter slice) {
+    /** A writer whose last assignment was at {@code assignedNanos} cannot know of a later restore. */
+    void checkSavedOffset(SliceWriter slice, long assignedNanos) {
+        long endOffset = assignedNanos < restoreNanos
+                ? getEndOffset(epochsBeforeRestore, recordedEpochBeforeRestore, slice.getSlice())
+                : getEndOffset(highestRecordedEpoch, slice.getSlice());
         check(
-                slice.getSavedOffset() <= getEndOffset(highestRecordedEpoch, slice.getSlice()),
+                slice.getSavedOffset() <= endOffset,
                 () -> "P1: slice " + slice.getSlice() + " counts as saved up to offset " + slice.getSavedOffset());
     }
 
@@ -319,16 +396,17 @@ final class JobChecker {
 
     /** Returns where the table's epoch ended for {@code slice}, or -1 if the table has no such epoch. */
     private long getEndOffset(long epoch, int slice) {
-        if (epoch > tableEpochs.size()) {
-            return -1;
-        }
-        Checkpoint checkpoint =
-                epoch == 0 ? Checkpoint.getDefaultInstance() : getEpoch(epoch).checkpoint();
-        return slice < checkpoint.getEndOffsetsCount() ? checkpoint.getEndOffsets(slice) : 0;
+        return getEndOffset(tableEpochs, epoch, slice);
     }
 
-    private CompletedEpoch getEpoch(long number) {
-        return tableEpochs.get((int) number - 1);
+    private static long getEndOffset(List<CompletedEpoch> epochs, long epoch, int slice) {
+        if (epoch > epochs.size()) {
+            return -1;
+        }
+        Checkpoint checkpoint = epoch == 0
+                ? Checkpoint.getDefaultInstance()
+                : epochs.get((int) epoch - 1).checkpoint();
+        return slice < checkpoint.getEndOffsetsCount() ? checkpoint.getEndOffsets(slice) : 0;
     }
 
     private void check(boolean condition, Supplier<String> violation) {

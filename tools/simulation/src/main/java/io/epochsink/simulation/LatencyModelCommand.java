@@ -157,6 +157,7 @@ final class LatencyModelCommand implements Callable<Integer> {
                 jobs,
                 1,
                 1,
+                1,
                 0,
                 TOTAL_RECORDS_PER_SECOND / jobCount,
                 1,

@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
         subcommands = LatencyModelCommand.class,
         description = "Runs the deterministic simulation, and prints each violation and the rare branches reached.")
 public final class SimulateCommand implements Callable<Integer> {
-    private static final int MAX_PRINTED_VIOLATIONS = 20;
+    private static final int MAX_PRINTED_VIOLATIONS = 200;
 
     @Option(names = "--first-seed", description = "The first seed (default: ${DEFAULT-VALUE}).")
     private long firstSeed = 0;

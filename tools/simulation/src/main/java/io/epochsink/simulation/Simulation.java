@@ -26,6 +26,9 @@ public final class Simulation {
     private static final Logger LOG = LoggerFactory.getLogger(Simulation.class);
     private static final Duration FAULT_PERIOD = Duration.ofSeconds(30);
 
+    /** The share of the runs in which one job misbehaves, and nothing else fails. */
+    private static final double JOB_FAULT_PROBABILITY = 0.1;
+
     /** {@code traceHash} covers the time and order of every event. */
     public record Result(
             long seed,
@@ -44,11 +47,18 @@ public final class Simulation {
 
     public static Result runSeed(long seed, boolean verbose) {
         return runScript(seed, verbose, scheduler -> {
-            World world = new World(scheduler, Configuration.drawConfiguration(scheduler));
+            boolean hasJobFault = scheduler.drawChance(JOB_FAULT_PROBABILITY);
+            int jobCount = scheduler.drawElement(hasJobFault ? List.of(2, 3) : List.of(1, 1, 2, 3));
+            World world = new World(scheduler, Configuration.drawConfiguration(scheduler, jobCount, !hasJobFault));
             LOG.info("{}", world.configuration);
             world.start();
-            FaultInjector faults = new FaultInjector(world);
-            faults.injectFaults(faults.drawFaultKinds(), FAULT_PERIOD);
+            if (hasJobFault) {
+                new JobFaultInjector(world, scheduler.drawElement(world.configuration.jobs()))
+                        .injectFault(scheduler.drawElement(List.of(JobFault.values())), FAULT_PERIOD);
+            } else {
+                FaultInjector faults = new FaultInjector(world);
+                faults.injectFaults(faults.drawFaultKinds(), FAULT_PERIOD);
+            }
             LOG.info("Faults end");
             finishRun(world);
         });
@@ -103,7 +113,7 @@ public final class Simulation {
             return;
         }
         if (ending < 0.25) {
-            CatalogRestore.restoreTables(world, tables);
+            new CatalogRestore(world).runRandomRestore(tables);
         }
         world.awaitConvergence();
         if (ending < 0.45) {

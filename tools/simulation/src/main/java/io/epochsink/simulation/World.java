@@ -181,6 +181,11 @@ final class World {
         tables.values().forEach(table -> table.setFaultProbability(probability));
     }
 
+    /** Returns the default instance if the job is not submitted. */
+    JobState getJob(String name) {
+        return log.getState().getJobsOrDefault(name, JobState.getDefaultInstance());
+    }
+
     JobChecker getChecker(String job) {
         return Objects.requireNonNull(checkers.get(job), job);
     }
@@ -220,11 +225,7 @@ final class World {
     /** Acts as the operator who has undone a rollback. */
     private void resumeRepairedJobs() {
         checkers.forEach((job, checker) -> {
-            if (!checker.isFailureExpected()
-                    && !log.getState()
-                            .getJobsOrDefault(job, JobState.getDefaultInstance())
-                            .getFailure()
-                            .isEmpty()) {
+            if (!checker.isFailureExpected() && !getJob(job).getFailure().isEmpty()) {
                 alterJob(AlterJob.newBuilder().setJob(job).setPaused(false));
             }
         });
@@ -242,9 +243,10 @@ final class World {
     private void checkWriters() {
         for (WriterMachine machine : writers) {
             for (SimulatedApplication application : machine.getApplications()) {
+                JobChecker checker = getChecker(application.getWriter().getJobName());
                 application
                         .getSlices()
-                        .forEach(getChecker(application.getWriter().getJobName())::checkSavedOffset);
+                        .forEach(slice -> checker.checkSavedOffset(slice, application.getAssignedNanos()));
                 long logBytes = application.getWriter().getStatistics().logBytes();
                 if (logBytes > configuration.maxLogBytes() * MAX_RECOVERED_LOG_FACTOR) {
                     scheduler.reportViolation("P7: a log of " + machine.name + " has " + logBytes + " bytes");

@@ -54,6 +54,7 @@ final class WriterMachine extends Machine {
                         name,
                         world.objects,
                         world.configuration.partitionCount(),
+                        world.configuration.columnCount(),
                         () -> encodingTime),
                 process,
                 world.scheduler.splitRandom());
@@ -103,8 +104,8 @@ final class WriterMachine extends Machine {
         @CanIgnoreReturnValue
         public Writer startWriter(String jobName, String writerId) {
             JobChecker checker = world.getChecker(jobName);
-            SimulatedApplication application =
-                    new SimulatedApplication(process, client, jobName, writerId, checker.getSource(), checker::onSaved);
+            SimulatedApplication application = new SimulatedApplication(
+                    world.scheduler, process, client, jobName, writerId, checker.getSource(), checker::onSaved);
             applications.add(application);
             return application.getWriter();
         }

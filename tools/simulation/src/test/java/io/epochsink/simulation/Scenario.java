@@ -38,6 +38,7 @@ final class Scenario {
         int maxInlineBytes;
 
         int partitionCount = 1;
+        int columnCount = 1;
         int ungroupedProcessCount;
         long reportMemoryBytes = NodeSettings.DEFAULTS.job().reportMemoryBytes();
         double recordsPerSecond = 30;
@@ -95,6 +96,7 @@ final class Scenario {
                     jobs,
                     sliceCount,
                     partitionCount,
+                    columnCount,
                     ungroupedProcessCount,
                     recordsPerSecond,
                     skew,
@@ -151,7 +153,7 @@ final class Scenario {
     }
 
     JobState getJob(String name) {
-        return world.getLog().getState().getJobsOrDefault(name, JobState.getDefaultInstance());
+        return world.getJob(name);
     }
 
     long getSavedEpoch() {

@@ -38,6 +38,7 @@ class SimulationTest {
                         "epoch shortened by its file budget",
                         "file of several writers committed",
                         "inline rows stored",
+                        "job fault: HOLD_UPLOADS",
                         "late record took effect",
                         "request applied after its committer died",
                         "request applied and answered with an error",

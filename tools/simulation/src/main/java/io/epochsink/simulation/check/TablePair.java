@@ -8,6 +8,7 @@ import io.epochsink.simulation.store.TableState;
 import io.epochsink.table.api.Watermark;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** A table and its dead-letter table. */
@@ -20,10 +21,15 @@ public record TablePair(ObjectStore objects, SimulatedTable main, SimulatedTable
         return getWatermarks().values().stream().anyMatch(watermark -> watermark.lastEpochOnMain() < watermark.epoch());
     }
 
-    /** Returns whether both tables were intact at {@code nanos}, had their present properties, and all that they then needed exists. */
-    public boolean isRestorable(long nanos) {
-        TableState deadLetterBackup = deadLetters.getStateBefore(nanos);
-        boolean hasLedger = main.getStateBefore(nanos).getVersion().watermarks().entrySet().stream()
+    /**
+     * Returns whether both tables are intact, have their present properties, and lack no file, once {@code restored} are back
+     * at their versions of {@code nanos}.
+     */
+    public boolean isRestorable(List<SimulatedTable> restored, long nanos) {
+        Function<SimulatedTable, TableState> getBackup =
+                table -> restored.contains(table) ? table.getStateBefore(nanos) : table.getState();
+        TableState deadLetterBackup = getBackup.apply(deadLetters);
+        boolean hasLedger = getBackup.apply(main).getVersion().watermarks().entrySet().stream()
                 .allMatch(job -> {
                     long publishedEpoch = deadLetterBackup
                             .findWatermark(job.getKey())
@@ -44,7 +50,7 @@ public record TablePair(ObjectStore objects, SimulatedTable main, SimulatedTable
                 });
         return hasLedger
                 && listTables().stream().allMatch(table -> {
-                    TableState backup = table.getStateBefore(nanos);
+                    TableState backup = getBackup.apply(table);
                     return backup.getVersion()
                                     .properties()
                                     .equals(table.getState().getVersion().properties())

@@ -2,6 +2,7 @@ package io.epochsink.simulation.writer;
 
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.runtime.EventLoop;
+import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.writer.AppendResult;
 import io.epochsink.writer.Assignment;
 import io.epochsink.writer.Payload;
@@ -20,20 +21,24 @@ public final class SimulatedApplication implements WriterListener {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(400);
     private static final int PAYLOAD_BYTES = 40;
 
+    private final Scheduler scheduler;
     private final EventLoop loop;
     private final SimulatedSource source;
     private final Consumer<SavedEpoch> onSaved;
     private final Writer writer;
     private List<SliceWriter> slices = List.of();
     private int knownSliceCount;
+    private long assignedNanos;
 
     public SimulatedApplication(
+            Scheduler scheduler,
             EventLoop loop,
             WriterClient client,
             String job,
             String writerId,
             SimulatedSource source,
             Consumer<SavedEpoch> onSaved) {
+        this.scheduler = scheduler;
         this.loop = loop;
         this.source = source;
         this.onSaved = onSaved;
@@ -49,8 +54,14 @@ public final class SimulatedApplication implements WriterListener {
         return slices;
     }
 
+    /** Returns the scheduler's time of the latest assignment. */
+    public long getAssignedNanos() {
+        return assignedNanos;
+    }
+
     @Override
     public void onAssigned(Assignment assignment) {
+        assignedNanos = scheduler.getNowNanos();
         slices = assignment.slices();
         knownSliceCount = assignment.getJobSliceCount();
         readSource();
@@ -81,7 +92,10 @@ public final class SimulatedApplication implements WriterListener {
     }
 
     private void readSource() {
-        slices.forEach(this::readSlice);
+        writer.setSourceError(source.isFailing() ? "simulated source error" : "");
+        if (!source.isFailing()) {
+            slices.forEach(this::readSlice);
+        }
     }
 
     private void readSlice(SliceWriter slice) {

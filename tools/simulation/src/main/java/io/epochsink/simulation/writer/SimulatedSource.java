@@ -18,6 +18,7 @@ public final class SimulatedSource {
     private final List<NavigableMap<Long, Long>> arrivalNanosBySlice = new ArrayList<>();
     private final Map<Integer, Long> readNanosBySlice = new HashMap<>();
     private boolean stopped;
+    private boolean isFailing;
     private long recordCount;
 
     /** A {@code discovered} source has named slices, which writers report to the coordinator. */
@@ -32,14 +33,32 @@ public final class SimulatedSource {
         double delaySeconds = scheduler.getRandom().nextExponential() / recordsPerSecond;
         scheduler.schedule(Duration.ofNanos((long) (delaySeconds * 1e9)), () -> {
             if (!stopped) {
-                NavigableMap<Long, Long> slice = getRecords(
-                        (int) (Math.pow(scheduler.getRandom().nextDouble(), skew) * arrivalNanosBySlice.size()));
-                long nextOffset = slice.isEmpty() ? 0 : slice.lastKey() + 1;
-                slice.put(nextOffset + (scheduler.drawChance(0.1) ? 3 : 0), scheduler.getNowNanos());
-                recordCount++;
+                addRecords((int) (Math.pow(scheduler.getRandom().nextDouble(), skew) * getSliceCount()), 1);
                 startProducing(recordsPerSecond, skew);
             }
         });
+    }
+
+    public void addRecords(int slice, int count) {
+        NavigableMap<Long, Long> records = getRecords(slice);
+        for (int index = 0; index < count; index++) {
+            long nextOffset = records.isEmpty() ? 0 : records.lastKey() + 1;
+            records.put(nextOffset + (scheduler.drawChance(0.1) ? 3 : 0), scheduler.getNowNanos());
+        }
+        recordCount += count;
+    }
+
+    /** Sets whether every read fails. Records still arrive. */
+    public void setFailing(boolean isFailing) {
+        this.isFailing = isFailing;
+    }
+
+    boolean isFailing() {
+        return isFailing;
+    }
+
+    public int getSliceCount() {
+        return arrivalNanosBySlice.size();
     }
 
     public void stopProducing() {

@@ -1,7 +1,9 @@
 package io.epochsink.simulation.writer;
 
+import com.google.protobuf.ByteString;
 import io.epochsink.protocol.StagedFileNames;
 import io.epochsink.protocol.v1.Align;
+import io.epochsink.protocol.v1.ColumnStatistics;
 import io.epochsink.protocol.v1.InlineRows;
 import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.protocol.v1.TableLayout;
@@ -19,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -29,9 +32,10 @@ import java.util.stream.Collectors;
 
 /**
  * Reads an epoch from the group's logs, and uploads one file for each table partition, up to the request's limit. In a
- * network partition the upload waits, like a retry.
+ * network partition the upload waits, like a retry. A blocked link from a job's name holds the uploads of that job alone.
  *
  * @param partitionCount of the table; a record's partition is its offset modulo this
+ * @param columnCount of the table; a file's description has statistics of each column
  * @param encodingTime returns the current time for one record
  */
 public record SimulatedStager(
@@ -41,12 +45,26 @@ public record SimulatedStager(
         String machine,
         ObjectStore objects,
         int partitionCount,
+        int columnCount,
         Supplier<Duration> encodingTime)
         implements EpochStager {
     /** The production stager discards encoded files when uploads fail and memory is short. */
     private static final double DISCARD_PROBABILITY = 0.01;
     /** In a job with a dead-letter table, one in this many offsets is a bad record. */
     private static final int BAD_OFFSET_INTERVAL = 5;
+
+    // The bounds by which the production stager admits a file, for columns of type long.
+    private static final int MAX_FIXED_DESCRIPTION_BYTES = 250;
+    private static final int MAX_COLUMN_DESCRIPTION_BYTES = 51;
+
+    private static final ColumnStatistics COLUMN_STATISTICS = ColumnStatistics.newBuilder()
+            .setFieldId(1)
+            .setSizeBytes(1_000)
+            .setValueCount(100)
+            .setNullCount(0)
+            .setLowerBound(ByteString.copyFrom(new byte[Long.BYTES]))
+            .setUpperBound(ByteString.copyFrom(new byte[Long.BYTES]))
+            .build();
 
     @Override
     public CompletableFuture<StagedEpoch> stageEpoch(StagingRequest request) {
@@ -103,9 +121,7 @@ public record SimulatedStager(
                     !request.align().getLayout().getDeadLetterDataLocation().isEmpty()
                             && row.offset() % BAD_OFFSET_INTERVAL == 1;
             long partition = row.offset() % partitionCount;
-            if (!isDeadLetter
-                    && !rowsByPartition.containsKey(partition)
-                    && rowsByPartition.size() == request.limits().maxFileCount()) {
+            if (!isDeadLetter && !rowsByPartition.containsKey(partition) && !canAddFile()) {
                 truncatedSlices.set(row.slice());
                 scheduler.countBranch("epoch shortened by its file budget");
             }
@@ -116,6 +132,15 @@ public record SimulatedStager(
                 rows.add(row);
                 recordCounts.merge(row.slice(), 1L, Long::sum);
             }
+        }
+
+        private boolean canAddFile() {
+            long fileCount = rowsByPartition.size() + 1L;
+            long descriptionBytes =
+                    fileCount * (MAX_FIXED_DESCRIPTION_BYTES + (long) MAX_COLUMN_DESCRIPTION_BYTES * columnCount);
+            return fileCount == 1
+                    || (fileCount <= request.limits().maxFileCount()
+                            && descriptionBytes <= request.limits().maxDescriptionBytes());
         }
 
         private void uploadFiles() {
@@ -153,10 +178,12 @@ public record SimulatedStager(
                 uploadFiles();
                 return;
             }
-            network.openChannel(machine, Network.STORE).send(() -> {
-                rowsByLocation.forEach(objects::putFile);
-                network.openChannel(Network.STORE, machine).send(() -> result.complete(staged));
-            });
+            String job = request.align().getSpec().getName();
+            network.openChannel(network.isBlocked(job, Network.STORE) ? job : machine, Network.STORE)
+                    .send(() -> {
+                        rowsByLocation.forEach(objects::putFile);
+                        network.openChannel(Network.STORE, machine).send(() -> result.complete(staged));
+                    });
         }
 
         private StagedFile addFile(String dataLocation, List<ObjectStore.Row> rows) {
@@ -168,6 +195,7 @@ public record SimulatedStager(
                     .setName(name)
                     .setRowCount(rows.size())
                     .setSizeBytes(1)
+                    .addAllColumns(Collections.nCopies(columnCount, COLUMN_STATISTICS))
                     .build();
         }
     }

@@ -1,0 +1,87 @@
+package io.epochsink.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochsink.simulation.check.TablePair;
+import io.epochsink.simulation.store.SimulatedRequest;
+import io.epochsink.simulation.store.TableListener;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Restores of the catalog from a backup. */
+class CatalogRestoreTest {
+    private final Scenario.Builder cluster = new Scenario.Builder();
+
+    @Test
+    void jobWithoutSavedEpochStopsIfTheRestoreRemovesItsWatermark() {
+        cluster.run(scenario -> {
+            CatalogRestore restore = restoreTable(scenario, 0);
+            restore.resubmitAffectedJobs();
+            scenario.world.coordinators.forEach(Machine::startIfStopped);
+            scenario.waitUntil(() -> scenario.getJob().getAdopted());
+
+            restoreTable(scenario, 0).startMachines();
+            restore.awaitStoppedJobs();
+
+            assertThat(scenario.getSavedEpoch()).isZero();
+            assertThat(scenario.getJob().getFailure()).contains("its watermark was removed");
+            assertThat(scenario.getTable().getState().getSnapshots()).isEmpty();
+            restore.resubmitAffectedJobs();
+        });
+    }
+
+    @Test
+    void jobStopsIfADelayedRequestAddsOnlyTheFirstLostEpoch() {
+        cluster.run(scenario -> {
+            scenario.holdOneCommit();
+            long backupNanos = scenario.world.scheduler.getNowNanos();
+            long backupEpoch = getTableEpoch(scenario);
+            scenario.waitForSavedEpochs(3);
+
+            CatalogRestore restore = restoreTable(scenario, backupNanos);
+            scenario.getTable().releaseHeldCalls();
+            restore.startMachines();
+            restore.awaitStoppedJobs();
+
+            assertThat(getTableEpoch(scenario)).isEqualTo(backupEpoch + 1);
+            assertThat(scenario.getJob().getFailure()).contains("watermark is at epoch " + (backupEpoch + 1));
+            restore.resubmitAffectedJobs();
+        });
+    }
+
+    @Test
+    void checkFailsIfARequestFromAfterTheRestoreAddsALostEpoch() {
+        assertThatThrownBy(() -> cluster.run(scenario -> {
+                    List<SimulatedRequest> requests = new ArrayList<>();
+                    scenario.getTable().addListener(new TableListener() {
+                        @Override
+                        public void onRequestBuilt(SimulatedRequest request) {
+                            requests.add(request);
+                        }
+                    });
+                    scenario.waitForSavedEpochs(1);
+                    scenario.holdOneCommit();
+                    long backupNanos = scenario.world.scheduler.getNowNanos();
+                    scenario.waitForSavedEpochs(3);
+
+                    restoreTable(scenario, backupNanos);
+                    requests.forEach(scenario.world.getChecker(Scenario.JOB)::onRequestBuilt);
+                    scenario.getTable().releaseHeldCalls();
+                }))
+                .hasMessageContaining("was added to a table that lacks an earlier one");
+    }
+
+    /** Leaves all machines stopped. */
+    private static CatalogRestore restoreTable(Scenario scenario, long backupNanos) {
+        CatalogRestore restore = new CatalogRestore(scenario.world);
+        restore.stopMachines(false);
+        restore.restoreTables(List.of(scenario.getTable()), backupNanos);
+        return restore;
+    }
+
+    private static long getTableEpoch(Scenario scenario) {
+        return TablePair.getEpoch(scenario.getTable(), Scenario.JOB);
+    }
+}

@@ -53,7 +53,6 @@
     <dependency>
       <groupId>org.apache.iceberg</groupId>
       <artifactId>iceberg-data</artifactId>
-      <scope>test</scope>
       <exclusions>
         <exclusion>
           <groupId>*</groupId>

@@ -37,6 +37,7 @@ final class HeldTasks {
         PollRequest.Builder request = PollRequest.newBuilder()
                 .setProtocolVersion(CompactionService.PROTOCOL_VERSION)
                 .setWorkerId(workerId)
+                .setMaxTaskFormatVersion(RewriteExecutor.TASK_FORMAT_VERSION)
                 .setCapacity(executor.getCapacity())
                 .addAllHeldTaskIds(tasksById.keySet());
         tasksById.forEach((id, task) -> {

@@ -51,6 +51,7 @@ final class TaskDispatcher implements RewriteExecutor {
     private static final class Worker {
         final Map<String, Assignment> assignments = new LinkedHashMap<>();
         int capacity = 1;
+        int maxTaskFormatVersion;
         long otherNodesTaskCount;
         long lastPollNanos;
         long usableFromNanos;
@@ -113,7 +114,8 @@ final class TaskDispatcher implements RewriteExecutor {
             return Optional.empty();
         }
         return findUsableWorkers()
-                .filter(worker -> worker.assignments.size() < MAX_TASKS_PER_WORKER)
+                .filter(worker -> worker.assignments.size() < MAX_TASKS_PER_WORKER
+                        && worker.maxTaskFormatVersion >= task.getFormatVersion())
                 .min(Comparator.comparingDouble(worker -> worker.getLoad(task)))
                 .map(worker -> {
                     Assignment assignment = new Assignment(task, nanoClock.getAsLong(), new CompletableFuture<>());
@@ -141,6 +143,7 @@ final class TaskDispatcher implements RewriteExecutor {
         }
         Map<String, Assignment> assignments = worker.assignments;
         worker.lastPollNanos = now;
+        worker.maxTaskFormatVersion = Math.max(request.getMaxTaskFormatVersion(), PREVIOUS_TASK_FORMAT_VERSION);
         worker.capacity = Math.min(request.getCapacity(), MAX_TASKS_PER_WORKER);
         Set<String> heldIds = new HashSet<>(request.getHeldTaskIdsList());
         worker.otherNodesTaskCount =

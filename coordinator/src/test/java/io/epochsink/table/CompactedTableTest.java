@@ -11,6 +11,7 @@ import io.epochsink.table.v1.RewriteTask;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import org.apache.iceberg.DataFile;
 
 /** A maintained table whose rewrites a test withholds and commits. */
@@ -19,13 +20,16 @@ abstract class CompactedTableTest extends MaintainedTableTest {
     /** A finished task's result is withheld until this completes. */
     volatile CompletableFuture<Void> resultGate = CompletableFuture.completedFuture(null);
 
+    /** Changes the task that the worker executes, to model a defective worker. */
+    volatile UnaryOperator<RewriteTask> taskFilter = UnaryOperator.identity();
+
     @Override
     RewriteExecutor createExecutor(ObjectStorage storage) {
         RewriteExecutor local = super.createExecutor(storage);
         return new RewriteExecutor() {
             @Override
             public CompletableFuture<RewriteResult> execute(RewriteTask task) {
-                return local.execute(task)
+                return local.execute(taskFilter.apply(task))
                         .whenComplete((result, failure) -> finishedTaskCount.incrementAndGet())
                         .thenCombine(resultGate, (result, unused) -> result);
             }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.MetricsConfig;
@@ -27,6 +28,7 @@ import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compaction of a table from which another client deletes rows. */
 class CompactionDeletesTest extends CompactedTableTest {
@@ -112,22 +114,10 @@ class CompactionDeletesTest extends CompactedTableTest {
     @ParameterizedTest
     @EnumSource(names = {"POSITION", "EQUALITY"})
     void deletedRowIsPurgedFromAFinalFile(ExternalDelete kind) throws IOException {
-        TestJob job = startJob("write.target-file-size-bytes", "100");
-        committer.commitEpochs(job, 2);
-        enableMaintenance();
-        commitRewritesUntil(job, this::hasOnlyFinalFiles);
+        TestJob job = startJobWithFinalFiles();
         List<DataFile> files = fixture.listLiveFiles();
         DataFile file = files.get(0);
-        Long id = Conversions.fromByteBuffer(
-                Types.LongType.get(), file.lowerBounds().get(1));
-        Table table = fixture.loadTable();
-        table.newRowDelta()
-                .addDeletes(
-                        kind == ExternalDelete.POSITION
-                                ? writePositionDelete(table, file)
-                                : writeEqualityDelete(table, file, id))
-                .commit();
-        job.ids.remove(id);
+        deleteFirstRow(job, file, kind);
 
         commitRewritesUntil(job, () -> countDeleteFiles() == 0);
 
@@ -192,6 +182,76 @@ class CompactionDeletesTest extends CompactedTableTest {
 
         assertThat(countDeleteFiles()).isEqualTo(1);
         assertTableHolds(job);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"POSITION", "EQUALITY"})
+    void deleteFileIsKeptUntilAPurgeHasReallyRemovedItsRows(ExternalDelete kind) throws IOException {
+        TestJob job = startJobWithFinalFiles();
+        AtomicBoolean hasSkippedPurge = new AtomicBoolean();
+        taskFilter = task -> task.getPurgesDeletedRows() && !hasSkippedPurge.getAndSet(true)
+                ? task.toBuilder().clearPurgesDeletedRows().build()
+                : task;
+
+        deleteFirstRow(job, fixture.listLiveFiles().get(0), kind);
+
+        commitRewritesUntil(job, () -> countDeleteFiles() == 0);
+        assertThat(hasSkippedPurge).isTrue();
+        assertTableHolds(job);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"write.data.path", "write.metadata.path"})
+    void deletedRowIsPurgedFromAFileInAFormerDirectory(String property) throws IOException {
+        TestJob job = startJobWithFinalFiles();
+        fixture.loadTable()
+                .updateProperties()
+                .set(property, "s3://warehouse/moved")
+                .commit();
+
+        deleteFirstRow(job, fixture.listLiveFiles().get(0), ExternalDelete.EQUALITY);
+
+        commitRewritesUntil(job, () -> countDeleteFiles() == 0);
+        assertTableHolds(job);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"POSITION", "EQUALITY"})
+    void auditFailsIfADroppedDeleteFileNamesALiveRow(ExternalDelete kind) throws IOException {
+        TestJob job = startJobWithFinalFiles();
+        taskFilter = task -> task.toBuilder()
+                .clearPurgesDeletedRows()
+                .clearUnaffectedManifests()
+                .build();
+        DataFile file = fixture.listLiveFiles().get(0);
+        deleteFirstRow(job, file, kind);
+        TableFixture.repeatUntil("the delete file is dropped", this::commitOneRewrite, () -> countDeleteFiles() == 0);
+
+        assertThat(fixture.auditTable()).get().asString().contains(file.location(), "1 deleted rows");
+
+        deleteFirstRow(job, file, kind);
+        assertTableHolds(job);
+    }
+
+    private TestJob startJobWithFinalFiles() {
+        TestJob job = startJob("write.target-file-size-bytes", "100");
+        committer.commitEpochs(job, 2);
+        enableMaintenance();
+        commitRewritesUntil(job, this::hasOnlyFinalFiles);
+        return job;
+    }
+
+    private void deleteFirstRow(TestJob job, DataFile file, ExternalDelete kind) throws IOException {
+        Long id = Conversions.fromByteBuffer(
+                Types.LongType.get(), file.lowerBounds().get(1));
+        Table table = fixture.loadTable();
+        table.newRowDelta()
+                .addDeletes(
+                        kind == ExternalDelete.POSITION
+                                ? writePositionDelete(table, file)
+                                : writeEqualityDelete(table, file, id))
+                .commit();
+        job.ids.remove(id);
     }
 
     private int countDeleteFiles() {

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataOperations;
-import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
@@ -192,9 +191,7 @@ class CompactionTest extends CompactedTableTest {
 
     private boolean hasManifestOfLevel(int level) {
         Table table = fixture.loadTable();
-        TableLocations locations = TableLocations.readFrom(
-                ((HasTableOperations) table).operations().current());
         return table.currentSnapshot().dataManifests(table.io()).stream()
-                .anyMatch(manifest -> locations.getManifestLevel(manifest.path()) == level);
+                .anyMatch(manifest -> TableLocations.getManifestLevel(manifest.path()) == level);
     }
 }

@@ -79,6 +79,21 @@ class IncompleteAncestryTest extends SimulatedTableTest {
     }
 
     @Test
+    void changeOfTheDataPathInACatalogWithoutHistoryIsNoRollback() throws IOException {
+        TestJob job = startJob();
+        committer.commitEpochs(job, 2);
+        fixture.appendExternalRow(0);
+        fixture.appendExternalRow(1);
+        fixture.loadTable()
+                .updateProperties()
+                .set("write.data.path", "s3://warehouse/moved")
+                .commit();
+        removeHistory();
+
+        assertThat(committer.loadWatermark(job).lastEpochOnMain()).isEqualTo(2);
+    }
+
+    @Test
     void externalDeleteOfTheNewestFilesInACatalogWithoutHistoryIsNoRollback() throws IOException {
         TestJob job = startJob();
         committer.commitEpochs(job, 2);

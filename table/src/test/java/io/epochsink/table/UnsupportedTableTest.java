@@ -7,6 +7,11 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.epochsink.protocol.v1.Column;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.table.api.InvalidJobException;
+import java.util.List;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +70,41 @@ class UnsupportedTableTest extends SimulatedTableTest {
                 .addColumn(name, Types.StringType.get())
                 .commit();
         assertRefused(spec, name);
+    }
+
+    @Test
+    void refusesAnIdentityPartitionOnAFixedColumn() {
+        JobSpec spec = TestJob.createSpec("parcels").toBuilder()
+                .addColumns(Column.newBuilder().setName("code").setType("fixed[2]"))
+                .build();
+        assertRefused(spec.toBuilder().addPartitionBy("code").build(), "partition field 'code'");
+        assertThat(committer.loadTable().findVersion()).isEmpty();
+
+        fixture.startJob(committer, spec);
+        fixture.loadTable().updateSpec().addField(Expressions.bucket("code", 4)).commit();
+        assertThat(committer.loadTable().getLayout(spec).getPartitionSpecJson()).contains("bucket[4]");
+        fixture.loadTable().updateSpec().addField("code").commit();
+        assertRefused(spec, "partition field 'code'");
+        assertThatThrownBy(() -> committer.loadTable().getLayout(spec)).isInstanceOf(InvalidJobException.class);
+    }
+
+    @Test
+    void auditFailsOnAManifestWithAFixedPartitionValue() {
+        committer.commitEpoch(startJob());
+        Table table = fixture.loadTable();
+        table.updateSchema().addColumn("code", Types.FixedType.ofLength(2)).commit();
+        DataFile file = fixture.writeExternalFile(table, 2);
+        table.updateSpec().addField("code").commit();
+        table.newFastAppend()
+                .appendFile(DataFiles.builder(table.spec())
+                        .withPath(file.location())
+                        .withFileSizeInBytes(file.fileSizeInBytes())
+                        .withRecordCount(1)
+                        .withPartitionValues(List.of("0", "ab"))
+                        .build())
+                .commit();
+
+        assertThat(fixture.auditTable()).get().asString().contains("partition field 'code'");
     }
 
     private void assertRefused(JobSpec spec, String expected) {

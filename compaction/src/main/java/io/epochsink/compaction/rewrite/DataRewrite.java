@@ -2,6 +2,8 @@ package io.epochsink.compaction.rewrite;
 
 import com.google.common.primitives.Longs;
 import io.epochsink.compaction.rewrite.GroupCompactor.Replacement;
+import io.epochsink.table.api.Rewrite;
+import io.epochsink.table.rows.DeletedRows;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
 import java.io.IOException;
@@ -35,7 +37,10 @@ final class DataRewrite {
         this.files = files;
         task = context.task();
         grouper = new FileGrouper(task);
-        deletes = new DeletedRows(context);
+        deletes = context.readDeletes(task.getDeleteManifestsList().stream()
+                .filter(manifest ->
+                        task.getInputsList().stream().anyMatch(input -> Rewrite.mayDeleteFrom(manifest, input)))
+                .toList());
     }
 
     RewriteResult rewriteFiles(GroupCompactor compactor) throws IOException {

@@ -7,6 +7,7 @@ import io.epochsink.parquet.ParquetMerger;
 import io.epochsink.storage.Prefetcher;
 import io.epochsink.table.api.ManifestLevels;
 import io.epochsink.table.metadata.StagedFiles;
+import io.epochsink.table.rows.DeletedRows;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
@@ -54,6 +55,18 @@ final class GroupCompactor implements AutoCloseable {
                         GROUP_WINDOW,
                         threads)
                 .takeAll().stream().flatMap(Optional::stream).toList();
+    }
+
+    /** Requires {@link DeletedRows#canResolve} for each of {@code files}. */
+    boolean hasDeletedRows(List<DataFile> files, DeletedRows deletes) {
+        return new Prefetcher<>(
+                        files,
+                        file -> estimateResolutionBytes(file, deletes),
+                        file -> deletes.findPositions(file).isEmpty(),
+                        DELETE_WINDOW,
+                        threads)
+                .takeAll()
+                .contains(false);
     }
 
     @Override

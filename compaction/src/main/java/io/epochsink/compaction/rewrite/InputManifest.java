@@ -25,7 +25,7 @@ final class InputManifest {
 
     static List<LiveFile> readFiles(TaskContext context, ManifestInfo info) {
         VerifiedManifest content = VerifiedManifest.download(info, context.io());
-        int level = context.locations().getManifestLevel(info.getLocation());
+        int level = TableLocations.getManifestLevel(info.getLocation());
         List<Long> snapshotIds = info.getExistingFileCount() == 0 ? List.of() : readSnapshotIds(content, info);
         return content.readDataFiles(context.specs(), List.of("*")).stream()
                 .map(file -> new LiveFile(
@@ -37,7 +37,7 @@ final class InputManifest {
     }
 
     private static LiveFile.Encoding detectEncoding(TaskContext context, DataFile file, int manifestLevel) {
-        if (context.locations().parseFileName(file.location()).isEmpty()) {
+        if (!context.locations().isOwnFile(file.location())) {
             return LiveFile.Encoding.FOREIGN;
         }
         // The final files of version 0.1 are plain. An upgrade must not rewrite the whole table.

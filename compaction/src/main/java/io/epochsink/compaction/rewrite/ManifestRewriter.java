@@ -7,9 +7,6 @@ import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.Prefetcher;
 import io.epochsink.table.api.Rewrite;
 import io.epochsink.table.api.RewriteExecutor;
-import io.epochsink.table.metadata.DeleteFiles;
-import io.epochsink.table.metadata.Manifests;
-import io.epochsink.table.metadata.VerifiedManifest;
 import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
@@ -18,9 +15,6 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import org.apache.iceberg.DeleteFile;
-import org.apache.iceberg.ManifestFiles;
-import org.apache.iceberg.ManifestWriter;
 
 /** Executes rewrite tasks. It is thread-safe. */
 public final class ManifestRewriter implements AutoCloseable {
@@ -38,15 +32,20 @@ public final class ManifestRewriter implements AutoCloseable {
 
     /** Blocks until every file of the result is stored. */
     public RewriteResult rewrite(RewriteTask task) {
+        // A task of version 2 that drops delete files lacks the manifests that must be checked first.
+        int minVersion = Rewrite.dropsDeleteFiles(task)
+                ? RewriteExecutor.TASK_FORMAT_VERSION
+                : RewriteExecutor.PREVIOUS_TASK_FORMAT_VERSION;
         checkArgument(
-                task.getFormatVersion() == RewriteExecutor.TASK_FORMAT_VERSION,
-                "Cannot execute a rewrite task of format version %s, expected %s",
+                task.getFormatVersion() >= minVersion && task.getFormatVersion() <= RewriteExecutor.TASK_FORMAT_VERSION,
+                "Cannot execute a rewrite task of format version %s, expected %s to %s",
                 task.getFormatVersion(),
+                minVersion,
                 RewriteExecutor.TASK_FORMAT_VERSION);
         TaskContext context = TaskContext.create(task, storage);
         try {
             return Rewrite.dropsDeleteFiles(task)
-                    ? dropDeleteFiles(context)
+                    ? new DeleteFileRemoval(context, compactor).removeUnusedFiles()
                     : new DataRewrite(context, readInputs(context)).rewriteFiles(compactor);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot write a manifest of table " + task.getTable(), e);
@@ -67,31 +66,5 @@ public final class ManifestRewriter implements AutoCloseable {
                         MANIFEST_WINDOW,
                         threads)
                 .takeAll().stream().flatMap(List::stream).toList();
-    }
-
-    private static RewriteResult dropDeleteFiles(TaskContext context) throws IOException {
-        RewriteResult.Builder result = RewriteResult.newBuilder();
-        ManifestWriter<DeleteFile> writer = ManifestFiles.writeDeleteManifest(
-                Manifests.TABLE_FORMAT_VERSION,
-                context.getInputSpec(),
-                context.createManifestFile(context.task().getLevel()),
-                null);
-        try (writer) {
-            for (ManifestInfo input : context.task().getInputsList()) {
-                for (DeleteFile file :
-                        VerifiedManifest.download(input, context.io()).readDeleteFiles(context.specs())) {
-                    writer.delete(file.copyWithoutStats(), file.dataSequenceNumber(), file.fileSequenceNumber());
-                    result.setRemovedBytes(result.getRemovedBytes() + file.fileSizeInBytes());
-                    if (DeleteFiles.isEqualityDelete(file)) {
-                        result.setRemovedEqualityDeleteCount(
-                                result.getRemovedEqualityDeleteCount() + file.recordCount());
-                    } else {
-                        result.setRemovedPositionDeleteCount(
-                                result.getRemovedPositionDeleteCount() + file.recordCount());
-                    }
-                }
-            }
-        }
-        return result.setRemovedFiles(Manifests.toInfo(writer.toManifestFile())).build();
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.epochsink.compaction.rewrite.GroupCompactor.Replacement;
 import io.epochsink.table.api.ManifestLevels;
 import io.epochsink.table.metadata.Manifests;
+import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
@@ -70,7 +71,7 @@ final class OutputManifests {
                         createExistingEntry(live));
             }
         }
-        int inputLevel = context.locations().getManifestLevel(task.getInputs(0).getLocation());
+        int inputLevel = TableLocations.getManifestLevel(task.getInputs(0).getLocation());
         if (task.getInputsCount() == 1
                 && task.getInputs(0).getAddedFileCount() == 0
                 && assignedFiles.isEmpty()

@@ -5,7 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.table.metadata.TableLocations;
+import io.epochsink.table.rows.DeleteFiles;
+import io.epochsink.table.rows.DeletedRows;
+import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.RewriteTask;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.iceberg.PartitionSpec;
@@ -43,5 +47,11 @@ record TaskContext(
 
     OutputFile createManifestFile(int level) {
         return io.newOutputFile(locations.createRewrittenManifestLocation(task.getMaxBaseSequenceNumber(), level));
+    }
+
+    /** Reads {@code deleteManifests}, and no delete file yet. */
+    DeletedRows readDeletes(List<ManifestInfo> deleteManifests) {
+        return new DeletedRows(
+                storage, schema, new DeleteFiles(DeleteFiles.readManifests(deleteManifests, io, specs), specs));
     }
 }

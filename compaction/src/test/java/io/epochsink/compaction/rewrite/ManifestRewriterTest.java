@@ -48,7 +48,7 @@ class ManifestRewriterTest {
 
         assertThat(result.hasRemovedFiles()).isFalse();
         assertThat(result.getLiveFilesList()).hasSize(3).allSatisfy(manifest -> {
-            assertThat(locations.getManifestLevel(manifest.getLocation())).isEqualTo(ManifestLevels.PENDING);
+            assertThat(TableLocations.getManifestLevel(manifest.getLocation())).isEqualTo(ManifestLevels.PENDING);
             assertThat(manifest.getExistingRowCount()).isEqualTo(10);
         });
     }
@@ -58,7 +58,7 @@ class ManifestRewriterTest {
         RewriteResult result = rewriteThreeFiles(() -> locations.createFinalFileLocation(1), 1_000, 90_000_000);
 
         ManifestInfo manifest = Iterables.getOnlyElement(result.getLiveFilesList());
-        assertThat(locations.getManifestLevel(manifest.getLocation())).isEqualTo(ManifestLevels.FINAL);
+        assertThat(TableLocations.getManifestLevel(manifest.getLocation())).isEqualTo(ManifestLevels.FINAL);
         assertThat(manifest.getExistingFileCount()).isEqualTo(3);
     }
 

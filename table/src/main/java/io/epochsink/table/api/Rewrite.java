@@ -50,8 +50,11 @@ public record Rewrite(String tableUuid, RewriteTask task, RewriteResult result, 
         return result.getLiveFilesCount() > 0 || result.hasRemovedFiles();
     }
 
-    /** Returns why the result cannot be right, if it does not account for every row of the inputs. */
+    /** Returns why the task or its result cannot be right: a delete file is still in use, or rows are unaccounted for. */
     public Optional<String> findValidationError() {
+        if (result.getAffectedManifestLocationsCount() > 0) {
+            return Optional.of("its delete files still name rows of " + result.getAffectedManifestLocations(0));
+        }
         long inputRowCount = dropsDeleteFiles(task) ? 0 : countRows(task.getInputsList());
         long outputRowCount = countRows(result.getLiveFilesList());
         return !hasChanges() || inputRowCount == outputRowCount + result.getPurgedRowCount()
@@ -69,7 +72,7 @@ public record Rewrite(String tableUuid, RewriteTask task, RewriteResult result, 
 
     /** A rollback can bring back a data manifest that still needs the deletes. */
     private boolean areDeletesUnused(ManifestIndex manifests) {
-        Set<String> unaffected = Set.copyOf(task.getUnaffectedManifestLocationsList());
+        Set<String> unaffected = getLocations(task.getUnaffectedManifestsList());
         return manifests.dataManifests().stream()
                 .filter(data -> !unaffected.contains(data.getLocation()))
                 .noneMatch(data -> task.getInputsList().stream().anyMatch(deletes -> mayDeleteFrom(deletes, data)));

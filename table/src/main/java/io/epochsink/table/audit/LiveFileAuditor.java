@@ -4,8 +4,10 @@ import com.google.common.collect.Iterables;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.table.api.ManifestCounts;
+import io.epochsink.table.api.Rewrite;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.TableClient;
+import io.epochsink.table.definition.TableChecks;
 import io.epochsink.table.metadata.JobWatermark;
 import io.epochsink.table.metadata.Lineage;
 import io.epochsink.table.metadata.ManifestLists;
@@ -20,6 +22,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -39,6 +42,8 @@ final class LiveFileAuditor {
     /** The manifests and files that are known to be intact. Most are in many snapshots. */
     private final Set<String> intactLocations = new HashSet<>();
 
+    private final Map<Long, List<ManifestInfo>> deleteManifestsBySnapshotId = new ConcurrentHashMap<>();
+
     /** {@code externalRowCount} is the net number of rows that no job's watermark accounts for. */
     record Result(long fileCount, long rowCount, long externalRowCount) {}
 
@@ -51,6 +56,13 @@ final class LiveFileAuditor {
     Result auditHead() {
         List<ManifestInfo> manifests =
                 new ManifestLists(storage).readList(table.getMetadata().currentSnapshot());
+        for (ManifestInfo manifest : Rewrite.ManifestIndex.create(manifests).dataManifests()) {
+            TableChecks.findUnportableField(table.getMetadata().spec(manifest.getSpecId()))
+                    .ifPresent(reason -> {
+                        throw new DiscrepancyException(
+                                "not every engine can read manifest %s: %s".formatted(manifest.getLocation(), reason));
+                    });
+        }
         checkFiles(manifests, location -> {
             throw new DiscrepancyException("data file " + location + " is in the table twice");
         });
@@ -67,7 +79,7 @@ final class LiveFileAuditor {
             Map<String, ManifestInfo> manifests = new TreeMap<>();
             readInParallel(
                     table.getMetadata().snapshots(),
-                    snapshot -> ManifestLists.readList(storage, snapshot),
+                    this::readList,
                     (snapshot, list) -> list.forEach(manifest -> manifests.put(manifest.getLocation(), manifest)));
             checkFiles(List.copyOf(manifests.values()), location -> {});
         } catch (RuntimeException e) {
@@ -79,7 +91,7 @@ final class LiveFileAuditor {
     private void auditEachSnapshot(TableClient client) {
         for (Snapshot snapshot : table.getMetadata().snapshots()) {
             try {
-                checkFiles(ManifestLists.readList(storage, snapshot), location -> {});
+                checkFiles(readList(snapshot), location -> {});
             } catch (RuntimeException e) {
                 if (client.loadTable() instanceof LoadedTable current
                         && current.getMetadata().snapshot(snapshot.snapshotId()) != null) {
@@ -91,6 +103,18 @@ final class LiveFileAuditor {
                 }
             }
         }
+    }
+
+    /** Returns what {@link #auditRetainedSnapshots} has read. */
+    Map<Long, List<ManifestInfo>> getDeleteManifestsBySnapshotId() {
+        return deleteManifestsBySnapshotId;
+    }
+
+    private List<ManifestInfo> readList(Snapshot snapshot) {
+        List<ManifestInfo> manifests = ManifestLists.readList(storage, snapshot);
+        deleteManifestsBySnapshotId.put(
+                snapshot.snapshotId(), Rewrite.ManifestIndex.create(manifests).deleteManifests());
+        return manifests;
     }
 
     private void checkFiles(List<ManifestInfo> manifests, Consumer<String> onDuplicate) {

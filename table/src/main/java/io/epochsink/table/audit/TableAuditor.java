@@ -152,6 +152,7 @@ public final class TableAuditor {
         long unexplainedCount =
                 RemovedRowAuditor.auditRemovedRows(table, -files.externalRowCount(), options.deletedRowCount());
         auditor.auditRetainedSnapshots(client);
+        new DroppedDeleteAuditor(table, storage).auditDroppedDeletes(auditor.getDeleteManifestsBySnapshotId());
         output.accept("table %s: %d rows in %d data files, which all exist; other clients account for %+d rows"
                 .formatted(table.getName(), files.rowCount(), files.fileCount(), files.externalRowCount()));
         if (unexplainedCount > 0 && options.deletedRowCount().isEmpty()) {

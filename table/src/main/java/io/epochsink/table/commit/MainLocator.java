@@ -62,7 +62,7 @@ final class MainLocator {
      * them, and a compacted file has that of the snapshot which its compaction read.
      */
     private long locateByFiles(Snapshot oldest, TableMetadata metadata, Lineage lineage) {
-        String ownDirectory = TableLocations.readFrom(metadata).getOwnDataDirectory();
+        TableLocations locations = TableLocations.readFrom(metadata);
         List<ManifestInfo> manifests = manifestLists.readList(oldest).stream()
                 .filter(manifest -> !manifest.getHoldsDeleteFiles())
                 .sorted(Comparator.comparingLong(ManifestInfo::getSequenceNumber)
@@ -78,7 +78,7 @@ final class MainLocator {
             Manifests.forEachDataFile(manifest, io, metadata.specsById(), file -> {
                 long number = file.dataSequenceNumber();
                 // With a higher number, another client has added the file again, as a cherry-pick does.
-                boolean isOwnFile = file.location().startsWith(ownDirectory)
+                boolean isOwnFile = locations.isOwnFile(file.location())
                         && number <= Math.min(lineage.head().sequenceNumber(), oldest.sequenceNumber() - 1);
                 boolean isCompacted = file.fileSequenceNumber() != null && file.fileSequenceNumber() > number;
                 // Any other snapshot that a compaction read may have been on a branch.

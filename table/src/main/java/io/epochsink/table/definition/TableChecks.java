@@ -81,11 +81,31 @@ public final class TableChecks {
         checkCommittable(table, metadata);
         checkProperties(table, metadata.properties());
         checkColumnTypes(table, metadata.schema());
-        for (PartitionField field : metadata.spec().fields()) {
+        checkPartitionSpec(table, metadata.spec());
+    }
+
+    /**
+     * Describes a field of {@code spec} for which no manifest is readable by all engines. Iceberg's Java library 1.12 writes
+     * and expects a length before a fixed value, against the Avro specification, which other readers follow.
+     */
+    public static Optional<String> findUnportableField(PartitionSpec spec) {
+        return spec.fields().stream()
+                .filter(field -> field.transform().isIdentity()
+                        && spec.schema().findType(field.sourceId()) instanceof Types.FixedType)
+                .findFirst()
+                .map(field -> "partition field '%s' has type %s, on whose encoding in manifests engines disagree"
+                        .formatted(field.name(), spec.schema().findType(field.sourceId())));
+    }
+
+    static void checkPartitionSpec(String table, PartitionSpec spec) {
+        for (PartitionField field : spec.fields()) {
             if (field.transform() instanceof UnknownTransform) {
                 throw refuseTable(table, "its partition transform " + field.transform() + " is unknown");
             }
         }
+        findUnportableField(spec).ifPresent(reason -> {
+            throw refuseTable(table, reason + "; partition by a bucket of the column, or by a binary column");
+        });
     }
 
     /** Accepts columns that match any schema of the table's history, so that schema evolution does not stop a job. */

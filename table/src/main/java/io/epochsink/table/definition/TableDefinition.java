@@ -71,7 +71,9 @@ public record TableDefinition(
         TableChecks.checkColumnTypes(job.getTable(), schema);
         TableChecks.checkEventTimeColumn(job, schema);
         SortByParser.parseOrder(schema, job.getSortByList());
-        return new TableDefinition(identifier, schema, parseSpec(schema, job.getPartitionByList()), properties);
+        PartitionSpec spec = parseSpec(schema, job.getPartitionByList());
+        TableChecks.checkPartitionSpec(job.getTable(), spec);
+        return new TableDefinition(identifier, schema, spec, properties);
     }
 
     /** Returns the definition of the dead-letter table of {@code table}. */

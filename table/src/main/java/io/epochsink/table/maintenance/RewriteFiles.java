@@ -12,10 +12,11 @@ import io.epochsink.table.api.StoredFile;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.RequestBuilder;
 import io.epochsink.table.commit.SnapshotChange;
+import io.epochsink.table.definition.TableChecks;
 import io.epochsink.table.metadata.DamagedFileException;
-import io.epochsink.table.metadata.DeleteFiles;
 import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.metadata.TableLocations;
+import io.epochsink.table.rows.DeleteFiles;
 import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
@@ -47,16 +48,21 @@ public final class RewriteFiles {
         TableMetadata metadata = table.getMetadata();
         return new LiveManifest(
                 manifest,
-                table.getLocations().getManifestLevel(manifest.getLocation()),
-                metadata.spec(manifest.getSpecId()).fields().stream()
-                        .allMatch(field -> metadata.schema().findField(field.sourceId()) != null));
+                TableLocations.getManifestLevel(manifest.getLocation()),
+                TableChecks.findUnportableField(metadata.spec(manifest.getSpecId()))
+                                .isEmpty()
+                        && metadata.spec(manifest.getSpecId()).fields().stream()
+                                .allMatch(field -> metadata.schema().findField(field.sourceId()) != null));
     }
 
     /** Adds the description of {@code table}, so that the task needs no catalog. */
     public static RewriteTask completeTask(LoadedTable table, RewriteTask task) {
         TableLayout layout = table.getDataLayout();
         return task.toBuilder()
-                .setFormatVersion(RewriteExecutor.TASK_FORMAT_VERSION)
+                .setFormatVersion(
+                        task.getDeleteManifestsCount() == 0
+                                ? RewriteExecutor.PREVIOUS_TASK_FORMAT_VERSION
+                                : RewriteExecutor.TASK_FORMAT_VERSION)
                 .setTable(table.getName())
                 .setLocationsJson(table.getLocations().toJson())
                 .setSchemaJson(layout.getSchemaJson())
@@ -133,7 +139,7 @@ public final class RewriteFiles {
             return false;
         }
         Map<Integer, PartitionSpec> specs = table.getMetadata().specsById();
-        DeleteFiles deletes = DeleteFiles.readManifests(deleteManifests, io, specs);
+        DeleteFiles deletes = new DeleteFiles(DeleteFiles.readManifests(deleteManifests, io, specs), specs);
         Set<String> conflicts = new HashSet<>();
         for (ManifestInfo input : rewrite.task().getInputsList()) {
             Manifests.forEachDataFile(input, io, specs, file -> {
@@ -155,7 +161,7 @@ public final class RewriteFiles {
                 rewrite.tableUuid(), new StoredFile.RequestFile(rewrite.task().getMaxBaseSequenceNumber())));
         for (ManifestInfo manifest : rewrite.result().getLiveFilesList()) {
             Manifests.forEachDataFile(manifest, io, table.getMetadata().specsById(), file -> {
-                if (table.getLocations().parseFileName(file.location()).equals(outputName)) {
+                if (TableLocations.parseFileName(file.location()).equals(outputName)) {
                     outputs.put(file.location(), file.fileSizeInBytes());
                 }
             });

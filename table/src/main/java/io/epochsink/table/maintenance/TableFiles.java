@@ -91,7 +91,7 @@ public record TableFiles(ObjectStorage storage, TableLocations locations) {
     private List<FileRange> splitRemainder(FileRange range, String lastLocation) {
         int digitsIndex = lastLocation.lastIndexOf('/') - 2;
         int splitIndex = Math.max(digitsIndex, range.prefix().length());
-        if (locations.parseFileName(lastLocation).isEmpty() || splitIndex > digitsIndex + 1) {
+        if (TableLocations.parseFileName(lastLocation).isEmpty() || splitIndex > digitsIndex + 1) {
             return List.of(new FileRange(range.prefix(), lastLocation));
         }
         String parent = lastLocation.substring(0, splitIndex);
@@ -113,8 +113,7 @@ public record TableFiles(ObjectStorage storage, TableLocations locations) {
             return StoredFile.MetadataFile.parseLocation(location)
                     .map(kind -> new StoredFile(location, object.modifiedAt(), "", kind));
         }
-        return locations
-                .parseFileName(location)
+        return TableLocations.parseFileName(location)
                 .filter(name -> !name.tableUuid().isEmpty() || location.endsWith(".avro"))
                 .map(name -> new StoredFile(location, object.modifiedAt(), name.tableUuid(), name.kind()));
     }

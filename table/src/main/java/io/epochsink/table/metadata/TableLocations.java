@@ -22,7 +22,7 @@ import org.apache.iceberg.util.LocationUtil;
  * The directories of one table, without trailing slashes, and the names of epochsink's files in them.
  *
  * <p>Each name holds the table's UUID, and the epoch or the sequence number after which no request can add the file to the table. Orphan
- * removal relies on that.
+ * removal relies on that. The directories can change at any time, so a name is parsed without them.
  *
  * @param ledger outside the table's location, so that other clients' orphan removal leaves it alone
  */
@@ -38,8 +38,10 @@ public record TableLocations(String tableUuid, String data, String metadata, Str
     private static final String FINAL_FILE_SUFFIX = "-f.parquet";
     private static final String LIST_DIRECTORY = "lists-";
     private static final String REWRITE_DIRECTORY = "rewrites-";
-    private static final Pattern OWN_NAME =
-            Pattern.compile("(?:([^/]+)/epochsink/)?([^/]+)/[0-9a-f]{2}/([0-9]{1,18})-[0-9a-f-]+\\.(parquet|avro)");
+    private static final Pattern OWN_NAME = Pattern.compile(
+            "/epochsink/(?:([0-9a-fA-F-]{36})/epochsink/)?([^/]+)/[0-9a-f]{2}/([0-9]{1,18})-[0-9a-f-]+\\.(?:parquet|avro)$");
+    private static final Pattern REWRITTEN_MANIFEST_NAME =
+            Pattern.compile("/epochsink/rewrites-[^/]+/[0-9a-f]{2}/[0-9]+-([0-9]{1,9})-[0-9a-f]+\\.avro$");
 
     /** What the name of one of epochsink's files says. Files that version 0.1 staged have an empty {@code tableUuid}. */
     public record FileName(String tableUuid, StoredFile.Kind kind) {}
@@ -121,20 +123,22 @@ public record TableLocations(String tableUuid, String data, String metadata, Str
     }
 
     /** Returns how many rewrites produced a manifest: 0 for an epoch's manifest and for another client's. */
-    public int getManifestLevel(String location) {
-        if (!location.startsWith(getOwnMetadataDirectory() + REWRITE_DIRECTORY)) {
-            return 0;
-        }
-        return Integer.parseInt(
-                location, location.indexOf('-', location.lastIndexOf('/')) + 1, location.lastIndexOf('-'), 10);
+    public static int getManifestLevel(String location) {
+        Matcher name = REWRITTEN_MANIFEST_NAME.matcher(location);
+        return name.find() ? Integer.parseInt(name.group(1)) : 0;
+    }
+
+    /** Returns whether epochsink wrote the file, and its name is not that of another table's. */
+    public boolean isOwnFile(String location) {
+        return parseFileName(location)
+                .filter(name -> name.tableUuid().isEmpty() || name.tableUuid().equals(tableUuid))
+                .isPresent();
     }
 
     /** Returns nothing for a file that epochsink did not name. */
-    public Optional<FileName> parseFileName(String location) {
-        String directory = location.endsWith(".avro") ? getOwnMetadataDirectory() : getOwnDataDirectory();
+    public static Optional<FileName> parseFileName(String location) {
         Matcher name = OWN_NAME.matcher(location);
-        if (!location.startsWith(directory)
-                || !name.region(directory.length(), location.length()).matches()) {
+        if (!name.find()) {
             return Optional.empty();
         }
         String group = name.group(2);

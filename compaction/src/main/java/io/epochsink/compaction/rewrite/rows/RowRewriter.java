@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.Prefetcher;
 import io.epochsink.storage.ThreadPools;
+import io.epochsink.table.rows.RowReader;
+import io.epochsink.table.rows.StoredParquetFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.BitSet;

@@ -12,6 +12,7 @@ import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.table.definition.SortByParser;
 import io.epochsink.table.metadata.DamagedFileException;
+import io.epochsink.table.rows.StoredParquetFile;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;

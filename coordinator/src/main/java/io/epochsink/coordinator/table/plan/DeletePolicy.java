@@ -40,13 +40,19 @@ record DeletePolicy(List<TrackedManifest> data, List<TrackedManifest> deletes) {
                 .anyMatch(other -> manifest.findDeleteEffect(other.info).isEmpty());
     }
 
-    /** Returns tasks that drop the available delete manifests that are known to delete no live row. */
+    /**
+     * Returns tasks that drop the available delete manifests that are known to delete no live row. A task verifies that, and a
+     * rewrite of a data manifest that it reads voids its result. So those must be available too.
+     */
     List<RewriteTask.Builder> planDrops(Predicate<TrackedManifest> isAvailable) {
         Map<Integer, List<ManifestInfo>> unusedBySpec = deletes.stream()
                 .filter(isAvailable)
                 .map(manifest -> manifest.info)
                 .filter(info -> data.stream()
                         .noneMatch(manifest -> manifest.findDeleteEffect(info).orElse(true)))
+                .filter(info -> data.stream()
+                        .filter(manifest -> Rewrite.mayDeleteFrom(info, manifest.info))
+                        .allMatch(isAvailable))
                 .limit(MAX_DROPPED_MANIFEST_COUNT)
                 .collect(Collectors.groupingBy(ManifestInfo::getSpecId, TreeMap::new, Collectors.toList()));
         return unusedBySpec.values().stream().map(this::createDropTask).toList();
@@ -56,7 +62,7 @@ record DeletePolicy(List<TrackedManifest> data, List<TrackedManifest> deletes) {
         RewriteTask.Builder task = RewriteTask.newBuilder().addAllInputs(unused).setLevel(ManifestLevels.FINAL);
         for (TrackedManifest manifest : data) {
             if (unused.stream().anyMatch(info -> Rewrite.mayDeleteFrom(info, manifest.info))) {
-                task.addUnaffectedManifestLocations(manifest.info.getLocation());
+                task.addUnaffectedManifests(manifest.info);
             }
         }
         return task;

@@ -110,8 +110,13 @@ final class RewritePlanner {
 
         List<RewriteTask.Builder> tasks =
                 new ArrayList<>(settings.compactsFiles() ? deletes.planDrops(isAvailable) : List.of());
-        for (Batch batch :
-                planBatches(deletes.data().stream().filter(isAvailable).toList(), policy, needsPurge)) {
+        Set<String> verified = Rewrite.getLocations(tasks.stream()
+                .flatMap(drop -> drop.getUnaffectedManifestsList().stream())
+                .toList());
+        List<TrackedManifest> available = deletes.data().stream()
+                .filter(isAvailable.and(manifest -> !verified.contains(manifest.info.getLocation())))
+                .toList();
+        for (Batch batch : planBatches(available, policy, needsPurge)) {
             tasks.add(RewriteTask.newBuilder()
                     .addAllInputs(Lists.transform(batch.inputs(), input -> input.info))
                     .setLevel(batch.level())
@@ -153,6 +158,14 @@ final class RewritePlanner {
                 .retainAll(Rewrite.getLocations(uncommitted.stream()
                         .flatMap(rewrite -> rewrite.result().getLiveFilesList().stream())
                         .toList()));
+    }
+
+    /** Causes another purge of the manifests at {@code locations}. */
+    void discardAnalyses(List<String> locations) {
+        locations.stream()
+                .map(manifests::get)
+                .filter(Objects::nonNull)
+                .forEach(manifest -> manifest.analysis = ManifestAnalysis.NONE);
     }
 
     void recordFailure(RewriteTask task, long nowNanos) {

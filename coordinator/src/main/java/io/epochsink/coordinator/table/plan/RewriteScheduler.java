@@ -169,7 +169,8 @@ final class RewriteScheduler {
     private void startTasks(Head current, Rewrites settings) {
         // Two rewrites of one input would add its rows twice, if they shared a snapshot.
         Set<String> claimed = Stream.concat(running.stream(), finished.stream().map(entry -> entry.rewrite.task()))
-                .flatMap(task -> task.getInputsList().stream())
+                .flatMap(task ->
+                        Stream.concat(task.getInputsList().stream(), task.getUnaffectedManifestsList().stream()))
                 .map(ManifestInfo::getLocation)
                 .collect(Collectors.toSet());
         int capacity = context.store().getRewriteCapacity();
@@ -210,6 +211,7 @@ final class RewriteScheduler {
         RewriteTask task = rewrite.task();
         Optional<String> error = rewrite.findValidationError();
         if (error.isPresent()) {
+            planner.discardAnalyses(rewrite.result().getAffectedManifestLocationsList());
             failTask(task, error.get());
             return;
         }

@@ -1,4 +1,4 @@
-package io.epochsink.compaction.rewrite.rows;
+package io.epochsink.table.rows;
 
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.metadata.DamagedFileException;

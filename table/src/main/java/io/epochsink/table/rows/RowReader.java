@@ -1,4 +1,4 @@
-package io.epochsink.compaction.rewrite.rows;
+package io.epochsink.table.rows;
 
 import static com.google.common.base.Preconditions.checkState;
 

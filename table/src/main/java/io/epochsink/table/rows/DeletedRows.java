@@ -1,4 +1,4 @@
-package io.epochsink.compaction.rewrite;
+package io.epochsink.table.rows;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -6,12 +6,9 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.ListMultimap;
-import io.epochsink.compaction.rewrite.rows.RowReader;
-import io.epochsink.compaction.rewrite.rows.StoredParquetFile;
-import io.epochsink.table.api.Rewrite;
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.table.metadata.DamagedFileException;
-import io.epochsink.table.metadata.DeleteFiles;
-import io.epochsink.table.v1.RewriteTask;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
@@ -29,7 +26,8 @@ import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.avro.Avro;
-import org.apache.iceberg.avro.InternalReader;
+import org.apache.iceberg.data.InternalRecordWrapper;
+import org.apache.iceberg.data.avro.PlannedDataReader;
 import org.apache.iceberg.deletes.Deletes;
 import org.apache.iceberg.deletes.PositionDeleteIndex;
 import org.apache.iceberg.io.CloseableIterable;
@@ -39,8 +37,8 @@ import org.apache.iceberg.util.BinPacking;
 import org.apache.iceberg.util.CharSequenceMap;
 import org.apache.iceberg.util.StructLikeSet;
 
-/** Finds the positions of the rows that delete files remove from data files, for one task. Thread-safe. */
-final class DeletedRows {
+/** Finds the positions of the rows that delete files remove from data files. Thread-safe. */
+public final class DeletedRows {
     /** The most keys in memory, unless one file has more. Further keys take further passes over the data file. */
     private static final long MAX_KEYS_PER_PASS = 100_000;
 
@@ -48,7 +46,8 @@ final class DeletedRows {
     private static final Schema POSITION_SCHEMA =
             new Schema(MetadataColumns.DELETE_FILE_PATH, MetadataColumns.DELETE_FILE_POS);
 
-    private final TaskContext context;
+    private final ObjectStorage storage;
+    private final Schema schema;
     private final DeleteFiles deletes;
 
     /** By the locations of the delete file and of the data file. A position takes about one byte. */
@@ -58,26 +57,21 @@ final class DeletedRows {
     private final Cache<List<DeleteFile>, StructLikeSet> keySets =
             CacheBuilder.newBuilder().maximumSize(1).build();
 
-    DeletedRows(TaskContext context) {
-        this.context = context;
-        RewriteTask task = context.task();
-        deletes = DeleteFiles.readManifests(
-                task.getDeleteManifestsList().stream()
-                        .filter(manifest ->
-                                task.getInputsList().stream().anyMatch(input -> Rewrite.mayDeleteFrom(manifest, input)))
-                        .toList(),
-                context.io(),
-                context.specs());
+    /** {@code schema} is the table's current one. */
+    public DeletedRows(ObjectStorage storage, Schema schema, DeleteFiles deletes) {
+        this.storage = storage;
+        this.schema = schema;
+        this.deletes = deletes;
     }
 
     /** Returns whether {@link #findPositions} supports every delete file that applies to {@code file}. */
-    boolean canResolve(DataFile file) {
+    public boolean canResolve(DataFile file) {
         return file.recordCount() <= Integer.MAX_VALUE
                 && deletes.findDeletes(file).stream().allMatch(this::isSupported);
     }
 
     /** Returns the delete files that may name a row of {@code file}. It reads position deletes, and no data file. */
-    List<DeleteFile> findCandidates(DataFile file) {
+    public List<DeleteFile> findCandidates(DataFile file) {
         return deletes.findDeletes(file).stream()
                 .filter(delete -> DeleteFiles.isEqualityDelete(delete)
                         || !isSupported(delete)
@@ -85,7 +79,7 @@ final class DeletedRows {
                 .toList();
     }
 
-    BitSet findPositions(DataFile file) {
+    public BitSet findPositions(DataFile file) {
         BitSet positions = new BitSet();
         ListMultimap<Set<Integer>, DeleteFile> filesByKeyFields = ArrayListMultimap.create();
         for (DeleteFile delete : deletes.findDeletes(file)) {
@@ -101,7 +95,7 @@ final class DeletedRows {
             }
         }
         filesByKeyFields.asMap().forEach((fieldIds, files) -> {
-            Schema keySchema = TypeUtil.select(context.schema(), fieldIds);
+            Schema keySchema = TypeUtil.select(schema, fieldIds);
             for (List<DeleteFile> pass : new BinPacking.ListPacker<DeleteFile>(MAX_KEYS_PER_PASS, 1, false)
                     .pack(files, DeleteFile::recordCount)) {
                 addMatchingRows(
@@ -118,12 +112,11 @@ final class DeletedRows {
         return (delete.format() == FileFormat.PARQUET || delete.format() == FileFormat.AVRO)
                 && (!DeleteFiles.isEqualityDelete(delete)
                         || (delete.recordCount() <= MAX_KEYS_PER_FILE
-                                && delete.equalityFieldIds().stream()
-                                        .allMatch(id -> context.schema().findField(id) != null)));
+                                && delete.equalityFieldIds().stream().allMatch(id -> schema.findField(id) != null)));
     }
 
     private void addMatchingRows(DataFile file, Schema keySchema, StructLikeSet keys, BitSet positions) {
-        try (RowReader rows = new RowReader(new StoredParquetFile(context.storage(), file), keySchema)) {
+        try (RowReader rows = new RowReader(new StoredParquetFile(storage, file), keySchema)) {
             for (int position = 0; rows.hasNext(); position++) {
                 if (keys.contains(rows.next())) {
                     positions.set(position);
@@ -173,12 +166,16 @@ final class DeletedRows {
 
     private CloseableIterator<StructLike> openDeleteFile(DeleteFile delete, Schema projection) {
         if (delete.format() == FileFormat.PARQUET) {
-            return new RowReader(new StoredParquetFile(context.storage(), delete), projection);
+            return new RowReader(new StoredParquetFile(storage, delete), projection);
         }
-        return Avro.read(context.io().newInputFile(delete.location(), delete.fileSizeInBytes()))
-                .project(projection)
-                .createResolvingReader(InternalReader::create)
-                .<StructLike>build()
-                .iterator();
+        // Iceberg 1.12's InternalReader expects a length before a fixed value. A wrapper is mutable, so each row gets
+        // its own.
+        return CloseableIterator.transform(
+                Avro.read(new ObjectStorageFileIO(storage).newInputFile(delete.location(), delete.fileSizeInBytes()))
+                        .project(projection)
+                        .createResolvingReader(PlannedDataReader::create)
+                        .<StructLike>build()
+                        .iterator(),
+                row -> new InternalRecordWrapper(projection.asStruct()).wrap(row));
     }
 }

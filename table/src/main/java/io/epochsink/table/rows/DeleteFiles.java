@@ -1,13 +1,15 @@
-package io.epochsink.table.metadata;
+package io.epochsink.table.rows;
 
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import io.epochsink.table.metadata.VerifiedManifest;
 import io.epochsink.table.v1.ManifestInfo;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,18 +33,18 @@ public final class DeleteFiles {
     private final List<DeleteFile> globalFiles = new ArrayList<>();
     private final Map<Integer, PartitionSpec> specs;
 
-    private DeleteFiles(Map<Integer, PartitionSpec> specs) {
+    public DeleteFiles(Collection<DeleteFile> files, Map<Integer, PartitionSpec> specs) {
         this.specs = specs;
         filesByPartition = PartitionMap.create(specs);
+        files.forEach(this::addFile);
     }
 
-    public static DeleteFiles readManifests(
-            List<ManifestInfo> manifests, FileIO io, Map<Integer, PartitionSpec> specs) {
-        DeleteFiles result = new DeleteFiles(specs);
-        for (ManifestInfo manifest : manifests) {
-            VerifiedManifest.download(manifest, io).readDeleteFiles(specs).forEach(result::addFile);
-        }
-        return result;
+    /** Returns the live files of the delete manifests {@code manifests}. */
+    public static List<DeleteFile> readManifests(
+            Collection<ManifestInfo> manifests, FileIO io, Map<Integer, PartitionSpec> specs) {
+        return manifests.stream()
+                .flatMap(manifest -> VerifiedManifest.download(manifest, io).readDeleteFiles(specs).stream())
+                .toList();
     }
 
     /** Returns whether a position delete may name a row of {@code file}. */
@@ -51,7 +53,7 @@ public final class DeleteFiles {
     }
 
     /** Returns the delete files that may name a row of {@code file}. It performs no I/O. */
-    public List<DeleteFile> findDeletes(DataFile file) {
+    List<DeleteFile> findDeletes(DataFile file) {
         ByteBuffer path = StandardCharsets.UTF_8.encode(file.location());
         return Stream.of(
                         filesByDataLocation.get(file.location()),

@@ -1,0 +1,96 @@
+package io.epochsink.table.audit;
+
+import com.google.common.collect.Lists;
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.storage.ObjectStorageFileIO;
+import io.epochsink.table.api.Rewrite;
+import io.epochsink.table.api.SnapshotInfo;
+import io.epochsink.table.api.TableVersion;
+import io.epochsink.table.commit.LoadedTable;
+import io.epochsink.table.metadata.ManifestLists;
+import io.epochsink.table.metadata.Manifests;
+import io.epochsink.table.rows.DeleteFiles;
+import io.epochsink.table.rows.DeletedRows;
+import io.epochsink.table.v1.ManifestInfo;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.PartitionSpec;
+
+/**
+ * Checks that no deleted row has returned: a delete file that a retained ancestor of the head has, and the head lacks, must
+ * name no visible row of epochsink's data files.
+ */
+record DroppedDeleteAuditor(LoadedTable table, ObjectStorage storage) {
+    /** {@code deleteManifestsBySnapshotId} may lack snapshots that have expired during the audit. */
+    void auditDroppedDeletes(Map<Long, List<ManifestInfo>> deleteManifestsBySnapshotId) {
+        Rewrite.ManifestIndex head = Rewrite.ManifestIndex.create(
+                new ManifestLists(storage).readList(table.getMetadata().currentSnapshot()));
+        Map<String, ManifestInfo> dropped = new TreeMap<>();
+        findAncestorIds()
+                .forEach(id -> deleteManifestsBySnapshotId
+                        .getOrDefault(id, List.of())
+                        .forEach(manifest -> dropped.put(manifest.getLocation(), manifest)));
+        dropped.keySet().removeAll(head.locations());
+        if (dropped.isEmpty()) {
+            return;
+        }
+        DeletedRows former = readDeletes(dropped.values());
+        DeletedRows current = readDeletes(head.deleteManifests());
+        for (ManifestInfo manifest : head.dataManifests()) {
+            if (dropped.values().stream().anyMatch(deletes -> Rewrite.mayDeleteFrom(deletes, manifest))) {
+                Manifests.forEachDataFile(
+                        manifest,
+                        new ObjectStorageFileIO(storage),
+                        table.getMetadata().specsById(),
+                        file -> checkFile(file, former, current));
+            }
+        }
+    }
+
+    /** Beyond a gap in the ancestry, the lineage still tells which of epochsink's snapshots are ancestors. */
+    private Set<Long> findAncestorIds() {
+        TableVersion version = table.getVersion();
+        Set<Long> ids = new HashSet<>(Set.of(version.headSnapshotId()));
+        for (SnapshotInfo snapshot :
+                Lists.reverse(List.copyOf(version.snapshots().values()))) {
+            // An accepted rollback resets the lineage, which then knows nothing of earlier snapshots.
+            boolean isInLineage = snapshot.origin() == SnapshotInfo.Origin.OWN
+                    && version.firstCommitUnixMillis() > 0
+                    && snapshot.timestampMillis() >= version.firstCommitUnixMillis();
+            if (isInLineage || ids.contains(snapshot.id())) {
+                ids.add(snapshot.id());
+                ids.add(snapshot.parentId());
+            }
+        }
+        return ids;
+    }
+
+    private void checkFile(DataFile file, DeletedRows former, DeletedRows current) {
+        if (!table.getLocations().isOwnFile(file.location()) || !former.canResolve(file) || !current.canResolve(file)) {
+            return;
+        }
+        BitSet visible = former.findPositions(file);
+        if (!visible.isEmpty()) {
+            visible.andNot(current.findPositions(file));
+        }
+        if (!visible.isEmpty()) {
+            throw new DiscrepancyException(
+                    "%d deleted rows of data file %s are visible again, because their delete file was removed; delete them again"
+                            .formatted(visible.cardinality(), file.location()));
+        }
+    }
+
+    private DeletedRows readDeletes(Collection<ManifestInfo> manifests) {
+        Map<Integer, PartitionSpec> specs = table.getMetadata().specsById();
+        return new DeletedRows(
+                storage,
+                table.getMetadata().schema(),
+                new DeleteFiles(DeleteFiles.readManifests(manifests, new ObjectStorageFileIO(storage), specs), specs));
+    }
+}

@@ -1,9 +1,14 @@
 package io.epochsink.storage;
 
+import io.epochsink.runtime.FairShares;
 import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.AbstractExecutorService;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -12,52 +17,123 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cached thread pool with a concurrency limit and a FIFO queue, which its callers bound. {@link
+ * A cached thread pool with a concurrency limit, and a FIFO queue for each owner of tasks, which its callers bound. {@link
  * java.util.concurrent.ThreadPoolExecutor} with a queue would start all its threads before it reuses one, which a
  * process with a single writer cannot afford, and a fork-join pool may leave a task waiting behind one that blocks.
+ *
+ * <p>{@link FairShares} divides {@code sharedThreadCount} among the owners. An owner whose tasks are blocked keeps their
+ * threads when its share falls, so the others get theirs from a reserve, up to {@code maxThreadCount} in all.
  */
-final class ElasticThreadPool extends AbstractExecutorService {
-    private final ExecutorService threads;
-    private final int maxThreadCount;
-    private final Queue<Runnable> waitingTasks = new ArrayDeque<>();
-    private int busyThreadCount;
+public final class ElasticThreadPool extends AbstractExecutorService {
+    private static final class OwnerQueue {
+        final Object owner;
+        final Queue<Runnable> waitingTasks = new ArrayDeque<>();
+        int runningCount;
+        long lastStartNumber;
 
-    ElasticThreadPool(int maxThreadCount, ThreadFactory threadFactory) {
+        OwnerQueue(Object owner, long lastStartNumber) {
+            this.lastStartNumber = lastStartNumber;
+            this.owner = owner;
+        }
+
+        long getDemand() {
+            return (long) runningCount + waitingTasks.size();
+        }
+    }
+
+    private record Task(OwnerQueue queue, Runnable action) {}
+
+    private static final Comparator<OwnerQueue> START_ORDER = Comparator.<OwnerQueue>comparingInt(
+                    queue -> queue.runningCount)
+            .thenComparingLong(queue -> queue.lastStartNumber);
+
+    private final ExecutorService threads;
+    private final int sharedThreadCount;
+    private final int maxThreadCount;
+    private final Map<Object, OwnerQueue> queuesByOwner = new LinkedHashMap<>();
+    private int busyThreadCount;
+    private long startCount;
+
+    ElasticThreadPool(int sharedThreadCount, int maxThreadCount, ThreadFactory threadFactory) {
+        this.sharedThreadCount = sharedThreadCount;
         this.maxThreadCount = maxThreadCount;
         threads = Executors.newCachedThreadPool(threadFactory);
     }
 
+    /** Returns the executor for the tasks of {@code owner}, which is compared with {@code equals}. */
+    public Executor getExecutor(Object owner) {
+        return action -> submitTask(owner, action);
+    }
+
     @Override
-    public void execute(Runnable task) {
+    public void execute(Runnable action) {
+        submitTask(this, action);
+    }
+
+    private void submitTask(Object owner, Runnable action) {
         synchronized (this) {
             if (isShutdown()) {
                 throw new RejectedExecutionException("Cannot run a task after shutdown");
             }
-            if (busyThreadCount == maxThreadCount) {
-                waitingTasks.add(task);
-                return;
-            }
-            busyThreadCount++;
+            queuesByOwner
+                    .computeIfAbsent(owner, key -> new OwnerQueue(owner, startCount - 1))
+                    .waitingTasks
+                    .add(action);
         }
-        threads.execute(() -> runTasks(task));
+        startThreads();
     }
 
-    private void runTasks(Runnable firstTask) {
-        for (Runnable task = firstTask; task != null; task = takeNextTask()) {
+    private void startThreads() {
+        for (Task task = takeNextTask(); task != null; task = takeNextTask()) {
+            Task firstTask = task;
+            threads.execute(() -> runTasks(firstTask));
+        }
+    }
+
+    private void runTasks(Task firstTask) {
+        Task task = firstTask;
+        while (task != null) {
             try {
-                task.run();
+                task.action().run();
             } catch (RuntimeException | Error e) {
                 Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), e);
             }
+            task = replaceFinishedTask(task);
+            // The end of a task can raise the share of several owners.
+            if (task != null && !isShutdown()) {
+                startThreads();
+            }
         }
     }
 
-    private synchronized @Nullable Runnable takeNextTask() {
-        Runnable task = waitingTasks.poll();
-        if (task == null) {
-            busyThreadCount--;
+    private synchronized @Nullable Task replaceFinishedTask(Task finished) {
+        busyThreadCount--;
+        finished.queue().runningCount--;
+        if (finished.queue().getDemand() == 0) {
+            queuesByOwner.remove(finished.queue().owner);
         }
-        return task;
+        return takeNextTask();
+    }
+
+    private synchronized @Nullable Task takeNextTask() {
+        if (busyThreadCount == maxThreadCount) {
+            return null;
+        }
+        long share = Math.max(
+                1,
+                FairShares.computeLevel(
+                        sharedThreadCount, queuesByOwner.values().stream().mapToLong(OwnerQueue::getDemand)));
+        OwnerQueue next = queuesByOwner.values().stream()
+                .filter(queue -> !queue.waitingTasks.isEmpty())
+                .min(START_ORDER)
+                .orElse(null);
+        if (next == null || (next.runningCount >= share && busyThreadCount >= sharedThreadCount)) {
+            return null;
+        }
+        busyThreadCount++;
+        next.runningCount++;
+        next.lastStartNumber = ++startCount;
+        return new Task(next, next.waitingTasks.remove());
     }
 
     @Override
@@ -67,8 +143,10 @@ final class ElasticThreadPool extends AbstractExecutorService {
 
     @Override
     public synchronized List<Runnable> shutdownNow() {
-        List<Runnable> dropped = List.copyOf(waitingTasks);
-        waitingTasks.clear();
+        List<Runnable> dropped = queuesByOwner.values().stream()
+                .flatMap(queue -> queue.waitingTasks.stream())
+                .toList();
+        queuesByOwner.clear();
         threads.shutdownNow();
         return dropped;
     }

@@ -1,13 +1,11 @@
 package io.epochsink.storage;
 
-import io.epochsink.runtime.Futures;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -19,10 +17,15 @@ import org.slf4j.LoggerFactory;
 /**
  * Uploads objects asynchronously, retries until cancelled, and races a duplicate against a slow PUT. Every request for
  * a location carries the same content, so the order in which they are applied does not matter.
+ *
+ * <p>Each upload has an owner, such as a job. The hanging requests of one owner do not delay those of another.
  */
 public final class HedgedUploader implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HedgedUploader.class);
-    static final int MAX_CONCURRENT_REQUESTS = 128;
+    static final int SHARED_REQUEST_COUNT = 128;
+    /** With the requests that hang beyond their owners' shares. An S3 client has this many connections. */
+    private static final int MAX_REQUEST_COUNT = 512;
+
     private static final int MAX_HEDGES_PER_UPLOAD = 2;
     /** The latency of a larger object depends on its size, so it is neither sampled nor hedged. */
     private static final int MAX_HEDGED_BYTES = 1 << 20;
@@ -30,11 +33,10 @@ public final class HedgedUploader implements AutoCloseable {
     private static final Duration WARNING_INTERVAL = Duration.ofSeconds(5);
 
     private final HedgePolicy policy;
-    private final ExecutorService blockingThreads = ThreadPools.createElasticPool("upload", MAX_CONCURRENT_REQUESTS);
+    private final ElasticThreadPool blockingThreads =
+            ThreadPools.createFairPool("upload", SHARED_REQUEST_COUNT, MAX_REQUEST_COUNT);
     private final ScheduledThreadPoolExecutor timer = ThreadPools.createTimer("upload-timer");
     private final AtomicLong nextWarningNanos = new AtomicLong(System.nanoTime());
-    private final Queue<Runnable> waitingRequests = new ArrayDeque<>();
-    private int requestCount;
 
     public HedgedUploader() {
         this(HedgePolicy.createDefault());
@@ -46,7 +48,7 @@ public final class HedgedUploader implements AutoCloseable {
 
     /** Prepares in the background for uploads to locations like this one. */
     public void warmUp(ObjectStorage storage, String location) {
-        blockingThreads.execute(() -> {
+        blockingThreads.getExecutor(location).execute(() -> {
             try {
                 storage.warmUp(location);
             } catch (RuntimeException e) {
@@ -59,17 +61,17 @@ public final class HedgedUploader implements AutoCloseable {
      * Completes when the object is stored. It fails only on an error that is not I/O, such as an invalid location.
      * Dependent actions may run on an I/O thread, and must not block.
      */
-    public CompletableFuture<Void> uploadObject(ObjectStorage storage, String location, byte[] content) {
-        return uploadObject(storage, location, content, failureCount -> true);
+    public CompletableFuture<Void> uploadObject(Object owner, ObjectStorage storage, String location, byte[] content) {
+        return uploadObject(owner, storage, location, content, failureCount -> true);
     }
 
     /**
-     * Like {@link #uploadObject(ObjectStorage, String, byte[])}, but tests the number of failed attempts before each
+     * Like {@link #uploadObject(Object, ObjectStorage, String, byte[])}, but tests the number of failed attempts before each
      * attempt. If the test fails, the future is cancelled, at a time when only a hedge can still use {@code content}.
      */
     public CompletableFuture<Void> uploadObject(
-            ObjectStorage storage, String location, byte[] content, IntPredicate attemptFilter) {
-        Upload upload = new Upload(storage, location, content, attemptFilter);
+            Object owner, ObjectStorage storage, String location, byte[] content, IntPredicate attemptFilter) {
+        Upload upload = new Upload(blockingThreads.getExecutor(owner), storage, location, content, attemptFilter);
         upload.submitRequest(false);
         return upload.result;
     }
@@ -80,32 +82,8 @@ public final class HedgedUploader implements AutoCloseable {
         blockingThreads.shutdownNow();
     }
 
-    /** Runs {@code request}, which calls {@link #finishRequest} when it ends, as soon as the limit allows. */
-    private void startRequest(Runnable request) {
-        synchronized (waitingRequests) {
-            if (requestCount == MAX_CONCURRENT_REQUESTS) {
-                waitingRequests.add(request);
-                return;
-            }
-            requestCount++;
-        }
-        request.run();
-    }
-
-    private void finishRequest() {
-        Runnable next;
-        synchronized (waitingRequests) {
-            next = waitingRequests.poll();
-            if (next == null) {
-                requestCount--;
-                return;
-            }
-        }
-        // Requests that end at once would otherwise recurse through the whole queue.
-        timer.execute(next);
-    }
-
     private final class Upload {
+        private final Executor executor;
         private final ObjectStorage storage;
         private final String location;
         private final byte[] content;
@@ -113,7 +91,8 @@ public final class HedgedUploader implements AutoCloseable {
         private final CompletableFuture<Void> result = new CompletableFuture<>();
         private final AtomicInteger failureCount = new AtomicInteger();
 
-        Upload(ObjectStorage storage, String location, byte[] content, IntPredicate attemptFilter) {
+        Upload(Executor executor, ObjectStorage storage, String location, byte[] content, IntPredicate attemptFilter) {
+            this.executor = executor;
             this.attemptFilter = attemptFilter;
             this.storage = storage;
             this.location = location;
@@ -121,7 +100,11 @@ public final class HedgedUploader implements AutoCloseable {
         }
 
         void submitRequest(boolean isHedge) {
-            startRequest(() -> sendRequest(isHedge));
+            try {
+                executor.execute(() -> sendRequest(isHedge));
+            } catch (RejectedExecutionException e) {
+                result.completeExceptionally(e);
+            }
         }
 
         private void sendRequest(boolean isHedge) {
@@ -129,7 +112,6 @@ public final class HedgedUploader implements AutoCloseable {
                 result.cancel(false);
             }
             if (result.isDone()) {
-                finishRequest();
                 return;
             }
             boolean isSmall = content.length <= MAX_HEDGED_BYTES;
@@ -137,25 +119,16 @@ public final class HedgedUploader implements AutoCloseable {
                 policy.registerUpload().ifPresent(delayNanos -> scheduleHedge(delayNanos, MAX_HEDGES_PER_UPLOAD));
             }
             long startNanos = System.nanoTime();
-            var unused = putObject().whenComplete((ignored, failure) -> {
-                finishRequest();
-                if (failure == null) {
-                    if (isSmall) {
-                        policy.recordLatency(System.nanoTime() - startNanos);
-                    }
-                    result.complete(null);
-                } else {
-                    handleFailure(Futures.unwrapError(failure), isHedge);
-                }
-            });
-        }
-
-        private CompletableFuture<Void> putObject() {
             try {
-                return CompletableFuture.runAsync(() -> storage.putObject(location, content), blockingThreads);
+                storage.putObject(location, content);
             } catch (RuntimeException | Error e) {
-                return CompletableFuture.failedFuture(e);
+                handleFailure(e, isHedge);
+                return;
             }
+            if (isSmall) {
+                policy.recordLatency(System.nanoTime() - startNanos);
+            }
+            result.complete(null);
         }
 
         private void handleFailure(Throwable failure, boolean isHedge) {

@@ -11,7 +11,12 @@ public final class ThreadPools {
 
     /** Returns a pool that starts a thread only when none is idle, and queues tasks beyond {@code maxThreadCount}. */
     public static ExecutorService createElasticPool(String name, int maxThreadCount) {
-        return new ElasticThreadPool(maxThreadCount, DaemonThreads.createFactory(name));
+        return createFairPool(name, maxThreadCount, maxThreadCount);
+    }
+
+    /** Returns an elastic pool that divides {@code sharedThreadCount} among the owners of its tasks. */
+    public static ElasticThreadPool createFairPool(String name, int sharedThreadCount, int maxThreadCount) {
+        return new ElasticThreadPool(sharedThreadCount, maxThreadCount, DaemonThreads.createFactory(name));
     }
 
     /** Returns a single-threaded scheduler that forgets cancelled tasks, and discards new ones after shutdown. */

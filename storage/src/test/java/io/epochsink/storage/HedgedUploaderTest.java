@@ -46,7 +46,7 @@ class HedgedUploaderTest {
         recordUploads(32, Duration.ofMillis(30));
         CompletableFuture<Void> upload;
         try (var hold = simulator.createClient().addFault(Fault.hold(Target.PUT))) {
-            upload = uploader.uploadObject(storage, LOCATION, new byte[] {7});
+            upload = uploader.uploadObject("job", storage, LOCATION, new byte[] {7});
             // After the read timeout, a second request could be a retry.
             hold.waitUntilTriggered(2, S3Timeouts.READ_TIMEOUT.minusSeconds(1));
         }
@@ -58,17 +58,17 @@ class HedgedUploaderTest {
     void retriesBeyondTheAttemptsOfOneCall() throws Exception {
         storage.warmUp(LOCATION);
         simulator.createClient().addFault(Fault.error(Target.PUT, 503).withMaxCount(S3Timeouts.MAX_ATTEMPTS + 1));
-        uploader.uploadObject(storage, LOCATION, new byte[] {7}).get();
+        uploader.uploadObject("job", storage, LOCATION, new byte[] {7}).get();
         assertThat(storage.getObject(LOCATION)).containsExactly(7);
     }
 
     @Test
     void queuesUploadsBeyondItsLimitAndDropsCancelledOnes() throws Exception {
-        int limit = HedgedUploader.MAX_CONCURRENT_REQUESTS;
+        int limit = HedgedUploader.SHARED_REQUEST_COUNT;
         List<CompletableFuture<Void>> uploads;
         try (var hold = simulator.createClient().addFault(Fault.hold(Target.PUT))) {
             uploads = IntStream.range(0, 3 * limit)
-                    .mapToObj(index -> uploader.uploadObject(storage, LOCATION + index, new byte[] {7}))
+                    .mapToObj(index -> uploader.uploadObject("job", storage, LOCATION + index, new byte[] {7}))
                     .toList();
             hold.waitUntilTriggered(limit, Duration.ofMinutes(1));
             uploads.subList(limit, 2 * limit).forEach(upload -> upload.cancel(false));
@@ -79,7 +79,7 @@ class HedgedUploaderTest {
 
     @Test
     void failsOnAnInvalidLocation() {
-        assertThatThrownBy(uploader.uploadObject(storage, "hdfs://warehouse/object", new byte[1])::get)
+        assertThatThrownBy(uploader.uploadObject("job", storage, "hdfs://warehouse/object", new byte[1])::get)
                 .hasCauseInstanceOf(IllegalArgumentException.class);
     }
 

@@ -57,7 +57,7 @@ public final class HedgingBenchmark {
             for (int index = 0; index < FILE_COUNT; index++) {
                 uploads.add(processes
                         .get(index % processes.size())
-                        .uploadObject(storage, "s3://bench/" + index, new byte[100]));
+                        .uploadObject("job", storage, "s3://bench/" + index, new byte[100]));
             }
             uploads.forEach(CompletableFuture::join);
             millis[epoch] = (System.nanoTime() - startNanos) / 1_000_000;

@@ -19,7 +19,7 @@ import java.util.function.Supplier;
 /** Stores the objects that are on the commit path: in parallel, and with a second PUT beside one that is slow. */
 public final class MetadataUploader implements AutoCloseable {
     private static final Duration HEDGING_TIMEOUT = Duration.ofSeconds(3);
-    /** An epoch with inline rows of many partitions leaves most connections to the other jobs. */
+    /** Limits the time that an upload is queued, which counts against {@link #HEDGING_TIMEOUT}. */
     private static final int MAX_UPLOADS_PER_CALL = 48;
 
     private final ObjectStorage storage;
@@ -34,7 +34,7 @@ public final class MetadataUploader implements AutoCloseable {
         this.uploader = uploader;
     }
 
-    /** Returns a view that applies a table's storage settings. It shares this uploader's threads, so it must not be closed. */
+    /** Returns a view that applies a table's storage settings. It gets its own share of this uploader's threads, and it must not be closed. */
     public MetadataUploader withProperties(Supplier<List<StorageProperty>> tableProperties) {
         return new MetadataUploader(storage.withProperties(tableProperties), uploader);
     }
@@ -51,7 +51,7 @@ public final class MetadataUploader implements AutoCloseable {
             }
             uploads.put(
                     location,
-                    uploader.uploadObject(storage, location, content)
+                    uploader.uploadObject(this, storage, location, content)
                             .orTimeout(HEDGING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                             .whenComplete((ignored, failure) -> {
                                 hasFailed.compareAndSet(false, failure != null);

@@ -1,9 +1,10 @@
 package io.epochsink.writer.staging;
 
+import io.epochsink.protocol.v1.Align;
+import io.epochsink.storage.ElasticThreadPool;
 import io.epochsink.storage.ThreadPools;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -17,12 +18,12 @@ final class EncoderPool implements AutoCloseable {
     private static final CompletableFuture<Boolean> STARTED = CompletableFuture.completedFuture(true);
 
     private final int threadCount;
-    private final ExecutorService threads;
+    private final ElasticThreadPool threads;
     private final Lock largeRecordLock = new ReentrantLock(true);
 
     EncoderPool(int threadCount) {
         this.threadCount = threadCount;
-        threads = ThreadPools.createElasticPool("encoder", threadCount);
+        threads = ThreadPools.createFairPool("encoder", threadCount, threadCount);
     }
 
     /** Returns the lock that a thread holds while one record takes it beyond its own memory. */
@@ -36,14 +37,14 @@ final class EncoderPool implements AutoCloseable {
     }
 
     /** Runs {@code task} {@code count} times. The future completes when all have ended, even if one fails. */
-    CompletableFuture<Void> runTasks(int count, Runnable task) {
+    CompletableFuture<Void> runTasks(Align job, int count, Runnable task) {
         CompletableFuture<?>[] tasks = new CompletableFuture<?>[count];
-        Arrays.setAll(tasks, index -> STARTED.thenRunAsync(task, threads));
+        Arrays.setAll(tasks, index -> STARTED.thenRunAsync(task, threads.getExecutor(job.getJobUuid())));
         return CompletableFuture.allOf(tasks);
     }
 
-    <T> CompletableFuture<T> composeTask(Supplier<CompletableFuture<T>> task) {
-        return STARTED.thenComposeAsync(ignored -> task.get(), threads);
+    <T> CompletableFuture<T> composeTask(Align job, Supplier<CompletableFuture<T>> task) {
+        return STARTED.thenComposeAsync(ignored -> task.get(), threads.getExecutor(job.getJobUuid()));
     }
 
     @Override

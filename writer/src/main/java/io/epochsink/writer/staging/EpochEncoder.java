@@ -86,7 +86,7 @@ final class EpochEncoder {
         }
         hasFirstRecord = true;
         int threadCount = pool.selectThreadCount(remainingInputs.size() + 1, request.getPayloadBytes());
-        otherDecoders = pool.runTasks(threadCount - 1, this::decodeInputs);
+        otherDecoders = pool.runTasks(request.align(), threadCount - 1, this::decodeInputs);
     }
 
     /** Inputs hold disjoint slices, so the threads' summaries do too. */
@@ -106,8 +106,8 @@ final class EpochEncoder {
                 files.set(index, encodeFile(drafts.get(index)));
             }
         };
-        CompletableFuture<Void> otherTasks =
-                pool.runTasks(pool.selectThreadCount(drafts.size(), draft.getReservedBytes()) - 1, task);
+        CompletableFuture<Void> otherTasks = pool.runTasks(
+                request.align(), pool.selectThreadCount(drafts.size(), draft.getReservedBytes()) - 1, task);
         int dataFileCount = draft.getDataFileCount();
         return CompletableFuture.allOf(runOnThisThread(task), otherTasks)
                 .thenApply(ignored -> new EncodedEpoch(

@@ -72,13 +72,16 @@ public final class ParquetEpochStager implements EpochStager, AutoCloseable {
 
     @Override
     public void warmUp(Align align) {
-        var unused = resources.pool().runTasks(1, () -> prepareJob(align)).exceptionally(failure -> {
-            LOG.debug(
-                    "Cannot prepare job {}; staging will report the cause",
-                    align.getSpec().getName(),
-                    failure);
-            return null;
-        });
+        var unused = resources
+                .pool()
+                .runTasks(align, 1, () -> prepareJob(align))
+                .exceptionally(failure -> {
+                    LOG.debug(
+                            "Cannot prepare job {}; staging will report the cause",
+                            align.getSpec().getName(),
+                            failure);
+                    return null;
+                });
     }
 
     /** Cancels the requests that are not complete. */

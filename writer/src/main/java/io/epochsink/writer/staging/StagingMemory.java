@@ -1,5 +1,7 @@
 package io.epochsink.writer.staging;
 
+import com.google.common.primitives.Longs;
+import io.epochsink.runtime.SharedMemory;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -10,46 +12,63 @@ import java.util.function.Consumer;
 /**
  * The pool from which all requests of a process lease memory for decoded rows and unstored files. A request that gets
  * no lease waits with its records in the log. A holder never waits for more, so there is no deadlock.
- *
- * <p>Large leases are granted in order of arrival, and cannot use the last quarter of the pool. Jobs with a backlog or
- * with unreachable storage therefore leave memory for the ordinary epochs of the others.
  */
 final class StagingMemory {
+    private final SharedMemory memory;
     private final long capacityBytes;
-    private final long maxLeaseBytes;
-    private final long maxSmallLeaseBytes;
     private final Set<Lease> waiting = new LinkedHashSet<>();
-    private long usedBytes;
 
     StagingMemory(long capacityBytes) {
         this.capacityBytes = capacityBytes;
-        maxLeaseBytes = capacityBytes / 2;
-        maxSmallLeaseBytes = capacityBytes / 32;
+        memory = new SharedMemory(capacityBytes);
     }
 
     final class Lease {
+        private final SharedMemory.Account account = memory.openAccount();
+        private final long requiredBytes;
+        private final long estimatedBytes;
         private final Consumer<Lease> grantListener;
-        private long sizeBytes;
 
-        private Lease(long sizeBytes, Consumer<Lease> grantListener) {
-            this.sizeBytes = sizeBytes;
+        private Lease(long requiredBytes, long estimatedBytes, Consumer<Lease> grantListener) {
+            this.requiredBytes = requiredBytes;
+            this.estimatedBytes = estimatedBytes;
             this.grantListener = grantListener;
+            account.setDemandBytes(Math.max(requiredBytes, estimatedBytes));
         }
 
         /** Returns whether the lease has at least {@code totalBytes}, after growing if the pool allows it. */
         boolean tryGrow(long totalBytes) {
             synchronized (StagingMemory.this) {
-                if (totalBytes > sizeBytes && totalBytes <= maxLeaseBytes && hasSpace(sizeBytes, totalBytes)) {
-                    setSize(totalBytes);
+                if (totalBytes > account.getHeldBytes()) {
+                    account.setDemandBytes(Math.max(totalBytes, estimatedBytes));
+                    if (totalBytes <= computeLimitBytes()) {
+                        account.setHeldBytes(totalBytes);
+                    }
                 }
-                return sizeBytes >= totalBytes;
+                return account.getHeldBytes() >= totalBytes;
             }
         }
 
-        /** Sets the size of a granted lease to what its holder still references. 0 ends the lease. */
+        /** Returns the size to which the lease can grow at present. */
+        long computeLimitBytes() {
+            synchronized (StagingMemory.this) {
+                return Math.max(account.getHeldBytes(), account.computeLimitBytes(getMinShareBytes()));
+            }
+        }
+
+        /** Sets the size of a granted lease to what its holder still references. */
         void resizeTo(long totalBytes) {
             synchronized (StagingMemory.this) {
-                setSize(totalBytes);
+                account.setDemandBytes(totalBytes);
+                account.setHeldBytes(totalBytes);
+            }
+            grantLeases();
+        }
+
+        /** Ends a granted lease. */
+        void close() {
+            synchronized (StagingMemory.this) {
+                account.close();
             }
             grantLeases();
         }
@@ -57,48 +76,62 @@ final class StagingMemory {
         /** Has no effect if the lease has been granted. */
         void cancelRequest() {
             synchronized (StagingMemory.this) {
-                waiting.remove(this);
+                if (waiting.remove(this)) {
+                    account.close();
+                }
             }
             grantLeases();
         }
 
-        private void setSize(long totalBytes) {
-            usedBytes += totalBytes - sizeBytes;
-            sizeBytes = totalBytes;
+        private boolean tryGrant() {
+            long limitBytes = computeLimitBytes();
+            // In a small heap, one record can need more than any limit. It must still be staged.
+            if (limitBytes < Math.max(requiredBytes, Math.min(estimatedBytes, getMinLeaseBytes()))
+                    && memory.getUsedBytes() > capacityBytes / 4) {
+                return false;
+            }
+            account.setHeldBytes(Math.max(requiredBytes, Longs.min(estimatedBytes, limitBytes, getMinShareBytes())));
+            return true;
         }
     }
 
-    /** Returns the most that a request should wait for. It can grow from there while memory is free. */
-    long getMaxInitialBytes() {
-        return capacityBytes / 8;
-    }
-
-    /** Returns the size to which a request is limited while its uploads fail and others wait for memory. */
+    /** Returns the size to which a request is limited while its uploads fail and memory is scarce. */
     long getProbeBytes() {
         return capacityBytes / 512;
     }
 
-    synchronized boolean hasWaitingRequests() {
-        return !waiting.isEmpty();
+    /** Returns whether a request waits, or would get less than the minimum share. */
+    synchronized boolean isScarce() {
+        return !waiting.isEmpty() || capacityBytes - memory.getUsedBytes() < 2 * getMinShareBytes();
     }
 
     synchronized long getUsedBytes() {
-        return usedBytes;
+        return memory.getUsedBytes();
     }
 
-    /** {@code grantListener} runs once, on any thread and possibly before this method returns. It must not block. */
-    Lease requestLease(long sizeBytes, Consumer<Lease> grantListener) {
-        Lease lease = new Lease(sizeBytes, grantListener);
+    /**
+     * Requests a lease of at least {@code requiredBytes}.
+     *
+     * @param grantListener runs once, on any thread and possibly before this method returns; it must not block
+     */
+    Lease requestLease(long requiredBytes, long estimatedBytes, Consumer<Lease> grantListener) {
+        Lease lease;
         synchronized (this) {
+            lease = new Lease(requiredBytes, estimatedBytes, grantListener);
             waiting.add(lease);
         }
         grantLeases();
         return lease;
     }
 
-    private boolean hasSpace(long heldBytes, long totalBytes) {
-        long limitBytes = totalBytes <= maxSmallLeaseBytes ? capacityBytes : capacityBytes - capacityBytes / 4;
-        return usedBytes - heldBytes + totalBytes <= limitBytes;
+    /** With smaller shares, many backlogs would all make small files. Some of them wait instead. */
+    private long getMinShareBytes() {
+        return capacityBytes / 8;
+    }
+
+    /** Returns the size with which a request starts if it cannot get its estimate. */
+    private long getMinLeaseBytes() {
+        return capacityBytes / 32;
     }
 
     private void grantLeases() {
@@ -107,16 +140,15 @@ final class StagingMemory {
         }
     }
 
+    /** Large requests are granted in order of arrival. Small ones may overtake them. */
     private synchronized List<Lease> removeGrantableLeases() {
         List<Lease> granted = new ArrayList<>();
         boolean isLargeLeaseWaiting = false;
         for (Iterator<Lease> leases = waiting.iterator(); leases.hasNext(); ) {
             Lease lease = leases.next();
-            boolean isLarge = lease.sizeBytes > maxSmallLeaseBytes;
-            // In a small heap, one record can need more than maxLeaseBytes. It must still be staged.
-            if (!(isLarge && isLargeLeaseWaiting) && hasSpace(0, Math.min(lease.sizeBytes, maxLeaseBytes))) {
+            boolean isLarge = Math.max(lease.requiredBytes, lease.estimatedBytes) > getMinLeaseBytes();
+            if (!(isLarge && isLargeLeaseWaiting) && lease.tryGrant()) {
                 leases.remove();
-                usedBytes += lease.sizeBytes;
                 granted.add(lease);
             } else {
                 isLargeLeaseWaiting |= isLarge;

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 /**
  * Takes one request through lease, encoding and upload. The lease ends only when nothing references the files.
  *
- * <p>If uploads fail while other requests wait for memory, the task discards its files, whose records are still in the
+ * <p>If uploads fail while memory is scarce, the task discards its files, whose records are still in the
  * log. It then stages a small prefix of the request, and retries that until storage recovers.
  */
 final class StagingTask {
@@ -52,19 +52,18 @@ final class StagingTask {
 
     void requestLease() {
         long estimatedBytes = Math.min(
-                MIN_LEASE_BYTES + 2 * request.getPayloadBytes(),
-                isProbe ? memory.getProbeBytes() : memory.getMaxInitialBytes());
-        StagingMemory.Lease lease = memory.requestLease(Math.max(estimatedBytes, firstRecordBytes), this::startAttempt);
+                MIN_LEASE_BYTES + 2 * request.getPayloadBytes(), isProbe ? memory.getProbeBytes() : Long.MAX_VALUE);
+        StagingMemory.Lease lease = memory.requestLease(firstRecordBytes, estimatedBytes, this::startAttempt);
         var unused = result.whenComplete((staged, failure) -> lease.cancelRequest());
     }
 
     private void startAttempt(StagingMemory.Lease lease) {
         var unused = resources
                 .pool()
-                .composeTask(() -> encodeEpoch(lease))
+                .composeTask(request.align(), () -> encodeEpoch(lease))
                 .thenCompose(epoch -> uploadEpoch(epoch, lease))
                 .whenComplete((staged, failure) -> {
-                    lease.resizeTo(0);
+                    lease.close();
                     if (failure == null) {
                         result.complete(staged);
                     } else {
@@ -137,7 +136,8 @@ final class StagingTask {
                 String name = names.createName(resources.random().nextLong());
                 futures.add(resources
                         .uploader()
-                        .uploadObject(tableStorage, directory + name, file.content(), this::permitAttempt)
+                        .uploadObject(
+                                align.getJobUuid(), tableStorage, directory + name, file.content(), this::permitAttempt)
                         .whenComplete((ignored, failure) -> {
                             if (failure != null && !(failure instanceof CancellationException)) {
                                 result.completeExceptionally(failure);
@@ -149,7 +149,7 @@ final class StagingTask {
         }
 
         private boolean permitAttempt(int failureCount) {
-            if (failureCount > 0 && isEvictable && memory.hasWaitingRequests()) {
+            if (failureCount > 0 && isEvictable && memory.isScarce()) {
                 isProbe = true;
                 isAbandoned = true;
             }

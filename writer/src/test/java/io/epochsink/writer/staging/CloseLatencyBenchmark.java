@@ -50,7 +50,7 @@ public final class CloseLatencyBenchmark {
     /** Returns the nanoseconds from the close until the files are encoded. */
     private static long runEpoch(StagingPlan plan, StagingRequest request, EncoderPool pool, boolean decodesOnArrival)
             throws InterruptedException {
-        StagingMemory.Lease lease = new StagingMemory(1 << 30).requestLease(0, granted -> {});
+        StagingMemory.Lease lease = new StagingMemory(1 << 30).requestLease(0, 0, granted -> {});
         EpochDraft draft = new EpochDraft(plan, request.limits(), lease, Long.MAX_VALUE);
         if (!decodesOnArrival) {
             Thread.sleep(1_000);

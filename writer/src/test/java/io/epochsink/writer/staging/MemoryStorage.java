@@ -17,6 +17,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import org.apache.iceberg.exceptions.NotFoundException;
 
 /** Object storage in a map, with a switch that makes writes fail. */
@@ -28,6 +29,7 @@ final class MemoryStorage implements ObjectStorage {
     volatile String unavailablePrefix = "";
     volatile boolean discardsContent;
     int lastPartCount;
+    volatile Consumer<String> beforePut = location -> {};
 
     @Override
     public ObjectStorage withProperties(List<StorageProperty> tableProperties) {
@@ -38,6 +40,7 @@ final class MemoryStorage implements ObjectStorage {
 
     @Override
     public void putObject(String location, byte[] content) {
+        beforePut.accept(location);
         if (isUnavailable && location.startsWith(unavailablePrefix)) {
             failedPuts.release();
             throw new UncheckedIOException(new IOException("unavailable"));

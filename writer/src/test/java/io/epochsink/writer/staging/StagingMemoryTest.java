@@ -12,17 +12,30 @@ class StagingMemoryTest {
     private final List<Lease> granted = new ArrayList<>();
 
     @Test
-    void keepsTheLastQuarterForSmallLeases() {
+    void blockedHoldersLeaveMemoryForALargeRequestAndThenForSmallOnes() {
         Lease first = requestLease(1_600);
         Lease second = requestLease(800);
-        Lease large = requestLease(101);
-        Lease small = requestLease(100);
-        assertThat(granted).containsExactly(first, second, small);
-        assertThat(small.tryGrow(101)).isFalse();
+        Lease large = memory.requestLease(0, 10_000, granted::add);
+        Lease third = requestLease(200);
+        Lease blocked = requestLease(101);
+        Lease small = requestLease(50);
 
-        second.resizeTo(0);
-        assertThat(granted).endsWith(large);
-        assertThat(memory.getUsedBytes()).isEqualTo(1_801);
+        assertThat(granted).containsExactly(first, second, large, third, small);
+        assertThat(large.tryGrow(400)).isTrue();
+        assertThat(small.tryGrow(101)).isFalse();
+        second.close();
+        assertThat(granted).endsWith(blocked);
+        assertThat(memory.getUsedBytes()).isEqualTo(2_351);
+    }
+
+    @Test
+    void leaseGrowsOnlyToItsFairShare() {
+        Lease first = memory.requestLease(0, 10_000, granted::add);
+        memory.requestLease(0, 10_000, granted::add);
+        requestLease(200);
+
+        assertThat(first.tryGrow(1_000)).isTrue();
+        assertThat(first.tryGrow(1_001)).isFalse();
     }
 
     @Test
@@ -50,11 +63,11 @@ class StagingMemoryTest {
         Lease second = requestLease(5_000);
         assertThat(granted).containsExactly(first);
 
-        first.resizeTo(0);
+        first.close();
         assertThat(granted).containsExactly(first, second);
     }
 
     private Lease requestLease(long sizeBytes) {
-        return memory.requestLease(sizeBytes, granted::add);
+        return memory.requestLease(sizeBytes, sizeBytes, granted::add);
     }
 }

@@ -20,6 +20,7 @@ import io.epochsink.protocol.v1.ListJobsRequest;
 import io.epochsink.protocol.v1.RemoveNodeRequest;
 import io.epochsink.protocol.v1.ReplaceSpec;
 import io.epochsink.protocol.v1.SourceTimeEdit;
+import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.sources.options.GeneratorOptions;
 import io.epochsink.sources.options.KafkaOptions;
@@ -33,6 +34,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -216,6 +218,12 @@ public final class AdminClient implements AutoCloseable {
         editSourceTime(job, table, SourceTimeEdit.newBuilder().setReset(reset));
     }
 
+    /** Has the table's sequencer make a change, at most once, and waits until the table has it. It sets the request's id. */
+    public void runTableRequest(TableRequest.Builder change) {
+        TableRequest request = change.setId(UUID.randomUUID().toString()).build();
+        caller.call(timeout, SLOW_ATTEMPT_TIMEOUT, stub -> stub.runTableRequest(request));
+    }
+
     /** Returns the view of a node that has a quorum, or if no seed has one, the last known state of another. */
     public ClusterStatus getClusterStatus() {
         for (int attempt = 1; ; attempt++) {
@@ -255,7 +263,10 @@ public final class AdminClient implements AutoCloseable {
     }
 
     private void editSourceTime(String job, String table, SourceTimeEdit.Builder edit) {
-        SourceTimeEdit request = edit.setJob(job).setTable(table).build();
+        SourceTimeEdit request = edit.setJob(job)
+                .setTable(table)
+                .setRequestId(UUID.randomUUID().toString())
+                .build();
         caller.call(timeout, SLOW_ATTEMPT_TIMEOUT, stub -> stub.editSourceTime(request));
     }
 

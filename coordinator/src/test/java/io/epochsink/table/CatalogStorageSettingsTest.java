@@ -100,6 +100,7 @@ class CatalogStorageSettingsTest extends RewritableTableTest {
                         "true"));
         warehouse.createOrValidateTable(SPEC).join();
         try (TableStore store = warehouse.openTable(TableFixture.TABLE)) {
+            TestJob.startJob(warehouse, fixture.storage, new TestCommitter(store), SPEC);
             TableLayout layout = store.loadTable().join().getLayout(SPEC);
             assertThat(layout.getStoragePropertiesList())
                     .map(property -> property.getName() + "=" + property.getValue())
@@ -128,7 +129,7 @@ class CatalogStorageSettingsTest extends RewritableTableTest {
     void unsupportedSettingStopsARunningJob() {
         warehouse.createOrValidateTable(SPEC).join();
         try (TableStore store = warehouse.openTable(TableFixture.TABLE)) {
-            store.loadTable().join().getLayout(SPEC);
+            TestJob.startJob(warehouse, fixture.storage, new TestCommitter(store), SPEC);
             proxy.tableConfigs.put("events", Map.of("s3.sse.type", "custom"));
             assertThatThrownBy(() -> store.loadTable().join().getLayout(SPEC))
                     .isInstanceOf(InvalidJobException.class)

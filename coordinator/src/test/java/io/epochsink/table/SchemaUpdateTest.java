@@ -7,6 +7,11 @@ import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.Target;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
@@ -56,22 +61,104 @@ class SchemaUpdateTest extends SequencedTableTest {
             id     | int          | has no new field and no wider type
             _file  | string       | name of an Iceberg metadata column
             at     | timestamp_ns | timestamp_ns
+            shard  | string       | shard
             """)
-    void invalidRequestStopsTheJobAndChangesNothing(String name, String type, String expectedReason) {
+    void invalidRequestIsRefusedAndEpochsContinue(String name, String type, String expectedReason) {
         restartNode(() -> {
             fixture.loadTable()
                     .updateSchema()
                     .addColumn("note", Types.StringType.get())
                     .commit();
             fixture.loadTable().updateSchema().deleteColumn("note").commit();
+            fixture.loadTable()
+                    .updateSpec()
+                    .addField("shard", Expressions.bucket("id", 4))
+                    .commit();
         });
 
         node.requestSchema(job, createSchemaJson(name, Types.fromTypeName(type)));
         waitUntilRequestEnds();
 
-        assertThat(getJobState().getFailure()).contains(expectedReason);
+        assertThat(getJobState().getLayout().getSchemaRefusal()).contains(expectedReason);
+        saveEpochs(1);
         assertThat(SchemaParser.toJson(fixture.loadTable().schema()))
                 .isEqualTo(job.getState().getLayout().getSchemaJson());
+    }
+
+    @Test
+    void changeThatTheCatalogForbidsIsRefusedAndEpochsContinue() {
+        fixture.simulator.addFault(Fault.error(Target.COMMIT, 403).forSubstring("add-schema"));
+
+        node.requestSchema(job, createSchemaJson("depot", Types.StringType.get()));
+        saveEpochs(2);
+        waitUntilRequestEnds();
+
+        assertThat(getJobState().getLayout().getSchemaRefusal()).contains("403");
+        assertTableHolds(job);
+    }
+
+    @Test
+    void changeIsRetriedThroughServerErrorsAndAnOutageWhileEpochsContinue() throws Exception {
+        try (var error =
+                fixture.simulator.addFault(Fault.error(Target.COMMIT, 500).forSubstring("add-schema"))) {
+            node.requestSchema(job, createSchemaJson("depot", Types.StringType.get()));
+            error.waitUntilTriggered(4, TableFixture.TIMEOUT);
+            saveEpochs(2);
+            TableFixture.waitUntil(
+                    "status names the change",
+                    () -> node.getTableStatus().getBlockedBy().contains("schema change of job parcels"));
+            try (var outage = fixture.simulator.addFault(Fault.error(Target.COMMIT, 403))) {
+                error.close();
+                outage.waitUntilTriggered(7, TableFixture.TIMEOUT);
+            }
+        }
+        waitUntilRequestEnds();
+
+        assertThat(fixture.loadTable().schema().findField("depot")).isNotNull();
+    }
+
+    @Test
+    void structThatWasDroppedAndAddedAgainGetsItsFormerKey() {
+        Types.NestedField city = Types.NestedField.optional(1, "city", Types.StringType.get());
+        Types.NestedField zip = Types.NestedField.optional(2, "zip", Types.StringType.get());
+        fixture.loadTable()
+                .updateSchema()
+                .addColumn("address", Types.StructType.of(city, zip))
+                .commit();
+        fixture.loadTable().updateSchema().deleteColumn("address").commit();
+        fixture.loadTable()
+                .updateSchema()
+                .addColumn("address", Types.StructType.of(city))
+                .commit();
+        job.updateLayout(committer.loadTable());
+        TableFixture.waitUntil(
+                "the job has the schema",
+                () -> getJobState()
+                        .getLayout()
+                        .getSchemaJson()
+                        .equals(job.getState().getLayout().getSchemaJson()));
+
+        node.requestSchema(
+                job, createSchemaJson("address", Types.StructType.of(city, zip)).replace("true", "false"));
+        waitUntilRequestEnds();
+
+        assertThat(fixture.loadTable().schema().findField("address.zip")).isNotNull();
+    }
+
+    @Test
+    void addedColumnEntersTheNameMapping() {
+        Table table = fixture.loadTable();
+        restartNode(() -> table.updateProperties()
+                .set(TableProperties.DEFAULT_NAME_MAPPING, NameMappingParser.toJson(MappingUtil.create(table.schema())))
+                .commit());
+
+        node.requestSchema(job, createSchemaJson("depot", Types.StringType.get()));
+        waitUntilRequestEnds();
+
+        table.refresh();
+        assertThat(table.properties().get(TableProperties.DEFAULT_NAME_MAPPING))
+                .contains("depot")
+                .isEqualTo(NameMappingParser.toJson(MappingUtil.create(table.schema())));
     }
 
     private static String createSchemaJson(String name, Type type) {

@@ -1,6 +1,7 @@
 package io.epochsink.table;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.storage.DeadLetterTable;
@@ -9,7 +10,6 @@ import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CommitIntent.JobEpochs;
 import io.epochsink.table.api.CommitRequest;
-import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.MaintenanceStore;
 import io.epochsink.table.api.TableStore;
@@ -21,10 +21,11 @@ import io.epochsink.table.commit.EpochVerifier;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.MissingTable;
 import io.epochsink.table.commit.PinnedRequest;
+import io.epochsink.table.commit.RequestAppender;
 import io.epochsink.table.commit.RequestBuilder;
+import io.epochsink.table.commit.SchemaAppender;
 import io.epochsink.table.commit.TableClient;
 import io.epochsink.table.deadletter.DeadLetterAppender;
-import io.epochsink.table.definition.SchemaEvolution;
 import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.ledger.PositionReader;
 import io.epochsink.table.maintenance.MetadataFiles;
@@ -32,7 +33,6 @@ import io.epochsink.table.maintenance.RewriteFiles;
 import io.epochsink.table.maintenance.SharedResources;
 import io.epochsink.table.metadata.DamagedFileException;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -96,10 +96,9 @@ final class IcebergTableStore implements TableStore {
     }
 
     @Override
-    public CompletableFuture<Void> linkDeadLetterTable(TableView view) {
-        return calls.submitAction(() -> new TableCreator(catalog)
-                .linkDeadLetterTable(
-                        TableDefinition.parseIdentifier(client.getName()), ((LoadedTable) view).getMetadata()));
+    public CompletableFuture<String> createDeadLetterTable() {
+        return calls.submitCall(() ->
+                new TableCreator(catalog).createDeadLetterTable(TableDefinition.parseIdentifier(client.getName())));
     }
 
     @Override
@@ -114,6 +113,9 @@ final class IcebergTableStore implements TableStore {
     }
 
     private BuildResult buildOnTable(LoadedTable base, List<CommitIntent> intents) {
+        if (Iterables.getFirst(intents, null) instanceof CommitIntent.Request queued) {
+            return new RequestAppender(client, base).settleRequest(queued).buildRequest(resources.uploader());
+        }
         List<JobEpochs> jobs = intents.stream()
                 .flatMap(intent ->
                         intent instanceof CommitIntent.Epochs epochs ? epochs.jobs().stream() : Stream.empty())
@@ -140,15 +142,13 @@ final class IcebergTableStore implements TableStore {
             if (intent instanceof CommitIntent.Epochs) {
                 EpochAppender.appendEpochs(request, verifiedJobs);
             } else if (intent instanceof CommitIntent.Fence fence) {
+                request.applySettings(fence.settings());
                 EpochAppender.appendFence(request, fence.newJobUuids());
             } else if (intent instanceof CommitIntent.SchemaUpdate update) {
-                try {
-                    request.setSchema(SchemaEvolution.evolveSchema(
-                            client.getName(), request.getBase().getMetadata(), update.schemaJson()));
-                } catch (InvalidJobException e) {
-                    return new BuildResult.Uncommittable(update.job(), String.valueOf(e.getMessage()));
+                Optional<BuildResult> refusal = SchemaAppender.appendChanges(request, update.jobs());
+                if (refusal.isPresent()) {
+                    return refusal.get();
                 }
-                EpochAppender.appendFence(request, Map.of());
             } else if (intent instanceof CommitIntent.DeadLetters letters) {
                 deadLetters.appendDeadLetters(request, letters.jobs());
             } else if (intent instanceof CommitIntent.Rewrites rewrites) {

@@ -6,9 +6,9 @@ import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
-import io.epochsink.protocol.v1.SourceTimeEdit;
 import io.epochsink.protocol.v1.StorageProperty;
 import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.CompletedEpoch;
 import io.epochsink.table.api.RewriteExecutor;
@@ -16,20 +16,23 @@ import io.epochsink.table.api.TableStore;
 import io.epochsink.table.api.Warehouse;
 import io.epochsink.table.catalog.CatalogClient;
 import io.epochsink.table.commit.LoadedTable;
-import io.epochsink.table.commit.SourceTimeEditor;
+import io.epochsink.table.commit.MissingTable;
 import io.epochsink.table.commit.TableClient;
+import io.epochsink.table.definition.TableChecks;
 import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.ledger.EpochWriter;
 import io.epochsink.table.maintenance.SharedResources;
 import io.epochsink.table.metadata.MetadataUploader;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.TableIdentifier;
 
 /** An Iceberg catalog and its object storage. */
@@ -88,11 +91,8 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> createOrValidateTable(JobSpec spec) {
-        return calls.submitCall(() -> {
-            new TableCreator(catalog).createOrValidateTables(spec, storage);
-            return null;
-        });
+    public CompletableFuture<Optional<TableRequest>> createOrValidateTable(JobSpec spec) {
+        return calls.submitCall(() -> new TableCreator(catalog).createOrValidateTables(spec, storage));
     }
 
     @Override
@@ -117,13 +117,17 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
                 () -> storage.withProperties(layout::getStoragePropertiesList).getObjectSize(location));
     }
 
-    /** Applies {@code edit} to its table. Fails with {@link io.epochsink.table.api.InvalidJobException} if it is not valid. */
-    public CompletableFuture<Void> editSourceTime(SourceTimeEdit edit) {
+    /** Returns {@code request} with the UUID and the sequence number of its table. Fails with {@link InvalidJobException} if nothing can be committed to that. */
+    public CompletableFuture<TableRequest> bindRequest(TableRequest request) {
         return calls.submitCall(() -> {
-            SharedResources table = getTableResources(edit.getTable());
-            new SourceTimeEditor(new TableClient(catalog, table.storage(), edit.getTable()), table.uploader())
-                    .applyEdit(edit);
-            return null;
+            TableMetadata table = catalog.loadTable(TableDefinition.parseIdentifier(request.getTable()), null)
+                    .orElseThrow(new MissingTable(request.getTable())::createException)
+                    .metadata();
+            TableChecks.checkCommittable(request.getTable(), table);
+            return request.toBuilder()
+                    .setTableUuid(table.uuid())
+                    .setBaseSequenceNumber(table.lastSequenceNumber())
+                    .build();
         });
     }
 

@@ -1,10 +1,10 @@
 package io.epochsink.table;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.common.collect.Maps;
 import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.TableRequest;
+import io.epochsink.protocol.v1.TableSettings;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.MaintenanceSettings;
@@ -15,17 +15,13 @@ import io.epochsink.table.definition.SortByParser;
 import io.epochsink.table.definition.TableChecks;
 import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.metadata.TableLocations;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.apache.iceberg.MetadataUpdate;
+import java.util.TreeMap;
+import java.util.UUID;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.UpdateRequirement;
-import org.apache.iceberg.UpdateRequirements;
 import org.apache.iceberg.catalog.TableIdentifier;
-import org.apache.iceberg.rest.requests.UpdateTableRequest;
 
 /** Creates and validates the tables of a job. */
 final class TableCreator {
@@ -37,7 +33,8 @@ final class TableCreator {
         this.catalog = catalog;
     }
 
-    void createOrValidateTables(JobSpec job, ObjectStorage storage) {
+    /** Returns the request for the settings that the table lacks. */
+    Optional<TableRequest> createOrValidateTables(JobSpec job, ObjectStorage storage) {
         TableDefinition definition = TableDefinition.parse(job);
         CatalogTable loaded = loadOrCreateTable(definition);
         loaded.storageConfig().checkApplicable(job.getTable(), storage);
@@ -51,22 +48,23 @@ final class TableCreator {
         } catch (IllegalArgumentException e) {
             throw new InvalidJobException(String.valueOf(e.getMessage()));
         }
-        applySortOrder(definition.identifier(), table, SortByParser.parseOrder(table.schema(), job.getSortByList()));
-        // Otherwise the default retention would delete what the job asks to keep. The table's own values win.
-        setProperties(
-                definition.identifier(),
-                table,
-                Map.copyOf(Maps.filterKeys(
-                        job.getTablePropertiesMap(),
-                        key -> MaintenanceSettings.isSetting(key)
-                                && !table.properties().containsKey(key))));
-        if (job.getBadRecordPolicy() == BadRecordPolicy.BAD_RECORD_POLICY_DEAD_LETTER) {
-            linkDeadLetterTable(definition.identifier(), table);
+        TableSettings settings = findMissingSettings(job, definition.identifier(), table);
+        if (settings.equals(TableSettings.getDefaultInstance())) {
+            return Optional.empty();
         }
+        TableRequest.Builder request = TableRequest.newBuilder()
+                .setTable(job.getTable())
+                .setTableUuid(table.uuid())
+                .setBaseSequenceNumber(table.lastSequenceNumber())
+                .setSettings(settings);
+        // Jobs that are submitted together, and the retries of one, share a request.
+        return Optional.of(request.setId(
+                        UUID.nameUUIDFromBytes(request.build().toByteArray()).toString())
+                .build());
     }
 
-    /** Records the dead-letter table's locations in the main table, so that one load yields a job's layout. */
-    void linkDeadLetterTable(TableIdentifier identifier, TableMetadata table) {
+    /** Returns the locations of the dead-letter table of {@code identifier}. */
+    String createDeadLetterTable(TableIdentifier identifier) {
         TableDefinition definition = TableDefinition.defineDeadLetterTable(identifier.toString());
         CatalogTable loaded = loadOrCreateTable(definition);
         if (!loaded.storageConfig()
@@ -78,42 +76,33 @@ final class TableCreator {
         }
         TableMetadata deadLetters = loaded.metadata();
         TableChecks.checkDeadLetterTable(definition.identifier().toString(), deadLetters);
-        setProperties(
-                identifier,
-                table,
-                Map.of(
-                        TableLocations.DEAD_LETTER_PROPERTY,
-                        TableLocations.readFrom(deadLetters).toJson()));
+        return TableLocations.readFrom(deadLetters).toJson();
     }
 
-    /** An order that the table once had is accepted, so that a job file stays valid after another client changes it. */
-    private void applySortOrder(TableIdentifier identifier, TableMetadata table, SortOrder order) {
-        if (order.isUnsorted() || table.sortOrders().stream().anyMatch(order::sameOrder)) {
-            return;
+    private TableSettings findMissingSettings(JobSpec job, TableIdentifier identifier, TableMetadata table) {
+        // Otherwise the default retention would delete what the job asks to keep. The table's own values win.
+        TableSettings.Builder settings = TableSettings.newBuilder()
+                .putAllDefaultProperties(new TreeMap<>(Maps.filterKeys(
+                        job.getTablePropertiesMap(),
+                        key -> MaintenanceSettings.isSetting(key)
+                                && !table.properties().containsKey(key))));
+        // An order that the table once had is accepted, so that a job file stays valid after another client changes it.
+        SortOrder order = SortByParser.parseOrder(table.schema(), job.getSortByList());
+        if (order.isSorted() && table.sortOrders().stream().noneMatch(order::sameOrder)) {
+            if (table.sortOrder().isSorted()) {
+                throw new InvalidJobException("The sort order of table " + identifier
+                        + " differs from sort_by; remove sort_by, or change the table's order");
+            }
+            settings.addAllSortBy(job.getSortByList());
         }
-        if (table.sortOrder().isSorted()) {
-            throw new InvalidJobException("The sort order of table " + identifier
-                    + " differs from sort_by; remove sort_by, or change the table's order");
+        if (job.getBadRecordPolicy() == BadRecordPolicy.BAD_RECORD_POLICY_DEAD_LETTER) {
+            // The main table records them, so that one load yields a job's layout.
+            String locations = createDeadLetterTable(identifier);
+            if (!locations.equals(table.properties().get(TableLocations.DEAD_LETTER_PROPERTY))) {
+                settings.setDeadLetterLocations(locations);
+            }
         }
-        List<MetadataUpdate> changes = table.replaceSortOrder(order).changes();
-        catalog.updateTable(
-                identifier, new UpdateTableRequest(UpdateRequirements.forUpdateTable(table, changes), changes));
-    }
-
-    private void setProperties(TableIdentifier identifier, TableMetadata table, Map<String, String> properties) {
-        if (table.properties().entrySet().containsAll(properties.entrySet())) {
-            return;
-        }
-        catalog.updateTable(
-                identifier,
-                new UpdateTableRequest(
-                        List.of(new UpdateRequirement.AssertTableUUID(table.uuid())),
-                        List.of(new MetadataUpdate.SetProperties(properties))));
-        checkState(
-                loadTable(identifier).metadata().properties().entrySet().containsAll(properties.entrySet()),
-                "The catalog acknowledged properties %s of table %s, but did not store them",
-                properties.keySet(),
-                identifier);
+        return settings.build();
     }
 
     private CatalogTable loadOrCreateTable(TableDefinition definition) {

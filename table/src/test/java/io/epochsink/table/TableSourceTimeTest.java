@@ -1,9 +1,9 @@
 package io.epochsink.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsink.protocol.v1.SourceTimeEdit;
+import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitRequest;
 import java.time.Instant;
@@ -85,16 +85,6 @@ class TableSourceTimeTest extends SimulatedTableTest {
     }
 
     @Test
-    void retiredJobThatCommitsAnEpochCountsAgain() {
-        retireStoppedJob();
-
-        committer.commitEpoch(stoppedJob);
-        committer.commitEpoch(runningJob);
-
-        assertSourceTime(3);
-    }
-
-    @Test
     void rolledBackJobHasNoSourceTime() {
         Table table = fixture.loadTable();
         table.manageSnapshots().rollbackTo(table.currentSnapshot().parentId()).commit();
@@ -112,9 +102,6 @@ class TableSourceTimeTest extends SimulatedTableTest {
 
         assertThat(committer.sendRequest(inFlight)).isInstanceOf(CallOutcome.Conflict.class);
         assertSourceTime(1);
-        assertThatThrownBy(
-                        () -> resetRunningJob(SourceTimeEdit.Reset.newBuilder().setSourceTimeMicros(2_000_000)))
-                .hasMessageContaining("from 1970-01-01T00:00:01Z to 1970-01-01T00:00:02Z");
 
         resetRunningJob(SourceTimeEdit.Reset.newBuilder());
 
@@ -136,10 +123,9 @@ class TableSourceTimeTest extends SimulatedTableTest {
     }
 
     private void applyEdit(TestJob job, SourceTimeEdit.Builder edit) {
-        fixture.warehouse
-                .editSourceTime(
-                        edit.setJob(job.getName()).setTable(TableFixture.TABLE).build())
-                .join();
+        committer.commitRequest(TableRequest.newBuilder()
+                .setSourceTime(edit.setJob(job.getName()))
+                .build());
     }
 
     private void assertSourceTime(long seconds) {

@@ -3,6 +3,7 @@ package io.epochsink.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitIntent;
@@ -39,6 +40,10 @@ record TestCommitter(TableStore store) {
 
     void commitBatch(CommitIntent batch) {
         assertThat(sendRequest(buildRequest(batch))).isEqualTo(new CallOutcome.Acknowledged());
+    }
+
+    void commitRequest(TableRequest request) {
+        commitBatch(new CommitIntent.Request(request, ""));
     }
 
     void commitFence() {

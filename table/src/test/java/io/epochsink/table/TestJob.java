@@ -19,6 +19,8 @@ import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.SliceRange;
 import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.protocol.v1.TableRequest;
+import io.epochsink.protocol.v1.TableSettings;
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.CommitIntent;
@@ -82,9 +84,13 @@ final class TestJob {
     }
 
     static TestJob startJob(Warehouse warehouse, ObjectStorage storage, TestCommitter committer, JobSpec spec) {
-        warehouse.createOrValidateTable(spec).join();
+        TableSettings settings = warehouse
+                .createOrValidateTable(spec)
+                .join()
+                .orElse(TableRequest.getDefaultInstance())
+                .getSettings();
         String uuid = UUID.randomUUID().toString();
-        committer.commitBatch(new CommitIntent.Fence(Map.of(spec.getName(), uuid)));
+        committer.commitBatch(new CommitIntent.Fence(Map.of(spec.getName(), uuid), settings));
         return new TestJob(
                 warehouse,
                 storage,

@@ -7,6 +7,8 @@ import com.google.common.base.Throwables;
 import com.sun.net.httpserver.HttpServer;
 import io.epochsink.protocol.v1.Column;
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.TableRequest;
+import io.epochsink.runtime.Futures;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitRequest;
@@ -27,6 +29,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -122,10 +126,12 @@ class WarehouseTest extends SimulatedTableTest {
 
     @Test
     void jobsThatStartTogetherCreateOneTable() {
-        IntStream.range(0, 8)
-                .mapToObj(index -> fixture.warehouse.createOrValidateTable(TestJob.createSpec("job" + index)))
-                .toList()
-                .forEach(CompletableFuture::join);
+        List<Optional<TableRequest>> requests = Futures.collectResults(IntStream.range(0, 8)
+                        .mapToObj(index -> fixture.warehouse.createOrValidateTable(TestJob.createSpec("job" + index)))
+                        .toList())
+                .join();
+        assertThat(Set.copyOf(requests)).hasSize(1);
+        committer.commitRequest(requests.get(0).orElseThrow());
 
         assertThat(committer.loadTable().getLayout(TestJob.createSpec("job0")).getDeadLetterDataLocation())
                 .startsWith(fixture.loadDeadLetterTable().location());
@@ -180,7 +186,8 @@ class WarehouseTest extends SimulatedTableTest {
                         .addSortBy("bucket(4, id)")
                         .addSortBy("id DESC")
                         .build())
-                .join();
+                .join()
+                .ifPresent(committer::commitRequest);
 
         Table table = fixture.loadTable();
         assertThat(table.sortOrder().fields())

@@ -251,9 +251,15 @@ public final class JobCoordinator {
 
     private void onRequestSchema(WriterStream stream, RequestSchema message) {
         int sizeBytes = message.getSchemaJsonBytes().size();
-        if (context.getJob().getSpec().getUnknownFieldPolicy() != UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN) {
+        boolean changesSchema = sizeBytes > 0 || message.getFieldIdentities().isEmpty();
+        if (message.getFieldIdentitiesBytes().size() > Limits.MAX_SCHEMA_BYTES) {
+            refuseMessage(
+                    stream, "RequestSchema has field_identities of more than " + Limits.MAX_SCHEMA_BYTES + " bytes");
+        } else if (changesSchema
+                && context.getJob().getSpec().getUnknownFieldPolicy()
+                        != UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN) {
             refuseMessage(stream, "RequestSchema needs a job with on_unknown_field: add_column");
-        } else if (sizeBytes == 0 || sizeBytes > Limits.MAX_SCHEMA_BYTES) {
+        } else if (changesSchema && (sizeBytes == 0 || sizeBytes > Limits.MAX_SCHEMA_BYTES)) {
             refuseMessage(
                     stream,
                     "RequestSchema has a schema_json of %d bytes, expected 1 to %d"
@@ -263,7 +269,11 @@ public final class JobCoordinator {
                 && phase instanceof RunningRound running) {
             schemaRequest = SchemaRequest.newBuilder()
                     .setExpectedSchemaJson(running.alignedJob.getLayout().getSchemaJson())
-                    .setRequestedSchemaJson(message.getSchemaJson())
+                    .setRequestedSchemaJson(
+                            changesSchema
+                                    ? message.getSchemaJson()
+                                    : running.alignedJob.getLayout().getSchemaJson())
+                    .setFieldIdentities(message.getFieldIdentities())
                     .build();
             context.alarm.wakeNow();
         }

@@ -82,7 +82,7 @@ public final class CoordinatorNode {
                 state.getLastTerm(),
                 routing.state().getLastTerm());
         SortedMap<String, List<JobState>> jobsByTable = Jobs.groupByTable(state);
-        state.getDeadLetterDrainsMap().keySet().forEach(table -> jobsByTable.putIfAbsent(table, List.of()));
+        DeadLetterDrains.listCommittedTables(state).forEach(table -> jobsByTable.putIfAbsent(table, List.of()));
         for (String job : List.copyOf(coordinators.keySet())) {
             if (!state.containsJobs(job)) {
                 closeCoordinator(job);
@@ -255,7 +255,7 @@ public final class CoordinatorNode {
                         loop -> new TableCommitter(environment.createCommitEnvironment(loop), table, owner.getTerm()),
                         committer -> {
                             committer.onJobStates(jobs);
-                            committer.onDrainId(state.getDeadLetterDrainsOrDefault(table, 0));
+                            committer.onClusterState(state);
                         }));
     }
 

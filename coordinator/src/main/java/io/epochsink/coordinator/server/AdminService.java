@@ -29,6 +29,7 @@ import io.epochsink.protocol.v1.LocalStatusRequest;
 import io.epochsink.protocol.v1.LogRecord;
 import io.epochsink.protocol.v1.RemoveNodeRequest;
 import io.epochsink.protocol.v1.SourceTimeEdit;
+import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.runtime.Futures;
 import io.epochsink.table.api.InvalidJobException;
@@ -45,7 +46,7 @@ final class AdminService extends AdminGrpc.AdminImplBase {
     private final StatusReader status;
     private final NodeStatusClient nodes;
     private final JobSubmitter submitter;
-    private final SourceTimeHandler sourceTimes;
+    private final RequestSubmitter requests;
     private final TransportSecurity security;
 
     AdminService(
@@ -53,13 +54,13 @@ final class AdminService extends AdminGrpc.AdminImplBase {
             StatusReader status,
             NodeStatusClient nodes,
             JobSubmitter submitter,
-            SourceTimeHandler sourceTimes,
+            RequestSubmitter requests,
             TransportSecurity security) {
         this.member = member;
         this.status = status;
         this.nodes = nodes;
         this.submitter = submitter;
-        this.sourceTimes = sourceTimes;
+        this.requests = requests;
         this.security = security;
     }
 
@@ -96,7 +97,12 @@ final class AdminService extends AdminGrpc.AdminImplBase {
     @Override
     public void editSourceTime(SourceTimeEdit request, StreamObserver<Acknowledgement> response) {
         acknowledgeChange(
-                response, () -> member.readState().thenCompose(state -> sourceTimes.applyEdit(state, request)));
+                response, () -> member.readState().thenCompose(state -> requests.editSourceTime(state, request)));
+    }
+
+    @Override
+    public void runTableRequest(TableRequest request, StreamObserver<Acknowledgement> response) {
+        acknowledgeChange(response, () -> requests.runRequest(request));
     }
 
     @Override

@@ -100,8 +100,9 @@ final class CoordinatorServer implements AutoCloseable {
         RejectionLog rejections = new RejectionLog(metrics);
         SessionService sessions = new SessionService(host, config.limits(), rejections);
         resources.register(sessions::close);
-        AdminService admin = new AdminService(
-                member, status, nodes, new JobSubmitter(warehouse), new SourceTimeHandler(warehouse), security);
+        RequestSubmitter requests = new RequestSubmitter(member, status, warehouse);
+        AdminService admin =
+                new AdminService(member, status, nodes, new JobSubmitter(warehouse, requests), requests, security);
         GrpcPort port = GrpcPort.start(
                 config.listenAddress(),
                 security,

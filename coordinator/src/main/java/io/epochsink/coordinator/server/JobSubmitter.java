@@ -12,12 +12,14 @@ import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.LogRecord;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.SubmitJob;
+import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.runtime.Futures;
 import io.epochsink.sources.options.SourceSpecs;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.Warehouse;
 import io.grpc.Status;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -35,8 +37,10 @@ final class JobSubmitter {
     private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(12);
 
     private final Warehouse warehouse;
+    private final RequestSubmitter requests;
 
-    JobSubmitter(Warehouse warehouse) {
+    JobSubmitter(Warehouse warehouse, RequestSubmitter requests) {
+        this.requests = requests;
         this.warehouse = warehouse;
     }
 
@@ -54,14 +58,15 @@ final class JobSubmitter {
             // If the table of an existing job was dropped, the job must stop, and not get a new table.
             return CompletableFuture.completedFuture(record);
         }
-        return prepareTable(
-                spec.toBuilder()
+        return prepareTable(spec.toBuilder()
                         .addAllColumns(submitted.getInitialColumnsList())
-                        .build(),
-                record);
+                        .build())
+                // During an upgrade there is no queue, and the job's adoption applies the settings.
+                .thenCompose(request ->
+                        applySettings(FormatVersions.hasVersion(state, 3) ? request : Optional.empty(), record));
     }
 
-    /** Like {@link #prepareRecord}, for the replacement of an existing job's spec. A dry run creates no dead-letter table. */
+    /** Like {@link #prepareRecord}, for the replacement of an existing job's spec. A dry run changes no table. */
     CompletableFuture<LogRecord> prepareUpdate(ClusterState state, AlterJob request) {
         JobSpec spec = request.getReplaceSpec().getSpec();
         checkSpec(spec);
@@ -77,10 +82,11 @@ final class JobSubmitter {
         JobSpec withoutDeadLetters = spec.toBuilder()
                 .setBadRecordPolicy(BadRecordPolicy.BAD_RECORD_POLICY_FAIL)
                 .build();
+        boolean isDryRun = request.getReplaceSpec().getDryRun();
         // Without columns, a table that was dropped is not created again.
-        return prepareTable(withoutDeadLetters.toBuilder().clearColumns().build(), record)
-                .thenCompose(unused ->
-                        prepareTable(request.getReplaceSpec().getDryRun() ? withoutDeadLetters : spec, record));
+        return prepareTable(withoutDeadLetters.toBuilder().clearColumns().build())
+                .thenCompose(unused -> prepareTable(isDryRun ? withoutDeadLetters : spec))
+                .thenCompose(settings -> applySettings(isDryRun ? Optional.empty() : settings, record));
     }
 
     private static void checkSpec(JobSpec spec) {
@@ -104,16 +110,22 @@ final class JobSubmitter {
         checkArgument(rejection.isEmpty(), "%s", rejection);
     }
 
-    private CompletableFuture<LogRecord> prepareTable(JobSpec spec, LogRecord record) {
+    private CompletableFuture<LogRecord> applySettings(Optional<TableRequest> request, LogRecord record) {
+        return request.isEmpty()
+                ? CompletableFuture.completedFuture(record)
+                : requests.runRequest(request.get()).thenApply(done -> record);
+    }
+
+    private CompletableFuture<Optional<TableRequest>> prepareTable(JobSpec spec) {
         return warehouse
                 .createOrValidateTable(spec)
                 .orTimeout(CATALOG_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .handle((done, error) -> {
+                .handle((request, error) -> {
                     if (error != null) {
                         throw describeTableError(spec.getTable(), Futures.unwrapError(error))
                                 .asRuntimeException();
                     }
-                    return record;
+                    return request;
                 });
     }
 

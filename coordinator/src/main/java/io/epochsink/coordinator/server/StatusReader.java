@@ -1,7 +1,6 @@
 package io.epochsink.coordinator.server;
 
 import com.google.common.base.Ascii;
-import com.google.common.collect.Sets;
 import io.epochsink.coordinator.raft.ClusterMember;
 import io.epochsink.coordinator.raft.ClusterStatus.Member;
 import io.epochsink.coordinator.state.DeadLetterDrains;
@@ -25,7 +24,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -80,9 +78,7 @@ final class StatusReader {
 
     CompletableFuture<TableStatus> readTable(String table) {
         return getRecentState().thenCompose(recent -> member.readState()).thenCompose(state -> {
-            Set<String> committedTables = new TreeSet<>(Sets.union(
-                    state.getTablesMap().keySet(),
-                    state.getDeadLetterDrainsMap().keySet()));
+            Set<String> committedTables = DeadLetterDrains.listCommittedTables(state);
             if (committedTables.contains(table)) {
                 return readCommitter(state, table);
             }

@@ -6,6 +6,8 @@ import io.epochsink.protocol.v1.AdoptWatermark;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobUpdate;
+import io.epochsink.protocol.v1.TableRequest;
+import io.epochsink.protocol.v1.TableSettings;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.JobSourceTime;
@@ -48,6 +50,12 @@ final class Adoption {
     /** The last request that was built before the term was confirmed. */
     private long priorRequestNumber;
 
+    /** What the table recorded of the job before the term was confirmed. */
+    private Optional<JobSourceTime> confirmedSourceTime = Optional.empty();
+
+    /** What the table lacked at its validation, because the submission could queue no request. */
+    private Optional<TableSettings> missingSettings = Optional.empty();
+
     private @Nullable TableView fencedView;
     private JobUpdate.@Nullable Builder update;
     private String error = "";
@@ -79,6 +87,10 @@ final class Adoption {
                 || view.findSourceTime(name).filter(JobSourceTime::retired).isPresent();
     }
 
+    Optional<TableSettings> findMissingSettings() {
+        return missingSettings;
+    }
+
     String getError() {
         return error;
     }
@@ -86,9 +98,17 @@ final class Adoption {
     /** Takes the next step, and returns the update to record once there is one. */
     Optional<JobUpdate.Builder> advanceState(JobState job, TableView view) {
         if (step == Step.VALIDATE_TABLE) {
-            startCall(
-                    () -> context.environment.warehouse().createOrValidateTable(job.getSpec()),
-                    ignored -> step = Step.CONFIRM_TERM);
+            startCall(() -> context.environment.warehouse().createOrValidateTable(job.getSpec()), request -> {
+                missingSettings = request.map(TableRequest::getSettings);
+                step = Step.CONFIRM_TERM;
+            });
+        }
+        Optional<JobSourceTime> sourceTime = view.findSourceTime(job.getSpec().getName());
+        if (step == Step.MOVE_BRANCH
+                && sourceTime.filter(JobSourceTime::retired).isPresent()
+                && !sourceTime.equals(confirmedSourceTime)) {
+            // The job may have been deleted since, and a deposed committer must not end its retirement.
+            step = Step.CONFIRM_TERM;
         }
         if (step == Step.CONFIRM_TERM) {
             startCall(() -> context.environment.log().append(context.createRecord(List.of())), result -> {
@@ -96,6 +116,7 @@ final class Adoption {
                     // The validation may have created the table.
                     baseLoadNumber = context.loader.requestLoad();
                     priorRequestNumber = context.builtRequests.getLastNumber();
+                    confirmedSourceTime = sourceTime;
                     step = Step.MOVE_BRANCH;
                 }
             });
@@ -156,7 +177,7 @@ final class Adoption {
                         .setJobUuid(watermark.jobUuid())
                         .setCheckpoint(checkpoint)
                         .addAllSlices(position.slices())
-                        .setLayout(view.getLayout(job.getSpec())));
+                        .setLayout(context.getLayout(view, job)));
         step = Step.RECORD;
     }
 

@@ -10,6 +10,7 @@ import io.epochsink.table.api.TableView;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -76,14 +77,20 @@ final class CallScheduler {
     private final CallPolicy policy;
     private final CatalogCapabilities capabilities;
     private final Consumer<BuildResult> onUnbuilt;
+    private final BiConsumer<List<CommitIntent>, CallOutcome> onCallEnded;
     private @Nullable Attempt attempt;
     private @Nullable Prebuild prebuild;
     private long throttledUntilNanos;
     private String error = "";
 
     /** {@code onUnbuilt} receives the reason for which intents gave no request. */
-    CallScheduler(CommitContext context, CatalogCapabilities capabilities, Consumer<BuildResult> onUnbuilt) {
+    CallScheduler(
+            CommitContext context,
+            CatalogCapabilities capabilities,
+            Consumer<BuildResult> onUnbuilt,
+            BiConsumer<List<CommitIntent>, CallOutcome> onCallEnded) {
         this.context = context;
+        this.onCallEnded = onCallEnded;
         this.capabilities = capabilities;
         this.onUnbuilt = onUnbuilt;
         policy = new CallPolicy(context.loop, context.environment.settings());
@@ -210,6 +217,7 @@ final class CallScheduler {
                     current.building = false;
                     if (!(result instanceof BuildResult.Built built)) {
                         unbuiltHandler.accept(result);
+                        onCallEnded.accept(intents, new CallOutcome.Conflict());
                     } else if (attempt == current) {
                         context.builtRequests.recordRequest(built);
                         current.lastRequest = new BuiltRequest(view, intents, built, context.loop.getNanoTime());
@@ -220,6 +228,7 @@ final class CallScheduler {
                 failure -> {
                     current.building = false;
                     recordError("Cannot build a commit request: " + failure.getMessage());
+                    onCallEnded.accept(intents, new CallOutcome.Failed(error));
                     retryAfterLoad(current);
                 });
     }
@@ -232,6 +241,7 @@ final class CallScheduler {
         current.callsInFlight++;
         Consumer<CallOutcome> onOutcome = outcome -> {
             recordEnd.run();
+            onCallEnded.accept(request.intents(), outcome);
             endCall(current, call, outcome);
         };
         context.loop.whenComplete(

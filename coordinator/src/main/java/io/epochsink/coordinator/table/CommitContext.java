@@ -4,11 +4,14 @@ import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.table.plan.PlannerContext;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.CommitterRecord;
+import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobUpdate;
 import io.epochsink.protocol.v1.LogRecord;
+import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.runtime.Alarm;
 import io.epochsink.runtime.EventLoop;
 import io.epochsink.table.api.TableStore;
+import io.epochsink.table.api.TableView;
 import java.util.List;
 
 /** What the parts of one table sequencer share. */
@@ -22,6 +25,9 @@ final class CommitContext {
     final TableLoader loader;
     final BuiltRequests builtRequests = new BuiltRequests();
 
+    /** False while a node of release 0.2.0 may apply the log. */
+    boolean hasStateVersion3;
+
     CommitContext(CommitEnvironment environment, String table, long term, Alarm alarm) {
         this.environment = environment;
         this.table = table;
@@ -34,6 +40,13 @@ final class CommitContext {
 
     PlannerContext createPlannerContext() {
         return new PlannerContext(table, loop, alarm, store.getMaintenanceStore());
+    }
+
+    /** Returns the layout that {@code view} gives the job, without a refusal of schema changes. */
+    TableLayout getLayout(TableView view, JobState job) {
+        return view.getLayout(job.getSpec()).toBuilder()
+                .setStoresFieldIdentities(hasStateVersion3)
+                .build();
     }
 
     /** Omits the last updates if they exceed a record, as several adoptions can. The next plan holds them again. */

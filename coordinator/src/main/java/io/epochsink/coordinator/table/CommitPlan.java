@@ -1,6 +1,7 @@
 package io.epochsink.coordinator.table;
 
 import io.epochsink.protocol.v1.JobUpdate;
+import io.epochsink.protocol.v1.TableSettings;
 import io.epochsink.table.api.CommitIntent;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,8 @@ final class CommitPlan {
     private final List<JobUpdate> updates = new ArrayList<>();
     private final List<CommitIntent.JobEpochs> epochs = new ArrayList<>();
     private final SortedMap<String, String> newJobUuids = new TreeMap<>();
-    private final List<CommitIntent> schemaUpdates = new ArrayList<>();
+    private final List<CommitIntent.JobSchema> schemaChanges = new ArrayList<>();
+    private final TableSettings.Builder settings = TableSettings.newBuilder();
     private boolean fenceRequired;
     private String rollback = "";
 
@@ -27,8 +29,16 @@ final class CommitPlan {
         epochs.add(jobEpochs);
     }
 
-    void addSchemaUpdate(CommitIntent.SchemaUpdate update) {
-        schemaUpdates.add(update);
+    void addSchemaChange(CommitIntent.JobSchema change) {
+        schemaChanges.add(change);
+    }
+
+    List<CommitIntent.JobSchema> getSchemaChanges() {
+        return schemaChanges;
+    }
+
+    void addSettings(TableSettings missing) {
+        settings.mergeFrom(missing);
     }
 
     void requireFence() {
@@ -56,14 +66,13 @@ final class CommitPlan {
         return updates;
     }
 
-    /** Epochs move the branch as well as an empty snapshot does, but only a fence creates watermarks. */
+    /** Epochs move the branch as well as an empty snapshot does, but only a fence creates watermarks and applies settings. */
     Optional<CommitIntent> findIntent() {
-        if (!schemaUpdates.isEmpty()) {
-            // The others lapse with the old schema, and their writers ask again for what is still missing.
-            return Optional.of(schemaUpdates.get(0));
-        }
-        if (!newJobUuids.isEmpty() || (fenceRequired && epochs.isEmpty())) {
-            return Optional.of(new CommitIntent.Fence(newJobUuids));
+        TableSettings missing = settings.build();
+        if (!newJobUuids.isEmpty()
+                || !missing.equals(TableSettings.getDefaultInstance())
+                || (fenceRequired && epochs.isEmpty())) {
+            return Optional.of(new CommitIntent.Fence(newJobUuids, missing));
         }
         return epochs.isEmpty() ? Optional.empty() : Optional.of(new CommitIntent.Epochs(epochs));
     }

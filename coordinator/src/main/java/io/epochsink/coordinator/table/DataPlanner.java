@@ -1,8 +1,10 @@
 package io.epochsink.coordinator.table;
 
 import io.epochsink.table.api.BuildResult;
+import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.TableView;
+import java.util.List;
 import java.util.Optional;
 
 /** Plans the commits that add data to one table: the jobs' epochs, or their dead letters. */
@@ -17,6 +19,16 @@ interface DataPlanner {
     default boolean checkCommitDue(long lastCommitNanos) {
         return true;
     }
+
+    /** Returns whether the table is maintained. */
+    default boolean allowsMaintenance() {
+        return true;
+    }
+
+    default void onCallStarted(TableView base, CommitIntent intent) {}
+
+    /** Takes the end of any call of the sequencer, also of one whose request could not be built. */
+    default void onCallEnded(List<CommitIntent> intents, CallOutcome outcome) {}
 
     /** Takes the reason for which an intent gave no request. */
     default void onUnbuilt(BuildResult result) {}

@@ -1,10 +1,9 @@
 package io.epochsink.coordinator.table;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Maps;
 import io.epochsink.coordinator.table.plan.CallSlot;
 import io.epochsink.coordinator.table.plan.RetainedEpochs;
+import io.epochsink.protocol.v1.TableSettings;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
@@ -24,7 +23,7 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
     private final CommitContext main;
     private final CommitContext context;
     private final DataPlanner mainPlanner;
-    private final CallSlot linking;
+    private final CallSlot creation;
 
     /**
      * By job UUID, the published count in the last view of a table that existed. With it, a dropped table stays away
@@ -32,19 +31,22 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
      */
     private final Map<String, Long> publishedCounts = new HashMap<>();
 
-    // The loads that show the last link, or are later than the watermarks that the next request replaces.
+    // The loads that show the created table, or are later than the watermarks that the next request replaces.
     private long mainLoadNumber;
     private long loadNumber;
 
     private List<Watermark> replacedWatermarks = List.of();
     private String watermarkError = "";
 
+    /** The locations of the dead-letter table that this planner last created or validated. */
+    private String validatedLocations = "";
+
     /** {@code main} and {@code mainPlanner} are those of the main table, which must have been loaded. */
     DeadLetterPlanner(CommitContext main, DataPlanner mainPlanner, CommitContext context) {
         this.main = main;
         this.mainPlanner = mainPlanner;
         this.context = context;
-        linking = new CallSlot(context.createPlannerContext(), "create the dead-letter table");
+        creation = new CallSlot(context.createPlannerContext(), "create the dead-letter table");
     }
 
     /** Returns the watermarks in the latest view of the context's table, by job name. */
@@ -74,8 +76,9 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
                 || !context.loader.hasLoaded(loadNumber)) {
             return Optional.empty();
         }
-        if (base.filter(this::isLinked).isEmpty()) {
-            linkTable();
+        if (base.filter(version -> isLinked(version) || version.locations().equals(validatedLocations))
+                .isEmpty()) {
+            createTable();
             return Optional.empty();
         }
         return Optional.of(new CommitIntent.DeadLetters(backlog.entrySet().stream()
@@ -98,7 +101,18 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
 
     @Override
     public String describeDelay() {
-        return watermarkError.isEmpty() && countUnpublished() > 0 ? linking.getError() : watermarkError;
+        return watermarkError.isEmpty() && countUnpublished() > 0 ? creation.getError() : watermarkError;
+    }
+
+    /** Returns the setting that points the main table's writers to a new dead-letter table. A rolled-back table is left as it is. */
+    Optional<TableSettings> findMissingLink() {
+        return findVersion(context)
+                .filter(version -> version.locations().equals(validatedLocations) && !isLinked(version))
+                .filter(version -> findVersion(main).isPresent()
+                        && getWatermarks(main).values().stream().noneMatch(Watermark::isRolledBack))
+                .map(version -> TableSettings.newBuilder()
+                        .setDeadLetterLocations(validatedLocations)
+                        .build());
     }
 
     long countUnpublished() {
@@ -136,10 +150,10 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
     }
 
     /** The successor of a dropped table is filled from the ledger. */
-    private void linkTable() {
-        if (linking.isFree()) {
-            linking.startCall(main.store.linkDeadLetterTable(requireNonNull(main.loader.getView())), done -> {
-                mainLoadNumber = main.loader.requestLoad();
+    private void createTable() {
+        if (creation.isFree()) {
+            creation.startCall(main.store.createDeadLetterTable(), locations -> {
+                validatedLocations = locations;
                 loadNumber = context.loader.requestLoad();
             });
         }

@@ -3,20 +3,24 @@ package io.epochsink.coordinator.table;
 import io.epochsink.coordinator.state.Proposer;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.table.api.BuildResult;
+import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.TableView;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Compares a view of the table with each job's replicated state. A prepared epoch that the table holds is recorded as
- * committed, and one that follows the job's watermark goes into the next request.
+ * committed, and one that follows the job's watermark goes into the next request, unless that is for a schema change or a table request.
  */
 final class EpochPlanner implements DataPlanner {
     private static final Logger LOG = LoggerFactory.getLogger(EpochPlanner.class);
@@ -24,16 +28,25 @@ final class EpochPlanner implements DataPlanner {
     private final CommitContext context;
     private final Proposer proposer;
     private final CommitBatcher batcher;
-    private final Predicate<TableView> needsFence;
+    private final ChangeScheduler changes;
+    private final RequestPlanner requests;
+    private final SchemaPlanner schemas;
+    private final BiConsumer<TableView, CommitPlan> planFence;
+    private final BooleanSupplier isDraining;
+    private List<JobState> jobStates = List.of();
     private Map<String, JobReconciler> reconcilers = Map.of();
 
     private String deletionBlocker = "";
     private String jobError = "";
 
-    /** {@code needsFence} says whether {@code main} must move although no job needs that. */
-    EpochPlanner(CommitContext context, Predicate<TableView> needsFence) {
+    /** {@code planFence} adds what the table needs although no job does. */
+    EpochPlanner(CommitContext context, BiConsumer<TableView, CommitPlan> planFence, BooleanSupplier isDraining) {
         this.context = context;
-        this.needsFence = needsFence;
+        this.planFence = planFence;
+        this.isDraining = isDraining;
+        changes = new ChangeScheduler(context);
+        requests = new RequestPlanner(context, changes);
+        schemas = new SchemaPlanner(context, changes);
         batcher = new CommitBatcher(context.loop, context.alarm);
         proposer = new Proposer(context.environment.log(), context.loop, context.alarm);
     }
@@ -49,7 +62,12 @@ final class EpochPlanner implements DataPlanner {
             next.put(job.getSpec().getName(), reconciler);
         }
         reconcilers = next;
+        jobStates = jobs;
         batcher.setJobs(jobs);
+    }
+
+    void setRequests(List<TableRequest> pending) {
+        requests.setRequests(pending);
     }
 
     @Override
@@ -68,15 +86,31 @@ final class EpochPlanner implements DataPlanner {
                 jobError = "Cannot compare job %s with table %s: %s".formatted(job, context.table, error);
             }
         });
+        List<CommitIntent.Change> waiting = new ArrayList<>(requests.planChanges(view, reconcilers.keySet()));
+        waiting.addAll(schemas.planChanges(view, jobStates, plan));
         if (!plan.getUpdates().isEmpty()) {
             proposer.propose(context.createRecord(plan.getUpdates()));
         }
-        if (needsFence.test(view)) {
-            plan.requireFence();
-        }
+        planFence.accept(view, plan);
         deletionBlocker = jobError.isEmpty() ? plan.getRollback() : jobError;
         batcher.setReadyJobs(plan.getJobsWithEpochs());
-        return plan.findIntent();
+        return changes.selectIntent(view, waiting, plan.findIntent());
+    }
+
+    /** A committer that exists only for a request must not apply default settings that the request is about to replace. */
+    @Override
+    public boolean allowsMaintenance() {
+        return !jobStates.isEmpty() || isDraining.getAsBoolean();
+    }
+
+    @Override
+    public void onCallStarted(TableView base, CommitIntent intent) {
+        changes.onCallStarted(base, intent);
+    }
+
+    @Override
+    public void onCallEnded(List<CommitIntent> intents, CallOutcome outcome) {
+        changes.onCallEnded(intents, outcome);
     }
 
     /** Returns the intent that {@link #planIntent} will return for {@code view} if the only job prepares {@code next}. */
@@ -109,6 +143,8 @@ final class EpochPlanner implements DataPlanner {
             reconcilers.get(missing.job()).discardPreparedEpochs(missing.location());
         } else if (result instanceof BuildResult.Uncommittable refused && reconcilers.containsKey(refused.job())) {
             reconcilers.get(refused.job()).failJob(refused.reason());
+        } else if (result instanceof BuildResult.InvalidSchema invalid) {
+            schemas.refuseChange(invalid.change(), invalid.reason());
         }
     }
 
@@ -118,6 +154,6 @@ final class EpochPlanner implements DataPlanner {
                 .map(JobReconciler::describeDelay)
                 .filter(delay -> !delay.isEmpty())
                 .findFirst()
-                .orElse(jobError);
+                .orElse(jobError.isEmpty() ? changes.describeDelay() : jobError);
     }
 }

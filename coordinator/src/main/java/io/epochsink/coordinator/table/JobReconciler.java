@@ -9,9 +9,12 @@ import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobUpdate;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.runtime.ExponentialBackoff;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.api.JobSourceTime;
 import io.epochsink.table.api.TableView;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +24,10 @@ import org.slf4j.LoggerFactory;
 /** Derives, from one job's replicated state and a view of the table, what to record and what to commit next. */
 final class JobReconciler {
     private static final Logger LOG = LoggerFactory.getLogger(JobReconciler.class);
+
+    /** For how long a refusal of schema changes holds, after which writers ask again. */
+    private static final ExponentialBackoff REFUSAL_BACKOFF =
+            new ExponentialBackoff(Duration.ofSeconds(15), Duration.ofMinutes(4));
 
     private final CommitContext context;
     private JobState job;
@@ -32,9 +39,15 @@ final class JobReconciler {
 
     private long verifyingLoadNumber;
 
+    // When and after which epoch the layout got its schema_refusal, and how many refusals the job has had.
+    private long refusalNanos;
+    private long refusalEpoch;
+    private int refusalCount;
+
     JobReconciler(CommitContext context, JobState job) {
         this.context = context;
         this.job = job;
+        refusalNanos = context.loop.getNanoTime();
     }
 
     /** Returns whether {@code next} is a state of this job, and not of one that was submitted under its name. */
@@ -51,6 +64,12 @@ final class JobReconciler {
             adoption = null;
             unconfirmedRollback = null;
             failure = null;
+        }
+        if (job.getLayout().getSchemaRefusal().isEmpty()
+                && !next.getLayout().getSchemaRefusal().isEmpty()) {
+            refusalNanos = context.loop.getNanoTime();
+            refusalEpoch = Jobs.getLastPrepared(next).getEpoch();
+            refusalCount++;
         }
         job = next;
         if (!Jobs.isVerified(job) && unverifiedTerm != job.getOwner().getTerm()) {
@@ -154,6 +173,7 @@ final class JobReconciler {
         adoption.advanceState(job, view).ifPresent(update -> addUpdate(plan, update));
         if (adoption.needsFence()) {
             plan.requireFence();
+            adoption.findMissingSettings().ifPresent(plan::addSettings);
             if (adoption.needsRegistration(view)) {
                 plan.addNewJob(getName(), job.getUuid());
             }
@@ -175,8 +195,13 @@ final class JobReconciler {
     }
 
     private void planEpochs(TableView view, List<PreparedEpoch> remaining, CommitPlan plan) {
-        TableLayout layout = view.getLayout(job.getSpec());
-        if (invalidatesStagedEpochs(layout)) {
+        TableLayout layout = context.getLayout(view, job).toBuilder()
+                .setSchemaRefusal(getValidRefusal())
+                .build();
+        // A retired job was deleted, unless this committer can confirm its term.
+        boolean isRetired =
+                view.findSourceTime(getName()).filter(JobSourceTime::retired).isPresent();
+        if (isRetired || invalidatesStagedEpochs(layout)) {
             adoption = new Adoption(context, job);
             context.alarm.wakeNow();
             return;
@@ -186,13 +211,22 @@ final class JobReconciler {
                     ChangeLayout.newBuilder().setExpected(job.getLayout()).setLayout(layout);
             addUpdate(plan, JobUpdate.newBuilder().setChangeLayout(change));
         }
-        if (!job.getRequestedSchemaJson().isEmpty()) {
-            plan.addSchemaUpdate(new CommitIntent.SchemaUpdate(getName(), job.getRequestedSchemaJson()));
-        }
+        Jobs.findSchemaRequest(job)
+                .ifPresent(request -> plan.addSchemaChange(new CommitIntent.JobSchema(getName(), request)));
         if (!remaining.isEmpty()) {
             int epochCount = Math.min(remaining.size(), job.getSpec().getMaxSnapshotsPerRequest());
             plan.addEpochs(new CommitIntent.JobEpochs(getName(), job.getUuid(), remaining.subList(0, epochCount)));
         }
+    }
+
+    /** A refusal holds at least until the job has saved the records that caused it. */
+    private String getValidRefusal() {
+        String refusal = job.getLayout().getSchemaRefusal();
+        boolean hasExpired = !refusal.isEmpty()
+                && job.getCommitted().getEpoch() > refusalEpoch
+                && context.alarm.checkOrArmTimeout(
+                        refusalNanos, REFUSAL_BACKOFF.getDelay(Math.max(0, refusalCount - 1)));
+        return hasExpired ? "" : refusal;
     }
 
     /**
@@ -202,6 +236,7 @@ final class JobReconciler {
      */
     private boolean invalidatesStagedEpochs(TableLayout layout) {
         return !layout.getSchemaJson().equals(job.getLayout().getSchemaJson())
+                || !layout.getFieldIdentities().equals(job.getLayout().getFieldIdentities())
                 || layout.getSourceTimeGeneration() != job.getLayout().getSourceTimeGeneration();
     }
 

@@ -1,7 +1,10 @@
 package io.epochsink.coordinator.table;
 
 import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.coordinator.state.FormatVersions;
 import io.epochsink.coordinator.state.Proposer;
+import io.epochsink.coordinator.state.TableRequests;
+import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.FinishDrain;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
@@ -39,7 +42,7 @@ public final class TableCommitter {
 
     public TableCommitter(CommitEnvironment environment, String table, long term) {
         context = new CommitContext(environment, table, term, new Alarm(environment.loop(), this::advanceState));
-        epochs = new EpochPlanner(context, this::needsFenceForDrain);
+        epochs = new EpochPlanner(context, this::planFence, () -> drain != null);
         sequencer = new TableSequencer(context, epochs, this::getFirstNeededEpoch, () -> true);
         drainProposer = new Proposer(environment.log(), context.loop, context.alarm);
     }
@@ -54,8 +57,11 @@ public final class TableCommitter {
         context.alarm.wakeNow();
     }
 
-    /** Takes the table's entry in the replicated state's {@code dead_letter_drains}; 0 if it has none. */
-    public void onDrainId(long drainId) {
+    /** Takes the table's requests and its entry in {@code dead_letter_drains}. */
+    public void onClusterState(ClusterState state) {
+        context.hasStateVersion3 = FormatVersions.hasVersion(state, 3);
+        epochs.setRequests(TableRequests.listPending(state, context.table));
+        long drainId = state.getDeadLetterDrainsOrDefault(context.table, 0);
         if (drainId == 0) {
             drain = null;
         } else if (drain == null || drain.id() != drainId) {
@@ -120,6 +126,15 @@ public final class TableCommitter {
 
     private long getFirstNeededEpoch(String job, Watermark watermark) {
         return deadLetters == null ? watermark.epoch() : deadLetters.planner().getFirstNeededEpoch(job, watermark);
+    }
+
+    private void planFence(TableView view, CommitPlan plan) {
+        if (needsFenceForDrain(view)) {
+            plan.requireFence();
+        }
+        if (deadLetters != null) {
+            deadLetters.planner().findMissingLink().ifPresent(plan::addSettings);
+        }
     }
 
     /** A table that was rolled back is left as it is, because a commit could race with the operator's repair. */

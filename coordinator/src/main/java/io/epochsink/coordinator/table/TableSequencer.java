@@ -54,7 +54,7 @@ final class TableSequencer {
         maintenance = new TableMaintenance(context.createPlannerContext(), retainedEpochs);
         composer = new RequestComposer(
                 context.loop, capabilities, maintenance, () -> chainsSnapshots() && allowsChaining.getAsBoolean());
-        calls = new CallScheduler(context, capabilities, this::onUnbuilt);
+        calls = new CallScheduler(context, capabilities, this::onUnbuilt, planner::onCallEnded);
         headChangeNanos = context.loop.getNanoTime();
         maintenanceNanos = headChangeNanos;
         dataCommitNanos = headChangeNanos;
@@ -119,7 +119,9 @@ final class TableSequencer {
             headChangeNanos = context.loop.getNanoTime();
         }
         Optional<CommitIntent> data = planner.planIntent(view);
-        maintenance.advanceState(view, getDeletionBlocker(view));
+        if (planner.allowsMaintenance()) {
+            maintenance.advanceState(view, getDeletionBlocker(view));
+        }
         return data;
     }
 
@@ -145,7 +147,12 @@ final class TableSequencer {
                 maintenanceNanos = context.loop.getNanoTime();
             }
         } else {
-            data.ifPresent(intent -> sendData(view, () -> composer.composeDataRequest(view, intent)));
+            data.ifPresent(intent -> sendData(view, () -> {
+                planner.onCallStarted(view, intent);
+                return intent instanceof CommitIntent.Change
+                        ? List.of(intent)
+                        : composer.composeDataRequest(view, intent);
+            }));
         }
     }
 

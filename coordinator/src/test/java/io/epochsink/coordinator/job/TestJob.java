@@ -26,6 +26,7 @@ import io.epochsink.protocol.v1.RoundStatus;
 import io.epochsink.protocol.v1.SliceRange;
 import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.protocol.v1.WriterMessage;
 import io.epochsink.table.api.CompletedEpoch;
@@ -34,6 +35,7 @@ import io.epochsink.table.api.Warehouse;
 import io.epochsink.testing.ManualEventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -218,7 +220,7 @@ public final class TestJob implements Warehouse {
     }
 
     @Override
-    public CompletableFuture<Void> createOrValidateTable(JobSpec spec) {
+    public CompletableFuture<Optional<TableRequest>> createOrValidateTable(JobSpec spec) {
         throw new AssertionError("A job coordinator does not create tables");
     }
 

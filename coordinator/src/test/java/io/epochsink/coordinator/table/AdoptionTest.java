@@ -13,6 +13,7 @@ import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobUpdate;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitIntent;
@@ -92,8 +93,8 @@ class AdoptionTest {
         }
 
         @Override
-        public CompletableFuture<Void> createOrValidateTable(JobSpec spec) {
-            return completedFuture(null);
+        public CompletableFuture<Optional<TableRequest>> createOrValidateTable(JobSpec spec) {
+            return completedFuture(Optional.empty());
         }
 
         @Override
@@ -107,7 +108,7 @@ class AdoptionTest {
         }
 
         @Override
-        public CompletableFuture<Void> linkDeadLetterTable(TableView view) {
+        public CompletableFuture<String> createDeadLetterTable() {
             throw new UnsupportedOperationException();
         }
 

@@ -108,8 +108,8 @@ public final class PlannedStore implements TableStore {
     }
 
     @Override
-    public CompletableFuture<Void> linkDeadLetterTable(TableView view) {
-        return store.linkDeadLetterTable(view);
+    public CompletableFuture<String> createDeadLetterTable() {
+        return store.createDeadLetterTable();
     }
 
     @Override

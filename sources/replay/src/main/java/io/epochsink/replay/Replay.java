@@ -19,7 +19,6 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.data.Record;
 import org.jspecify.annotations.Nullable;
@@ -122,8 +121,7 @@ final class Replay {
     }
 
     private void changeSchema(String requestedJson) {
-        Schema evolved = SchemaEvolution.evolveSchema(spec.getTable(), metadata, requestedJson);
-        TableMetadata changed = metadata.updateSchema(evolved);
+        TableMetadata changed = SchemaEvolution.evolveTable(spec.getTable(), metadata, List.of(requestedJson));
         if (!isDryRun) {
             table.commit(metadata, changed);
         }

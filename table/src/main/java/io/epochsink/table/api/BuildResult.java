@@ -11,6 +11,9 @@ public sealed interface BuildResult {
     /** The job's epoch can never be committed to this table. */
     record Uncommittable(String job, String reason) implements BuildResult {}
 
+    /** The job's change of the schema is not valid on this base. */
+    record InvalidSchema(CommitIntent.JobSchema change, String reason) implements BuildResult {}
+
     /** The tag or branch {@code name} cannot be restored, because a file that it needs is missing or was read damaged. */
     record Unrestorable(String name, String reason) implements BuildResult {}
 

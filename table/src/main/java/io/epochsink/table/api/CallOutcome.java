@@ -14,5 +14,10 @@ public sealed interface CallOutcome {
     /** {@code retryAfter} is zero if the catalog named no delay. */
     record Throttled(Duration retryAfter) implements CallOutcome {}
 
-    record Failed(String error) implements CallOutcome {}
+    /** {@code isRefusal} says that the catalog called the request invalid or forbidden. */
+    record Failed(String error, boolean isRefusal) implements CallOutcome {
+        public Failed(String error) {
+            this(error, false);
+        }
+    }
 }

@@ -1,6 +1,11 @@
 package io.epochsink.table.api;
 
+import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
 import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.protocol.v1.SchemaRequest;
+import io.epochsink.protocol.v1.TableRequest;
+import io.epochsink.protocol.v1.TableSettings;
 import java.util.List;
 import java.util.Map;
 
@@ -39,11 +44,42 @@ public sealed interface CommitIntent {
      * An empty snapshot. Once {@code main} has moved, no earlier request can be applied.
      *
      * @param newJobUuids by job name, the jobs that have no watermark in the base and get one at epoch 0
+     * @param settings those that the table lacks although no request for them is pending
      */
-    record Fence(Map<String, String> newJobUuids) implements CommitIntent {}
+    record Fence(Map<String, String> newJobUuids, TableSettings settings) implements CommitIntent {
+        public Fence(Map<String, String> newJobUuids) {
+            this(newJobUuids, TableSettings.getDefaultInstance());
+        }
+    }
 
-    /** An empty snapshot, and the union by name of the base's schema and {@code schemaJson}, which {@code job} needs. */
-    record SchemaUpdate(String job, String schemaJson) implements CommitIntent {}
+    /** An intent that the table may refuse. It shares its request with no other. */
+    sealed interface Change extends CommitIntent {
+        /** Returns a noun phrase for status. */
+        String describeChange();
+    }
+
+    /** An empty snapshot, and the union by name of the base's schema and those of the jobs. A job whose change conflicts with that of an earlier one is left out. */
+    record SchemaUpdate(List<JobSchema> jobs) implements Change {
+        @Override
+        public String describeChange() {
+            return "schema change of job " + String.join(", ", Lists.transform(jobs, JobSchema::job));
+        }
+    }
+
+    record JobSchema(String job, SchemaRequest request) {}
+
+    /**
+     * One snapshot that adds {@code request} to the {@link RequestLog}. It applies the request unless there is a {@code refusal}, or the store finds one.
+     */
+    record Request(TableRequest request, String refusal) implements Change {
+        @Override
+        public String describeChange() {
+            return "request %s (%s)"
+                    .formatted(
+                            request.getId(),
+                            Ascii.toLowerCase(request.getChangeCase().name()));
+        }
+    }
 
     /**
      * One snapshot of a dead-letter table. For each job it adds the oldest unpublished dead letters, which the store

@@ -1,8 +1,10 @@
 package io.epochsink.table.api;
 
 import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.SourceTimeEdit;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
@@ -11,8 +13,16 @@ import java.util.concurrent.TimeUnit;
  *
  * @param time empty until every slice of the job has saved an event time
  * @param retired whether the job no longer counts in the table's source time
+ * @param generation how often it was reset or retired
  */
-public record JobSourceTime(Optional<Instant> time, boolean retired) {
+public record JobSourceTime(Optional<Instant> time, boolean retired, long generation) {
+    /** Returns the time to which {@code edit} resets a job; empty if it removes the time. */
+    public static Optional<Instant> findResetTime(SourceTimeEdit edit) {
+        return edit.getReset().hasSourceTimeMicros()
+                ? Optional.of(Instant.EPOCH.plus(edit.getReset().getSourceTimeMicros(), ChronoUnit.MICROS))
+                : Optional.empty();
+    }
+
     /** Returns {@code checkpoint} with this source time. */
     public Checkpoint applyTo(Checkpoint checkpoint) {
         Checkpoint.Builder result = checkpoint.toBuilder().clearSourceTimeMicros();

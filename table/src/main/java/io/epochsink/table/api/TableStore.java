@@ -28,8 +28,8 @@ public interface TableStore extends AutoCloseable {
 
     String getDeadLetterTableName();
 
-    /** Creates this table's dead-letter table if it is missing, and sets {@link TableVersion#DEAD_LETTER_PROPERTY}. */
-    CompletableFuture<Void> linkDeadLetterTable(TableView view);
+    /** Creates this table's dead-letter table if it is missing, validates it, and returns its {@link TableVersion#locations}. */
+    CompletableFuture<String> createDeadLetterTable();
 
     /** Performs no I/O. */
     MaintenanceStore getMaintenanceStore();

@@ -14,6 +14,11 @@ public interface TableView {
         return false;
     }
 
+    /** Returns the id of the current schema; -1 if the table does not exist. */
+    default int getSchemaId() {
+        return -1;
+    }
+
     /** Returns the job's watermark, or empty if the table does not exist or has none for this job name. */
     Optional<Watermark> findWatermark(String job);
 
@@ -27,6 +32,11 @@ public interface TableView {
     /** Returns the job's source time, or empty if the table records none for this job name. */
     default Optional<JobSourceTime> findSourceTime(String job) {
         return Optional.empty();
+    }
+
+    /** Throws {@link InvalidJobException} if the property is unreadable. */
+    default RequestLog getRequestLog() {
+        return RequestLog.EMPTY;
     }
 
     /** Returns nothing if the table does not exist. */

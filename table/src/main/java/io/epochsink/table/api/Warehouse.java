@@ -4,6 +4,8 @@ import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.protocol.v1.TableRequest;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -17,9 +19,9 @@ import java.util.function.Consumer;
 public interface Warehouse {
     /**
      * Creates the job's table and dead-letter table if they are missing, and checks that the job can write to them.
-     * Fails with {@link InvalidJobException} if it cannot.
+     * Fails with {@link InvalidJobException} if it cannot. Returns the request for the settings that the table still lacks.
      */
-    CompletableFuture<Void> createOrValidateTable(JobSpec spec);
+    CompletableFuture<Optional<TableRequest>> createOrValidateTable(JobSpec spec);
 
     /**
      * Stores the epoch's manifest and ledger entry, and returns the epoch with its digest and store state set.

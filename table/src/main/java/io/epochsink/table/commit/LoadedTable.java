@@ -7,12 +7,14 @@ import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobSourceTime;
+import io.epochsink.table.api.RequestLog;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
 import io.epochsink.table.catalog.StorageConfig;
 import io.epochsink.table.definition.TableChecks;
 import io.epochsink.table.metadata.JobWatermark;
+import io.epochsink.table.metadata.JsonProperties;
 import io.epochsink.table.metadata.Lineage;
 import io.epochsink.table.metadata.SourceTimeEdits;
 import io.epochsink.table.metadata.Summaries;
@@ -76,6 +78,11 @@ public final class LoadedTable implements TableView {
                 : metadata.currentSnapshot().snapshotId();
     }
 
+    @Override
+    public int getSchemaId() {
+        return metadata.currentSchemaId();
+    }
+
     /** Throws {@link InvalidJobException} if the property is unreadable, because to ignore it would restart the job. */
     @Override
     public Optional<Watermark> findWatermark(String job) {
@@ -100,17 +107,27 @@ public final class LoadedTable implements TableView {
                 ? layoutWithDeadLetters.get()
                 : layout.get();
         long generation = SourceTimeEdits.readFrom(metadata, spec.getName()).generation();
-        return generation == 0
+        String identities = metadata.property(SchemaAppender.FIELD_IDENTITIES_PREFIX + spec.getName(), "");
+        return generation == 0 && identities.isEmpty()
                 ? shared
-                : shared.toBuilder().setSourceTimeGeneration(generation).build();
+                : shared.toBuilder()
+                        .setSourceTimeGeneration(generation)
+                        .setFieldIdentities(identities)
+                        .build();
     }
 
     @Override
     public Optional<JobSourceTime> findSourceTime(String job) {
-        return Optional.ofNullable(watermarks.get(job))
-                .map(watermark -> new JobSourceTime(
-                        watermark.parseSourceTime(),
-                        SourceTimeEdits.readFrom(metadata, job).isRetiredAt(watermark.epoch())));
+        return Optional.ofNullable(watermarks.get(job)).map(watermark -> {
+            SourceTimeEdits edits = SourceTimeEdits.readFrom(metadata, job);
+            return new JobSourceTime(watermark.parseSourceTime(), edits.isRetired(), edits.generation());
+        });
+    }
+
+    @Override
+    public RequestLog getRequestLog() {
+        String json = metadata.properties().get(RequestLog.PROPERTY);
+        return json == null ? RequestLog.EMPTY : JsonProperties.parseValue(RequestLog.PROPERTY, json, RequestLog.class);
     }
 
     @Override

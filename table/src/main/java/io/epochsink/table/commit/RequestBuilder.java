@@ -6,9 +6,13 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import io.epochsink.protocol.v1.TableSettings;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.ManifestCounts;
+import io.epochsink.table.definition.SortByParser;
 import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.metadata.JobWatermark;
 import io.epochsink.table.metadata.Lineage;
@@ -18,6 +22,7 @@ import io.epochsink.table.metadata.MetadataUploader;
 import io.epochsink.table.metadata.PortableSummaries;
 import io.epochsink.table.metadata.SnapshotPosition;
 import io.epochsink.table.metadata.Summaries;
+import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.v1.ManifestInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,10 +40,13 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.UpdateRequirement;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Builds a chain of snapshots on a base, as one request that asserts the table's UUID and the head of {@code main}.
@@ -46,6 +54,7 @@ import org.jspecify.annotations.Nullable;
  * properties are never undone by it.
  */
 public final class RequestBuilder {
+    private static final Logger LOG = LoggerFactory.getLogger(RequestBuilder.class);
     private static final int LAST_ADDED_SCHEMA_ID = -1;
 
     private final LoadedTable base;
@@ -57,6 +66,8 @@ public final class RequestBuilder {
     private final Map<Snapshot, List<ManifestInfo>> snapshots = new LinkedHashMap<>();
     private final Map<String, JobWatermark> watermarks = new TreeMap<>();
     private final Map<String, SnapshotRef> otherReferences = new TreeMap<>();
+    private final Map<String, String> changedProperties = new TreeMap<>();
+    private List<MetadataUpdate> sortOrderUpdates = List.of();
     private List<Long> expiredSnapshotIds = List.of();
     private @Nullable Schema newSchema;
     private @Nullable Snapshot head;
@@ -138,10 +149,42 @@ public final class RequestBuilder {
         watermarks.put(job, watermark);
     }
 
-    /** {@code schema} evolves that of the base, with field ids after the base's last. */
-    public void setSchema(Schema schema) {
-        newSchema = schema;
+    /** Takes the schema and the name mapping of {@code evolved}, whose new field ids follow the base's last. */
+    void setSchema(TableMetadata evolved) {
+        newSchema = evolved.schema();
         requiresBaseSchema = true;
+        String mapping = evolved.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
+        if (mapping != null) {
+            setProperty(TableProperties.DEFAULT_NAME_MAPPING, mapping);
+        }
+    }
+
+    /** It takes effect only in a request that moves {@code main}. */
+    public void setProperty(String key, String value) {
+        changedProperties.put(key, value);
+    }
+
+    /** Another client's changes since the job was validated take precedence over {@code settings}. */
+    public void applySettings(TableSettings settings) {
+        TableMetadata table = base.getMetadata();
+        changedProperties.putAll(Maps.filterKeys(
+                settings.getDefaultPropertiesMap(), key -> !table.properties().containsKey(key)));
+        if (!settings.getDeadLetterLocations().isEmpty()) {
+            setProperty(TableLocations.DEAD_LETTER_PROPERTY, settings.getDeadLetterLocations());
+        }
+        if (settings.getSortByCount() > 0 && table.sortOrder().isUnsorted()) {
+            try {
+                sortOrderUpdates = table.replaceSortOrder(
+                                SortByParser.parseOrder(table.schema(), settings.getSortByList()))
+                        .changes();
+            } catch (InvalidJobException e) {
+                LOG.warn("Table {} stays unsorted: {}", base.getName(), e.getMessage());
+            }
+        }
+    }
+
+    boolean hasSnapshot() {
+        return !snapshots.isEmpty();
     }
 
     public void expireSnapshots(List<Long> snapshotIds) {
@@ -202,6 +245,11 @@ public final class RequestBuilder {
                     base.getMetadata().lastColumnId()));
             updates.add(new MetadataUpdate.AddSchema(newSchema));
             updates.add(new MetadataUpdate.SetCurrentSchema(LAST_ADDED_SCHEMA_ID));
+        }
+        if (!sortOrderUpdates.isEmpty()) {
+            requirements.add(new UpdateRequirement.AssertDefaultSortOrderID(
+                    base.getMetadata().defaultSortOrderId()));
+            updates.addAll(sortOrderUpdates);
         }
         snapshots.keySet().forEach(snapshot -> updates.add(new MetadataUpdate.AddSnapshot(snapshot)));
         otherReferences.forEach((name, reference) -> {
@@ -282,6 +330,7 @@ public final class RequestBuilder {
         Map<String, String> properties = new TreeMap<>(TableDefinition.RETRY_PROPERTIES);
         properties.keySet().removeAll(base.getMetadata().properties().keySet());
         watermarks.forEach((job, watermark) -> properties.put(JobWatermark.PROPERTY_PREFIX + job, watermark.toJson()));
+        properties.putAll(changedProperties);
         sourceTime.addToProperties(properties);
         if (purgedRowCount > 0) {
             properties.put(

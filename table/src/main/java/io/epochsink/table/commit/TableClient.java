@@ -27,6 +27,8 @@ public final class TableClient {
     private static final int CONFLICT = 409;
     private static final Set<Integer> THROTTLING_STATUSES = Set.of(429, 503);
 
+    private static final Set<Integer> REFUSAL_STATUSES = Set.of(400, 403, 405, 406, 422, 501);
+
     private final CatalogClient catalog;
     private final TableIdentifier identifier;
     private final ManifestLists manifestLists;
@@ -91,7 +93,7 @@ public final class TableClient {
                 return new CallOutcome.Throttled(Duration.ZERO);
             }
 
-            return new CallOutcome.Failed(String.valueOf(e.getMessage()));
+            return new CallOutcome.Failed(String.valueOf(e.getMessage()), REFUSAL_STATUSES.contains(e.getHttpStatus()));
         }
     }
 

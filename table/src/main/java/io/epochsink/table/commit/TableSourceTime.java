@@ -64,7 +64,7 @@ final class TableSourceTime {
 
     void retireJob(String job, long lastEpoch) {
         timesByJob.remove(job);
-        changedEdits.put(job, new SourceTimeEdits(readEdits(job).generation(), lastEpoch));
+        changedEdits.put(job, new SourceTimeEdits(readEdits(job).generation() + 1, lastEpoch));
     }
 
     void resetJobTime(String job, Optional<Instant> time) {

@@ -2,41 +2,62 @@ package io.epochsink.table.definition;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Maps;
 import io.epochsink.table.api.InvalidJobException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.avro.AvroSchemaUtil;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
 
-/** Computes the schema that a table gets when a writer asks for new columns or wider types. */
+/** Computes the metadata that a table gets when writers ask for new columns or wider types. */
 public final class SchemaEvolution {
     /** Nested fields included. It keeps records with generated keys from growing the metadata without bound. */
     private static final int MAX_FIELD_COUNT = 1_000;
 
+    /** A field's name in the form in which two must differ: engines ignore letter case, and files store Avro names. */
+    private record NameKey(@Nullable Integer parentId, String name) {}
+
+    /** Receives the result of Iceberg's own update, which has by then rebuilt every partition spec and sort order. */
+    private static final class LocalOperations extends StaticTableOperations {
+        private TableMetadata committed;
+
+        LocalOperations(TableMetadata base) {
+            super(base, null, null);
+            committed = base;
+        }
+
+        @Override
+        public void commit(TableMetadata base, TableMetadata changed) {
+            committed = changed;
+        }
+    }
+
     private SchemaEvolution() {}
 
     /**
-     * Returns the union by name of the table's schema and {@code requestedJson}, in which each added field is optional.
+     * Returns {@code metadata} with the union by name of its schema and {@code requestedJsons}, in which each added field is optional. A name mapping gains the added fields.
      *
-     * @throws InvalidJobException if that changes nothing, or does more than add fields and widen types
+     * @throws InvalidJobException if that changes nothing, does more than add fields and widen types, or fails Iceberg's validation
      */
-    public static Schema evolveSchema(String table, TableMetadata metadata, String requestedJson) {
+    public static TableMetadata evolveTable(String table, TableMetadata metadata, List<String> requestedJsons) {
         try {
-            Schema evolved = new BaseTable(new StaticTableOperations(metadata, null, null), table)
-                    .updateSchema()
-                    .unionByNameWith(SchemaParser.fromJson(requestedJson))
-                    .apply();
-            checkChange(metadata, evolved);
-            TableChecks.checkNewJob(table, evolved, Map.of());
-            TableChecks.checkColumnTypes(table, evolved);
-            Schema.checkCompatibility(evolved, metadata.formatVersion());
+            TableMetadata evolved = metadata;
+            for (String json : requestedJsons) {
+                evolved = applyUnion(table, evolved, SchemaParser.fromJson(json));
+            }
+            checkChange(metadata, evolved.schema());
+            TableChecks.checkNewJob(table, evolved.schema(), Map.of());
+            TableChecks.checkColumnTypes(table, evolved.schema());
             return evolved;
         } catch (RuntimeException e) {
             // Iceberg reports an invalid schema with several kinds of exception, and nothing here performs I/O.
@@ -45,15 +66,23 @@ public final class SchemaEvolution {
         }
     }
 
+    private static TableMetadata applyUnion(String table, TableMetadata metadata, Schema requested) {
+        LocalOperations operations = new LocalOperations(metadata);
+        new BaseTable(operations, table)
+                .updateSchema()
+                .unionByNameWith(requested)
+                .commit();
+        return operations.committed;
+    }
+
     private static void checkChange(TableMetadata metadata, Schema evolved) {
         Schema current = metadata.schema();
         checkArgument(!evolved.sameSchema(current), "the requested schema has no new field and no wider type");
-        Set<String> usedNames = metadata.schemas().stream()
-                .flatMap(schema -> schema.idToName().values().stream())
-                .map(name -> name.toLowerCase(Locale.ROOT))
-                .collect(Collectors.toCollection(HashSet::new));
+        Set<NameKey> usedNames = new HashSet<>();
+        metadata.schemas().forEach(schema -> usedNames.addAll(indexNames(schema).values()));
         int fieldCount = evolved.idToName().size();
-        evolved.idToName().forEach((id, name) -> {
+        indexNames(evolved).forEach((id, key) -> {
+            String name = evolved.findColumnName(id);
             Types.NestedField existing = current.findField(id);
             if (existing != null) {
                 checkArgument(
@@ -68,9 +97,20 @@ public final class SchemaEvolution {
                     fieldCount,
                     MAX_FIELD_COUNT);
             checkArgument(
-                    usedNames.add(name.toLowerCase(Locale.ROOT)),
-                    "the table has or once had a column named '%s', in some letter case; add or rename the column yourself",
+                    usedNames.add(key),
+                    "the table has or once had a column named '%s', in some letter case or encoding; add or rename the column yourself",
                     name);
         });
+    }
+
+    private static Map<Integer, NameKey> indexNames(Schema schema) {
+        Map<Integer, Integer> parentIds = TypeUtil.indexParents(schema.asStruct());
+        return Maps.asMap(
+                schema.idToName().keySet(),
+                id -> new NameKey(
+                        parentIds.get(id),
+                        AvroSchemaUtil.makeCompatibleName(
+                                        schema.findField(id).name().toLowerCase(Locale.ROOT))
+                                .toLowerCase(Locale.ROOT)));
     }
 }

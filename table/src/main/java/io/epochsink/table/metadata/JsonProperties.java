@@ -12,7 +12,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsink.table.api.InvalidJobException;
 
 /** Converts records to and from versioned JSON values of table properties. */
-final class JsonProperties {
+public final class JsonProperties {
     private static final String VERSION_FIELD = "version";
     private static final int VERSION = 1;
     private static final ObjectMapper MAPPER = new ObjectMapper()
@@ -27,7 +27,7 @@ final class JsonProperties {
 
     private JsonProperties() {}
 
-    static String formatValue(Record value) {
+    public static String formatValue(Record value) {
         ObjectNode fields = MAPPER.valueToTree(value);
         return MAPPER.createObjectNode()
                 .put(VERSION_FIELD, VERSION)
@@ -36,7 +36,7 @@ final class JsonProperties {
     }
 
     /** Throws {@link InvalidJobException} if {@code json} is malformed or has an unknown version. */
-    static <T> T parseValue(String property, String json, Class<T> type) {
+    public static <T> T parseValue(String property, String json, Class<T> type) {
         try {
             JsonNode node = MAPPER.readTree(json);
             if (node.path(VERSION_FIELD).asInt() != VERSION) {

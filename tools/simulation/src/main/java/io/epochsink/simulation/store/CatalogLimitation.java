@@ -7,6 +7,7 @@ public enum CatalogLimitation {
     IGNORES_SNAPSHOT_REMOVAL,
     REFUSES_TAGS,
     IGNORES_TAGS,
+    REFUSES_SCHEMA_CHANGES,
     /** Loads return only the head of {@code main}, while the catalog retains earlier snapshots by itself. */
     HIDES_HISTORY;
 
@@ -14,6 +15,7 @@ public enum CatalogLimitation {
         return switch (this) {
             case REFUSES_SEVERAL_SNAPSHOTS -> request.snapshots().size() > 1;
             case REFUSES_SNAPSHOT_REMOVAL -> !request.expiredSnapshotIds().isEmpty();
+            case REFUSES_SCHEMA_CHANGES -> request.changesSchema();
             case REFUSES_TAGS -> request.references().keySet().stream().anyMatch(name -> !name.equals(TableState.MAIN));
             case IGNORES_SNAPSHOT_REMOVAL, IGNORES_TAGS, HIDES_HISTORY -> false;
         };

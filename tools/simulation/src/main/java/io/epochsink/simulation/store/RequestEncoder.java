@@ -5,14 +5,20 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.TableRequest;
+import io.epochsink.protocol.v1.TableSettings;
 import io.epochsink.simulation.runtime.SimulatedProcess;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.JobSourceTime;
+import io.epochsink.table.api.RequestLog;
 import io.epochsink.table.api.Rewrite;
 import io.epochsink.table.api.SnapshotInfo.Origin;
 import io.epochsink.table.api.StoredFile;
+import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableVersion.Reference;
 import io.epochsink.table.api.Watermark;
 import java.io.UncheckedIOException;
@@ -24,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 final class RequestEncoder {
     /** Lower than the product's limit, so that a backlog often needs several requests. */
     private static final int MAX_DEAD_LETTER_EPOCHS = 3;
+
+    /** Lower than the product's, so that outcomes are evicted while a committer still has their requests pending. */
+    private static final int REQUEST_LOG_CAPACITY = 2;
 
     private final ObjectStore objects;
     private final TableState base;
@@ -48,6 +58,8 @@ final class RequestEncoder {
                 new TreeMap<>(),
                 new TreeMap<>(),
                 new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
                 new ArrayList<>());
         head = base.findSnapshot(TableState.MAIN).orElse(null);
     }
@@ -56,6 +68,7 @@ final class RequestEncoder {
         if (head != null) {
             objects.readObject(head.manifestList(), Snapshot.class);
         }
+        request.intents().addAll(intents);
         for (CommitIntent intent : intents) {
             Optional<BuildResult> refusal = encodeIntent(intent);
             if (refusal.isPresent()) {
@@ -86,7 +99,16 @@ final class RequestEncoder {
             Maps.filterKeys(fence.newJobUuids(), job -> !base.watermarks.containsKey(job))
                     .forEach((job, uuid) ->
                             request.watermarks().put(job, new Watermark(uuid, 0, ByteString.EMPTY, "", 0, 0)));
+            fence.newJobUuids()
+                    .keySet()
+                    .forEach(job -> editSourceTime(
+                            job, stored -> new JobSourceTime(stored.time(), false, stored.generation())));
+            applySettings(fence.settings());
             extendMain(List.of(), Set.of());
+        } else if (intent instanceof CommitIntent.SchemaUpdate update) {
+            return updateSchema(update);
+        } else if (intent instanceof CommitIntent.Request queued) {
+            settleRequest(queued.request(), queued.refusal());
         } else if (intent instanceof CommitIntent.DeadLetters deadLetters) {
             extendMain(
                     deadLetters.jobs().stream()
@@ -104,6 +126,56 @@ final class RequestEncoder {
             request.expiredSnapshotIds().addAll(((CommitIntent.Expiry) intent).snapshotIds());
         }
         return Optional.empty();
+    }
+
+    /** A requested schema is valid if it is a number. */
+    private Optional<BuildResult> updateSchema(CommitIntent.SchemaUpdate update) {
+        for (CommitIntent.JobSchema change : update.jobs()) {
+            if (Ints.tryParse(change.request().getRequestedSchemaJson()) == null) {
+                return Optional.of(new BuildResult.InvalidSchema(change, "simulated invalid schema"));
+            }
+        }
+        request.updates().add(next -> next.schemaId++);
+        extendMain(List.of(), Set.of());
+        return Optional.empty();
+    }
+
+    private void settleRequest(TableRequest queued, String refusal) {
+        RequestLog log =
+                base.requestLog.addEntry(queued.getId(), getNextSequenceNumber(), refusal, REQUEST_LOG_CAPACITY);
+        request.updates().add(next -> next.requestLog = log);
+        if (refusal.isEmpty()) {
+            switch (queued.getChangeCase()) {
+                case SOURCE_TIME ->
+                    editSourceTime(
+                            queued.getSourceTime().getJob(),
+                            stored -> new JobSourceTime(
+                                    stored.time(),
+                                    stored.retired() || queued.getSourceTime().hasRetire(),
+                                    stored.generation() + 1));
+                case SETTINGS -> applySettings(queued.getSettings());
+                case SCHEMA_JSON -> request.updates().add(next -> next.schemaId++);
+                default -> throw new IllegalArgumentException("Cannot simulate " + queued.getChangeCase());
+            }
+        }
+        extendMain(List.of(), Set.of());
+    }
+
+    private void editSourceTime(String job, UnaryOperator<JobSourceTime> edit) {
+        base.findSourceTime(job)
+                .map(edit)
+                .ifPresent(edited -> request.updates().add(next -> next.sourceTimes.put(job, edited)));
+    }
+
+    private void applySettings(TableSettings settings) {
+        request.updates()
+                .add(next -> settings.getDefaultPropertiesMap()
+                        .forEach((key, value) -> next.properties.putIfAbsent(key, value)));
+        if (!settings.getDeadLetterLocations().isEmpty()) {
+            request.updates()
+                    .add(next ->
+                            next.properties.put(TableVersion.DEAD_LETTER_PROPERTY, settings.getDeadLetterLocations()));
+        }
     }
 
     private Optional<BuildResult> appendEpochs(CommitIntent.Epochs epochs) {

@@ -8,11 +8,13 @@ import io.epochsink.table.api.Watermark;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /**
  * The updates of one commit call.
  *
  * @param rewriteSnapshots those of {@code snapshots} that must have the rows of their parents
+ * @param updates the changes of the table that no other component holds
  */
 public record SimulatedRequest(
         TableState base,
@@ -22,15 +24,25 @@ public record SimulatedRequest(
         Map<String, Reference> references,
         Map<String, Watermark> watermarks,
         List<CommitIntent.JobEpochs> epochs,
-        List<Long> expiredSnapshotIds)
+        List<Long> expiredSnapshotIds,
+        List<CommitIntent> intents,
+        List<Consumer<TableState>> updates)
         implements CommitRequest {
 
     /** Returns whether the requirements of the request hold in {@code state}. Like a real catalog, it ignores watermarks. */
     public boolean isApplicableTo(TableState state) {
         return state.getHeadSnapshotId() == base.getHeadSnapshotId()
                 && state.lastSequenceNumber <= base.lastSequenceNumber
-                && (epochs.isEmpty() || state.schemaId == base.schemaId)
+                && ((epochs.isEmpty() && !changesSchema()) || state.schemaId == base.schemaId)
                 && references.keySet().stream()
                         .allMatch(name -> Objects.equals(state.references.get(name), base.references.get(name)));
+    }
+
+    public boolean changesSchema() {
+        return intents.stream()
+                .anyMatch(intent -> intent instanceof CommitIntent.SchemaUpdate
+                        || (intent instanceof CommitIntent.Request queued
+                                && queued.refusal().isEmpty()
+                                && queued.request().hasSchemaJson()));
     }
 }

@@ -203,7 +203,7 @@ public final class SimulatedTable {
         callCount++;
         callsByMachine.add(request.sender().getMachine());
         if (holding) {
-            heldCalls.add(() -> reply.accept(createOutcome(applyRequest(request))));
+            heldCalls.add(() -> reply.accept(createOutcome(request, applyRequest(request))));
             return;
         }
         if (drawFault()) {
@@ -222,7 +222,7 @@ public final class SimulatedTable {
                 scheduler.countBranch(applied[0] ? "request applied and answered with an error" : "request failed");
                 reply.accept(scheduler.drawElement(ERRORS));
             } else if (!drawFault()) {
-                reply.accept(createOutcome(applied[0]));
+                reply.accept(createOutcome(request, applied[0]));
             }
         });
     }
@@ -237,7 +237,10 @@ public final class SimulatedTable {
         scheduler.schedule(Duration.ofNanos(waitNanos + latencyNanos), reply);
     }
 
-    private static CallOutcome createOutcome(boolean applied) {
+    private CallOutcome createOutcome(SimulatedRequest request, boolean applied) {
+        if (request.changesSchema() && hasLimitation(CatalogLimitation.REFUSES_SCHEMA_CHANGES)) {
+            return new CallOutcome.Failed("simulated 403", /* isRefusal= */ true);
+        }
         return applied ? new CallOutcome.Acknowledged() : new CallOutcome.Conflict();
     }
 
@@ -256,6 +259,9 @@ public final class SimulatedTable {
         if (request.epochs().stream().anyMatch(job -> job.epochs().size() > 1)) {
             scheduler.countBranch("chain of snapshots applied");
         }
+        request.intents()
+                .forEach(intent -> scheduler.countBranch(
+                        "intent applied: " + intent.getClass().getSimpleName()));
         notifyListeners(listener -> listener.onRequestAccepted(request));
         notifyListeners(listener -> listener.onRequestApplied(request));
         updateState(next -> {
@@ -264,6 +270,7 @@ public final class SimulatedTable {
                     request.references(),
                     name -> name.equals(TableState.MAIN) || !hasLimitation(CatalogLimitation.IGNORES_TAGS)));
             next.watermarks.putAll(request.watermarks());
+            request.updates().forEach(update -> update.accept(next));
             if (!hasLimitation(CatalogLimitation.IGNORES_SNAPSHOT_REMOVAL)) {
                 next.removeSnapshots(request.expiredSnapshotIds());
             }

@@ -5,6 +5,7 @@ import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.simulation.runtime.Network;
 import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.simulation.runtime.SimulatedProcess;
@@ -17,13 +18,13 @@ import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.MaintenanceStore;
 import io.epochsink.table.api.TableStore;
-import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Warehouse;
 import io.epochsink.table.api.Watermark;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -47,8 +48,8 @@ public final class SimulatedWarehouse implements Warehouse {
     }
 
     @Override
-    public CompletableFuture<Void> createOrValidateTable(JobSpec spec) {
-        return connection.runInStore(() -> {});
+    public CompletableFuture<Optional<TableRequest>> createOrValidateTable(JobSpec spec) {
+        return connection.callStore(Optional::empty);
     }
 
     @Override
@@ -137,9 +138,8 @@ public final class SimulatedWarehouse implements Warehouse {
         }
 
         @Override
-        public CompletableFuture<Void> linkDeadLetterTable(TableView view) {
-            return connection.runInStore(() ->
-                    table.getExternalClient().setProperty(TableVersion.DEAD_LETTER_PROPERTY, getDeadLetterTableName()));
+        public CompletableFuture<String> createDeadLetterTable() {
+            return connection.callStore(this::getDeadLetterTableName);
         }
 
         @Override

@@ -6,6 +6,8 @@ import com.google.common.collect.Maps;
 import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.table.api.JobSourceTime;
+import io.epochsink.table.api.RequestLog;
 import io.epochsink.table.api.SnapshotInfo;
 import io.epochsink.table.api.SnapshotInfo.Origin;
 import io.epochsink.table.api.TableVersion;
@@ -41,6 +43,10 @@ public final class TableState implements TableView {
     /** Ends with the location of this version. */
     final List<String> metadataLog = new ArrayList<>();
 
+    /** Has an entry for each job whose source time was edited. Simulated records have no event time. */
+    final Map<String, JobSourceTime> sourceTimes = new TreeMap<>();
+
+    RequestLog requestLog = RequestLog.EMPTY;
     long versionNumber;
     long lastSequenceNumber;
     long firstCommitUnixMillis;
@@ -62,6 +68,8 @@ public final class TableState implements TableView {
         next.lastSequenceNumber = lastSequenceNumber;
         next.firstCommitUnixMillis = firstCommitUnixMillis;
         next.schemaId = schemaId;
+        next.requestLog = requestLog;
+        next.sourceTimes.putAll(sourceTimes);
         return next;
     }
 
@@ -95,11 +103,30 @@ public final class TableState implements TableView {
     }
 
     @Override
+    public int getSchemaId() {
+        return schemaId;
+    }
+
+    @Override
+    public RequestLog getRequestLog() {
+        return requestLog;
+    }
+
+    @Override
+    public Optional<JobSourceTime> findSourceTime(String job) {
+        return findWatermark(job)
+                .map(watermark -> sourceTimes.getOrDefault(job, new JobSourceTime(Optional.empty(), false, 0)));
+    }
+
+    @Override
     public TableLayout getLayout(JobSpec spec) {
         return TableLayout.newBuilder()
                 .setTableUuid(name)
                 .setSchemaJson(Integer.toString(schemaId))
                 .setDataLocation(name)
+                .setSourceTimeGeneration(findSourceTime(spec.getName())
+                        .map(JobSourceTime::generation)
+                        .orElse(0L))
                 .setDeadLetterDataLocation(
                         spec.getBadRecordPolicy() == BadRecordPolicy.BAD_RECORD_POLICY_DEAD_LETTER
                                 ? name + DEAD_LETTER_SUFFIX

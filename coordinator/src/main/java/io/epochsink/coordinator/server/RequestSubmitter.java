@@ -1,0 +1,117 @@
+package io.epochsink.coordinator.server;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochsink.coordinator.raft.ClusterMember;
+import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.coordinator.state.FormatVersions;
+import io.epochsink.coordinator.state.TableRequests;
+import io.epochsink.protocol.Limits;
+import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.LogRecord;
+import io.epochsink.protocol.v1.RequestOutcome;
+import io.epochsink.protocol.v1.SourceTimeEdit;
+import io.epochsink.protocol.v1.TableRequest;
+import io.epochsink.table.IcebergWarehouse;
+import io.grpc.Status;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/** Queues table requests for their sequencers, and waits for the outcomes. */
+final class RequestSubmitter {
+    /** Below the client's timeout for one attempt, so that the client learns the cause. */
+    private static final Duration OUTCOME_TIMEOUT = Duration.ofSeconds(8);
+
+    private static final Executor POLL_EXECUTOR =
+            CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS, Runnable::run);
+    private static final int MAX_REQUEST_BYTES = 1 << 20;
+
+    private final ClusterMember member;
+    private final StatusReader status;
+    private final IcebergWarehouse warehouse;
+
+    RequestSubmitter(ClusterMember member, StatusReader status, IcebergWarehouse warehouse) {
+        this.member = member;
+        this.status = status;
+        this.warehouse = warehouse;
+    }
+
+    CompletableFuture<Void> editSourceTime(ClusterState state, SourceTimeEdit edit) {
+        checkArgument(edit.hasRetire() || edit.hasReset(), "the request has neither retire nor reset");
+        String table = edit.getTable().isEmpty()
+                ? state.getJobsOrDefault(edit.getJob(), JobState.getDefaultInstance())
+                        .getSpec()
+                        .getTable()
+                : edit.getTable();
+        checkArgument(
+                !table.isEmpty(),
+                "no job is named '%s'; for a deleted job, name its table with --table",
+                edit.getJob());
+        return runRequest(TableRequest.newBuilder()
+                .setId(edit.getRequestId().isEmpty() ? UUID.randomUUID().toString() : edit.getRequestId())
+                .setTable(table)
+                .setSourceTime(edit)
+                .build());
+    }
+
+    /** Fails with {@code FAILED_PRECONDITION} if the request is refused, and with {@code UNAVAILABLE} while it is pending. */
+    CompletableFuture<Void> runRequest(TableRequest request) {
+        checkArgument(Limits.NAME.matcher(request.getId()).matches(), "a request id must match %s", Limits.NAME);
+        checkArgument(
+                request.getSerializedSize() <= MAX_REQUEST_BYTES,
+                "the request has %s bytes, more than the limit of %s",
+                request.getSerializedSize(),
+                MAX_REQUEST_BYTES);
+        long deadlineNanos = System.nanoTime() + OUTCOME_TIMEOUT.toNanos();
+        if (TableRequests.containsRequest(member.getState(), request.getId())) {
+            return awaitOutcome(request, deadlineNanos);
+        }
+        return warehouse
+                .bindRequest(request)
+                .thenCompose(bound -> appendRequest(request.getTableUuid().isEmpty() ? bound : request))
+                .thenCompose(appended -> awaitOutcome(request, deadlineNanos));
+    }
+
+    private CompletableFuture<Void> appendRequest(TableRequest request) {
+        LogRecord record =
+                ClusterTransitions.newRecord().setSubmitRequest(request).build();
+        FormatVersions.findValidationError(member.getState(), record).ifPresent(error -> {
+            throw Status.FAILED_PRECONDITION
+                    .withDescription("cannot change table " + request.getTable() + ": " + error)
+                    .asRuntimeException();
+        });
+        return member.append(record).thenAccept(result -> {
+            if (!result.getRejection().isEmpty()) {
+                throw Status.UNAVAILABLE.withDescription(result.getRejection()).asRuntimeException();
+            }
+        });
+    }
+
+    private CompletableFuture<Void> awaitOutcome(TableRequest request, long deadlineNanos) {
+        Optional<String> error =
+                TableRequests.findOutcome(member.getState(), request.getId()).map(RequestOutcome::getError);
+        if (error.isPresent()) {
+            return error.get().isEmpty()
+                    ? CompletableFuture.completedFuture(null)
+                    : CompletableFuture.failedFuture(Status.FAILED_PRECONDITION
+                            .withDescription(error.get())
+                            .asRuntimeException());
+        }
+        if (System.nanoTime() - deadlineNanos < 0) {
+            return CompletableFuture.completedFuture(request)
+                    .thenComposeAsync(pending -> awaitOutcome(pending, deadlineNanos), POLL_EXECUTOR);
+        }
+        return status.readTable(request.getTable()).thenAccept(table -> {
+            throw Status.UNAVAILABLE
+                    .withDescription("the change stays queued until table %s applies or refuses it. %s"
+                            .formatted(request.getTable(), table.getBlockedBy())
+                            .strip())
+                    .asRuntimeException();
+        });
+    }
+}

@@ -1,0 +1,130 @@
+package io.epochsink.coordinator.table;
+
+import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.coordinator.state.Proposer;
+import io.epochsink.protocol.v1.FinishRequest;
+import io.epochsink.protocol.v1.RequestOutcome;
+import io.epochsink.protocol.v1.SourceTimeEdit;
+import io.epochsink.protocol.v1.TableRequest;
+import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.api.JobSourceTime;
+import io.epochsink.table.api.TableView;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Settles the pending requests of one table. An outcome is committed to the table first and recorded in the log from
+ * there, so a deposed committer that still has a request pending cannot apply it again, or after its refusal.
+ */
+final class RequestPlanner {
+    private final CommitContext context;
+    private final ChangeScheduler changes;
+    private final Proposer proposer;
+    private final Map<TableRequest, String> catalogRefusals = new HashMap<>();
+    private final Map<TableRequest, UnconfirmedRollback> unconfirmedDrops = new HashMap<>();
+    private List<TableRequest> requests = List.of();
+
+    RequestPlanner(CommitContext context, ChangeScheduler changes) {
+        this.context = context;
+        this.changes = changes;
+        proposer = new Proposer(context.environment.log(), context.loop, context.alarm);
+    }
+
+    void setRequests(List<TableRequest> pending) {
+        if (!requests.containsAll(pending)) {
+            context.loader.requestLoad();
+        }
+        requests = pending;
+        catalogRefusals.keySet().retainAll(pending);
+        unconfirmedDrops.keySet().retainAll(pending);
+    }
+
+    /** Records the first known outcome, and returns an intent for each request that has none. {@code jobs} write to the table. */
+    List<CommitIntent.Change> planChanges(TableView view, Set<String> jobs) {
+        List<CommitIntent.Change> intents = new ArrayList<>();
+        List<FinishRequest> finished = new ArrayList<>();
+        for (TableRequest request : requests) {
+            boolean isSameTable = view.findVersion()
+                    .filter(version -> version.uuid().equals(request.getTableUuid()))
+                    .isPresent();
+            Optional<RequestOutcome> outcome = isSameTable ? readOutcome(view, request) : confirmDrop(request);
+            if (outcome.isPresent()) {
+                finished.add(FinishRequest.newBuilder()
+                        .setId(request.getId())
+                        .setOutcome(outcome.get())
+                        .build());
+            } else if (isSameTable) {
+                intents.add(new CommitIntent.Request(request, findRefusal(view, jobs, request)));
+            }
+        }
+        if (!finished.isEmpty()) {
+            proposer.propose(ClusterTransitions.newRecord()
+                    .setFinishRequest(finished.get(0))
+                    .build());
+        }
+        return intents;
+    }
+
+    private Optional<RequestOutcome> readOutcome(TableView view, TableRequest request) {
+        unconfirmedDrops.remove(request);
+        try {
+            return view.getRequestLog().findOutcome(request);
+        } catch (InvalidJobException e) {
+            return Optional.of(RequestOutcome.newBuilder()
+                    .setError(String.valueOf(e.getMessage()))
+                    .build());
+        }
+    }
+
+    private Optional<RequestOutcome> confirmDrop(TableRequest request) {
+        String reason = "Table %s with UUID %s was dropped or renamed".formatted(context.table, request.getTableUuid());
+        UnconfirmedRollback drop =
+                unconfirmedDrops.computeIfAbsent(request, unused -> new UnconfirmedRollback(context));
+        drop.recordView(new Comparison.TableBehind(reason, /* isEarlierVersion= */ true));
+        return drop.isConfirmed()
+                ? Optional.of(RequestOutcome.newBuilder().setError(reason).build())
+                : Optional.empty();
+    }
+
+    private String findRefusal(TableView view, Set<String> jobs, TableRequest request) {
+        changes.findRefusal(new CommitIntent.Request(request, ""))
+                .ifPresent(reason -> catalogRefusals.put(request, reason));
+        try {
+            if (request.hasSourceTime()) {
+                checkEdit(view, jobs, request.getSourceTime());
+            }
+            return catalogRefusals.getOrDefault(request, "");
+        } catch (InvalidJobException e) {
+            return String.valueOf(e.getMessage());
+        }
+    }
+
+    private void checkEdit(TableView view, Set<String> jobs, SourceTimeEdit edit) {
+        String job = edit.getJob();
+        if (edit.hasRetire() && jobs.contains(job)) {
+            throw new InvalidJobException(
+                    "job %s can still write to table %s; to delete and retire it, run: epochsink job delete %s --retire"
+                            .formatted(job, context.table, job));
+        }
+        Optional<Instant> stored = view.findSourceTime(job)
+                .orElseThrow(
+                        () -> new InvalidJobException("Table %s has no readable watermark of job %s; it has those of %s"
+                                .formatted(
+                                        context.table,
+                                        job,
+                                        view.getVersion().watermarks().keySet())))
+                .time();
+        Optional<Instant> time = JobSourceTime.findResetTime(edit);
+        // A later time would declare hours complete that no saved event shows to be.
+        if (time.isPresent() && stored.map(time.get()::isAfter).orElse(true)) {
+            throw new InvalidJobException("Cannot raise the source time of job %s from %s to %s; a reset only lowers it"
+                    .formatted(job, stored.map(Instant::toString).orElse("none"), time.get()));
+        }
+    }
+}

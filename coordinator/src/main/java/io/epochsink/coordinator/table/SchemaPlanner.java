@@ -1,0 +1,129 @@
+package io.epochsink.coordinator.table;
+
+import com.google.common.base.Ascii;
+import io.epochsink.coordinator.state.Jobs;
+import io.epochsink.protocol.Limits;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.JobUpdate;
+import io.epochsink.protocol.v1.RefuseSchema;
+import io.epochsink.protocol.v1.SchemaRequest;
+import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.TableVersion;
+import io.epochsink.table.api.TableView;
+import io.epochsink.table.api.Watermark;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Joins the schema changes for which a table's jobs wait into one, and refuses those that cannot succeed.
+ *
+ * <p>A change can make every job stage its epoch again. So the next waits until each job that was saving epochs has saved another.
+ */
+final class SchemaPlanner {
+    private static final Logger LOG = LoggerFactory.getLogger(SchemaPlanner.class);
+
+    /** A job that has saved no epoch for this long, and two of its intervals, is not waited for. */
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(15);
+
+    /** When a view first showed a job's {@code epoch}, and the schema that the table then had. */
+    private record Progress(long epoch, int schemaId, long nanos) {}
+
+    private final CommitContext context;
+    private final ChangeScheduler changes;
+    private final Map<CommitIntent.JobSchema, String> refusals = new HashMap<>();
+    private Map<String, Progress> progressByJob = Map.of();
+
+    /** Whether each job's change is sent alone, to find the one for which the catalog refused all. */
+    private boolean isSplit;
+
+    SchemaPlanner(CommitContext context, ChangeScheduler changes) {
+        this.context = context;
+        this.changes = changes;
+    }
+
+    /** Adds the refusals to {@code plan}, and returns the changes that may be sent now. */
+    List<CommitIntent.Change> planChanges(TableView view, List<JobState> jobs, CommitPlan plan) {
+        recordProgress(view, jobs);
+        refusals.keySet().retainAll(plan.getSchemaChanges());
+        List<CommitIntent.JobSchema> waiting = plan.getSchemaChanges().stream()
+                .filter(change -> !refusals.containsKey(change))
+                .toList();
+        for (JobState job : jobs) {
+            Jobs.findSchemaRequest(job).ifPresent(request -> planRefusal(job, request, plan));
+        }
+        if (waiting.isEmpty()) {
+            isSplit = false;
+            return List.of();
+        }
+        if (jobs.stream().anyMatch(job -> awaitsEpoch(view, job, waiting))) {
+            return List.of();
+        }
+        CommitIntent.Change joined = new CommitIntent.SchemaUpdate(waiting);
+        isSplit |= changes.findRefusal(joined).isPresent();
+        return isSplit ? waiting.stream().map(this::planSingleChange).toList() : List.of(joined);
+    }
+
+    void refuseChange(CommitIntent.JobSchema change, String reason) {
+        if (refusals.put(change, Ascii.truncate(reason, Limits.MAX_TEXT_LENGTH, "...")) == null) {
+            LOG.warn("Job {}: table {} refuses its schema change: {}", change.job(), context.table, reason);
+            context.alarm.wakeNow();
+        }
+    }
+
+    private CommitIntent.Change planSingleChange(CommitIntent.JobSchema change) {
+        CommitIntent.Change intent = new CommitIntent.SchemaUpdate(List.of(change));
+        changes.findRefusal(intent).ifPresent(reason -> refuseChange(change, reason));
+        return intent;
+    }
+
+    /** The job stops instead if a node cannot record the refusal, or its writer has ignored one. */
+    private void planRefusal(JobState job, SchemaRequest request, CommitPlan plan) {
+        String name = job.getSpec().getName();
+        String reason = refusals.get(new CommitIntent.JobSchema(name, request));
+        if (reason == null) {
+            return;
+        }
+        JobUpdate.Builder update = JobUpdate.newBuilder().setJob(name).setJobUuid(job.getUuid());
+        if (context.hasStateVersion3 && job.getLayout().getSchemaRefusal().isEmpty()) {
+            update.setRefuseSchema(RefuseSchema.newBuilder().setRequest(request).setReason(reason));
+        } else {
+            update.setFailJob(reason);
+        }
+        plan.addUpdate(update.build());
+    }
+
+    private boolean awaitsEpoch(TableView view, JobState job, List<CommitIntent.JobSchema> waiting) {
+        String name = job.getSpec().getName();
+        Progress progress = progressByJob.get(name);
+        return progress != null
+                && progress.schemaId() != view.getSchemaId()
+                && Jobs.isRunnable(job)
+                && waiting.stream().noneMatch(change -> change.job().equals(name))
+                && !context.alarm.checkOrArmTimeout(
+                        progress.nanos(),
+                        PROGRESS_TIMEOUT.plusMillis(2L * job.getSpec().getEpochIntervalMs()));
+    }
+
+    private void recordProgress(TableView view, List<JobState> jobs) {
+        Map<String, Watermark> watermarks =
+                view.findVersion().map(TableVersion::watermarks).orElse(Map.of());
+        Map<String, Progress> next = new HashMap<>();
+        for (JobState job : jobs) {
+            String name = job.getSpec().getName();
+            Watermark watermark = watermarks.get(name);
+            Progress known = progressByJob.get(name);
+            if (watermark != null) {
+                next.put(
+                        name,
+                        known != null && known.epoch() == watermark.epoch()
+                                ? known
+                                : new Progress(watermark.epoch(), view.getSchemaId(), context.loop.getNanoTime()));
+            }
+        }
+        progressByJob = next;
+    }
+}

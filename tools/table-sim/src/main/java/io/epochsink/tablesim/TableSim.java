@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochsink.tablesim.api.TableSimClient;
 import io.epochsink.tablesim.catalog.CatalogHandler;
+import io.epochsink.tablesim.catalog.ExternalStore;
 import io.epochsink.tablesim.control.ControlHandler;
 import io.epochsink.tablesim.control.Simulation;
 import io.epochsink.tablesim.http.Handler;
@@ -27,6 +28,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +43,7 @@ public final class TableSim implements AutoCloseable {
 
     private final TableSimConfig config;
     private final ObjectStore store;
+    private final @Nullable ExternalStore externalStore;
     private final Threads threads;
     private final ScheduledExecutorService reclaimer =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("table-sim-reclaim", true));
@@ -48,6 +51,7 @@ public final class TableSim implements AutoCloseable {
 
     private TableSim(TableSimConfig config) throws IOException {
         this.config = config;
+        this.externalStore = config.externalStore().isEmpty() ? null : new ExternalStore(config.externalStore());
         String layout = "shard %d of %d"
                 .formatted(
                         config.shardIndex(), Math.max(1, config.shardEndpoints().size()));
@@ -108,6 +112,9 @@ public final class TableSim implements AutoCloseable {
     @Override
     public void close() {
         threads.close();
+        if (externalStore != null) {
+            externalStore.close();
+        }
         reclaimer.shutdown();
         try {
             reclaimer.awaitTermination(1, TimeUnit.MINUTES);
@@ -139,7 +146,8 @@ public final class TableSim implements AutoCloseable {
         Shards shards = new Shards(config.shardEndpoints(), config.shardIndex(), threads);
         Handler storage = new S3Handler(store, shards, simulation);
         Handler control = new ControlHandler(simulation, shards, store);
-        CatalogHandler catalog = config.shardIndex() == 0 ? new CatalogHandler(store, shards, simulation) : null;
+        CatalogHandler catalog =
+                config.shardIndex() == 0 ? new CatalogHandler(store, externalStore, shards, simulation) : null;
         Supplier<CatalogHandler> requiredCatalog = () -> {
             if (catalog == null) {
                 throw new IllegalArgumentException(

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
@@ -125,6 +126,14 @@ public final class TableSimCommand implements Callable<Integer> {
                     "Syncs each change to disk before acknowledging it. Needed to survive a power loss, but not kill -9.")
     private boolean fsync;
 
+    @Option(
+            names = "--external-store",
+            paramLabel = "KEY=VALUE",
+            showDefaultValue = CommandLine.Help.Visibility.NEVER,
+            description =
+                    "s3.endpoint, s3.access-key-id and s3.secret-access-key of a store that gets the metadata files too.")
+    private Map<String, String> externalStore = new TreeMap<>();
+
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new TableSimCommand()).execute(arguments));
     }
@@ -165,7 +174,8 @@ public final class TableSimCommand implements Callable<Integer> {
                     settings,
                     shardAddresses.stream().map(TableSimCommand::parseAddress).toList(),
                     shardIndex,
-                    fsync);
+                    fsync,
+                    externalStore);
         } catch (IllegalArgumentException e) {
             throw new CommandLine.ParameterException(spec.commandLine(), e.getMessage(), e);
         }

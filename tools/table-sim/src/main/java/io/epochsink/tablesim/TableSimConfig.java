@@ -4,6 +4,7 @@ import io.epochsink.tablesim.api.Settings;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The start-up configuration of one simulator process.
@@ -12,6 +13,7 @@ import java.util.List;
  * @param shardEndpoints the endpoints of all shards, in the same order everywhere, or empty for a single process
  * @param shardIndex the index of this process in {@code shardEndpoints}; shard 0 hosts the catalog
  * @param fsync whether a change is synced to disk before it is acknowledged
+ * @param externalStore the properties of an S3 service that gets the metadata files too; empty for none
  */
 public record TableSimConfig(
         Path dataDirectory,
@@ -20,7 +22,8 @@ public record TableSimConfig(
         Settings settings,
         List<URI> shardEndpoints,
         int shardIndex,
-        boolean fsync) {
+        boolean fsync,
+        Map<String, String> externalStore) {
     public TableSimConfig {
         shardEndpoints = List.copyOf(shardEndpoints);
         if (shardIndex < 0 || shardIndex >= Math.max(1, shardEndpoints.size())) {
@@ -31,12 +34,12 @@ public record TableSimConfig(
 
     /** Returns the configuration of a single process on a free loopback port, with no latency. */
     public static TableSimConfig of(Path dataDirectory) {
-        return new TableSimConfig(dataDirectory, "127.0.0.1", 0, Settings.IMMEDIATE, List.of(), 0, false);
+        return new TableSimConfig(dataDirectory, "127.0.0.1", 0, Settings.IMMEDIATE, List.of(), 0, false, Map.of());
     }
 
     /** Makes this process shard {@code index}, listening on the port of its endpoint. */
     public TableSimConfig withShard(List<URI> endpoints, int index) {
         return new TableSimConfig(
-                dataDirectory, host, endpoints.get(index).getPort(), settings, endpoints, index, fsync);
+                dataDirectory, host, endpoints.get(index).getPort(), settings, endpoints, index, fsync, externalStore);
     }
 }

@@ -31,6 +31,7 @@ import org.apache.iceberg.rest.requests.RegisterTableRequest;
 import org.apache.iceberg.rest.requests.RenameTableRequest;
 import org.apache.iceberg.rest.requests.UpdateNamespacePropertiesRequest;
 import org.apache.iceberg.rest.responses.ConfigResponse;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the Iceberg REST catalog under {@code /v1}, and the commit history of the control API. */
 public final class CatalogHandler implements Handler {
@@ -61,8 +62,9 @@ public final class CatalogHandler implements Handler {
     private final boolean isSharded;
     private final LongAdder notModifiedLoads;
 
-    public CatalogHandler(ObjectStore store, Shards shards, Simulation simulation) {
-        this.state = new CatalogState(store);
+    public CatalogHandler(
+            ObjectStore store, @Nullable ExternalStore externalStore, Shards shards, Simulation simulation) {
+        this.state = new CatalogState(store, externalStore);
         this.history = new CommitHistory(store, state);
         this.commitService = new CommitService(state, history, simulation);
         this.simulation = simulation;

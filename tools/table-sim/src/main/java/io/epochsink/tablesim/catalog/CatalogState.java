@@ -43,9 +43,9 @@ final class CatalogState {
     /** The store key does not depend on the name of the table, which makes a rename one atomic write. */
     private record TableEntry(String storeKey, TableVersion version) {}
 
-    CatalogState(ObjectStore store) {
+    CatalogState(ObjectStore store, @Nullable ExternalStore externalStore) {
         this.store = store;
-        this.fileIo = new StoreFileIo(store);
+        this.fileIo = new StoreFileIo(store, externalStore);
         for (String key : store.listObjects(NAMESPACE_PREFIX).keySet()) {
             NamespaceRecord record = Json.parse(store.readBytes(key).orElseThrow(), NamespaceRecord.class);
             namespaces.put(toNamespace(record.levels()), record.properties());
@@ -147,7 +147,7 @@ final class CatalogState {
         String json = TableMetadataParser.toJson(metadata);
         TableVersion next = createVersion(table, base, metadata.location(), json, callId);
         String location = next.pointer().metadataLocation();
-        store.putObject(StoreFileIo.getStoreKey(location), json.getBytes(UTF_8));
+        fileIo.writeFile(location, json.getBytes(UTF_8));
         try {
             next = publishVersion(table, base, next);
         } catch (CommitFailedException | NoSuchNamespaceException e) {

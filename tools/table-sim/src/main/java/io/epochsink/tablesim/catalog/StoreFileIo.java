@@ -8,6 +8,7 @@ import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
+import org.jspecify.annotations.Nullable;
 
 /** Lets Iceberg read and delete files in the local store, without latency or faults. */
 final class StoreFileIo implements FileIO {
@@ -15,8 +16,10 @@ final class StoreFileIo implements FileIO {
     private static final String SCHEME = "s3://";
 
     private final transient ObjectStore store;
+    private final transient @Nullable ExternalStore externalStore;
 
-    StoreFileIo(ObjectStore store) {
+    StoreFileIo(ObjectStore store, @Nullable ExternalStore externalStore) {
+        this.externalStore = externalStore;
         this.store = store;
     }
 
@@ -25,6 +28,13 @@ final class StoreFileIo implements FileIO {
             throw new IllegalArgumentException("Cannot use location " + location + ": expected s3://BUCKET/KEY");
         }
         return location.substring(SCHEME.length());
+    }
+
+    void writeFile(String location, byte[] content) {
+        store.putObject(getStoreKey(location), content);
+        if (externalStore != null) {
+            externalStore.putObject(getStoreKey(location), content);
+        }
     }
 
     byte[] readFile(String location) {
@@ -46,6 +56,9 @@ final class StoreFileIo implements FileIO {
     @Override
     public void deleteFile(String location) {
         store.deleteObjects(List.of(getStoreKey(location)));
+        if (externalStore != null) {
+            externalStore.deleteObject(getStoreKey(location));
+        }
     }
 
     @Override

@@ -10,4 +10,4 @@ jobs:
     event_time_column: event_time
     idle_slice_timeout: 15s
     table_properties: {epochsink.rewrite.lease-commits: "50"}
-load: {source: kafka}
+load: {source: kafka, new_key_fraction: 0.002}

@@ -7,5 +7,5 @@ jobs: {count: 3, shared_table: true, writers: 12, slices: 50}
 load: {events_per_second: 6000, job_skew: 1, idle_slices: 5, bad_record_fraction: 0.001}
 store:
   commit_latency: {median: 100ms, p99: 1s}
-reader: {concurrent: true, slow_scan_delay: 20s}
+reader: {concurrent: true, slow_scan_delay: 20s, status_interval: 1s}
 random_faults: {mean_interval: 2s, max_duration: 4s}

@@ -5,6 +5,7 @@ duration: 10m
 start_delay: 6s
 warmup: 10s
 drain_timeout: 120s
+max_event_age: 0s
 cluster:
   launcher: ""
   coordinators: 3
@@ -36,6 +37,13 @@ load:
   late_event_fraction: 0
   max_lateness: 1h
   bad_record_fraction: 0
+  backlog: {events: 0, span: 0s}
+  quiet_jobs: 0
+  added_slices: 0
+  extra_columns: 0
+  wrong_clock_fraction: 0
+  new_key_fraction: 0
+  noisy_bursts: []
 store:
   mode: independent
   storage: simulator
@@ -49,6 +57,7 @@ store:
 reader:
   concurrent: false
   slow_scan_delay: 0s
+  status_interval: 0s
 faults: []
 random_faults:
   mean_interval: 0s

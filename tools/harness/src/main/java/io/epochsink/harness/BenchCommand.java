@@ -2,6 +2,7 @@ package io.epochsink.harness;
 
 import io.epochsink.harness.bench.Report;
 import io.epochsink.harness.bench.RunDirectory;
+import io.epochsink.harness.scenario.Scenario;
 import io.epochsink.harness.scenario.ScenarioOptions;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,7 +15,7 @@ import picocli.CommandLine.Option;
 
 /** Runs a scenario and checks it. */
 @Command(
-        description = "Runs a scenario on local processes with load and faults, checks the promises P1 to P8 from"
+        description = "Runs a scenario on local processes with load and faults, checks the promises P1 to P10 from"
                 + " outside, and prints the headline figures. Exits with 1 on a violation.")
 public final class BenchCommand implements Callable<Integer> {
     @Mixin
@@ -28,7 +29,9 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Report report = directory.runScenario(scenarioOptions.loadScenario(), Duration.ofSeconds(10));
+        Scenario scenario = scenarioOptions.loadScenario();
+        Scenario baseline = scenario.load().hasNoisyJob() ? scenarioOptions.loadBaseline() : null;
+        Report report = directory.runScenario(scenario, baseline, Duration.ofSeconds(10));
         return report.publishReport(reportFile);
     }
 }

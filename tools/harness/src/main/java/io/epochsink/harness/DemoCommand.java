@@ -23,7 +23,7 @@ public final class DemoCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         Scenario scenario = ScenarioLoader.loadScenario("demo", Map.of());
         System.out.println(scenario.description());
-        Report report = directory.runScenario(scenario, Duration.ofSeconds(1));
+        Report report = directory.runScenario(scenario, /* baseline= */ null, Duration.ofSeconds(1));
         int exitCode = report.publishReport(null);
         System.out.printf(
                 exitCode == 0

@@ -130,7 +130,7 @@ public final class HistoryFixture {
         var rows = new OffsetCounts();
         for (int slice = 0; slice < WRITERS.size(); slice++) {
             for (long offset = getEndOffset(slice, baseEpoch); offset < getEndOffset(slice, epoch); offset++) {
-                if (!load.model().isBadRecord(slice, offset)) {
+                if (load.streamBadOffsets(slice, offset, offset + 1).findAny().isEmpty()) {
                     rows.addRange(slice, offset, offset + 1, 1);
                 }
             }

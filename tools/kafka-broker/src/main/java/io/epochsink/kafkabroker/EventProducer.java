@@ -9,12 +9,14 @@ import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,16 @@ public final class EventProducer {
     public static long produceEvents(
             String bootstrapServers, String topic, EventModel model, BiFunction<Integer, Long, byte[]> valueEncoder)
             throws IOException, InterruptedException {
+        return produceEvents(bootstrapServers, slice -> new TopicPartition(topic, slice), model, valueEncoder);
+    }
+
+    /** Sends the events of each slice to the partition that {@code getPartition} returns for it. */
+    public static long produceEvents(
+            String bootstrapServers,
+            IntFunction<TopicPartition> getPartition,
+            EventModel model,
+            BiFunction<Integer, Long, byte[]> valueEncoder)
+            throws IOException, InterruptedException {
         AtomicReference<@Nullable Exception> firstError = new AtomicReference<>();
         int sliceCount = model.getOptions().sliceCount();
         long[] nextOffsets = new long[sliceCount];
@@ -58,8 +70,13 @@ public final class EventProducer {
                 for (int slice = 0; slice < sliceCount; slice++) {
                     while (dueMicros[slice] <= nowMicros) {
                         long offset = nextOffsets[slice]++;
+                        TopicPartition partition = getPartition.apply(slice);
                         var unused = producer.send(
-                                new ProducerRecord<>(topic, slice, null, valueEncoder.apply(slice, offset)),
+                                new ProducerRecord<>(
+                                        partition.topic(),
+                                        partition.partition(),
+                                        null,
+                                        valueEncoder.apply(slice, offset)),
                                 createOffsetCheck(offset, firstError));
                         dueMicros[slice] = model.getScheduledMicros(slice, offset + 1);
                         eventCount++;
@@ -73,7 +90,10 @@ public final class EventProducer {
             producer.close(Duration.ZERO);
         }
         if (firstError.get() != null) {
-            throw new IOException("Cannot produce events to the topic " + topic, firstError.get());
+            throw new IOException(
+                    "Cannot produce events to the topic "
+                            + getPartition.apply(0).topic(),
+                    firstError.get());
         }
         return eventCount;
     }

@@ -58,16 +58,19 @@ final class BenchCluster implements AutoCloseable {
             security = TransportSecurity.LOOPBACK_PLAINTEXT;
         }
         boolean usesMinio = scenario.store().storage() == Scenario.Storage.MINIO;
+        Map<String, String> storageProperties = usesMinio ? Minio.getStorageProperties(ports) : Map.of();
+        List<String> simulatorArguments = new ArrayList<>(scenario.getSimulatorArguments());
+        storageProperties.forEach((key, value) -> simulatorArguments.add("--external-store=" + key + "=" + value));
         options = new ClusterOptions(
                 directory,
                 scenario.cluster().coordinators(),
                 scenario.cluster().writerProcesses(),
                 RunPlan.getHostedWriters(scenario),
                 scenario.cluster().placement(),
-                usesMinio ? Minio.getStorageProperties(ports) : Map.of(),
+                storageProperties,
                 Map.of(
                         Role.TABLE_SIM,
-                        scenario.getSimulatorArguments(),
+                        simulatorArguments,
                         Role.COORDINATOR,
                         coordinatorArguments,
                         Role.COMPACTOR,

@@ -1,7 +1,6 @@
 package io.epochsink.harness.bench;
 
-import com.google.common.base.Preconditions;
-import io.epochsink.admin.JobFile;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsink.harness.check.ReadingCheck.HealthyStatus;
 import io.epochsink.harness.check.Violation;
 import io.epochsink.harness.cluster.ClusterPlanner;
@@ -14,6 +13,7 @@ import io.epochsink.harness.fault.FaultInjector;
 import io.epochsink.harness.history.CommitCall;
 import io.epochsink.harness.history.InjectedFault;
 import io.epochsink.harness.load.JsonlFiles;
+import io.epochsink.harness.load.OffsetHistory;
 import io.epochsink.harness.load.RunPlan;
 import io.epochsink.harness.measure.ResourceSampler;
 import io.epochsink.harness.measure.ResourceUsage;
@@ -22,8 +22,6 @@ import io.epochsink.harness.reader.TableAccess;
 import io.epochsink.harness.scenario.Scenario;
 import io.epochsink.harness.util.Threads;
 import io.epochsink.harness.util.WallClock;
-import io.epochsink.storage.DeadLetterTable;
-import io.epochsink.tablesim.api.CommitCall.Outcome;
 import io.epochsink.tablesim.api.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -36,6 +34,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,35 +43,40 @@ public final class BenchRun {
     /** Lets the last Saved reach every writer's history. */
     private static final Duration NOTIFICATION_DELAY = Duration.ofSeconds(1);
 
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
-    private static final String GROUP_HISTORY_ID = "consumer-groups";
+    private static final String OFFSET_HISTORY_ID = "source-offsets";
 
     private final BenchCluster bench;
     private final LocalCluster cluster;
     private final RunPlan plan;
     private final TableAccess access;
-    private final @Nullable JsonlFiles jsonlFiles;
-    private final List<JobFile> jobFiles;
+    private final JsonlFiles jsonlFiles;
+    private final OffsetHistory offsetHistory;
+    private final Map<String, ObjectNode> jobDefinitions = new ConcurrentSkipListMap<>();
 
     private BenchRun(BenchCluster bench, RunPlan plan, TableAccess access) {
         this.bench = bench;
         this.cluster = bench.getCluster();
         this.plan = plan;
         this.access = access;
-        this.jsonlFiles = plan.scenario().load().source() == Scenario.Source.JSONL
-                ? new JsonlFiles(cluster.getDirectory().resolve("events"))
-                : null;
-        this.jobFiles = plan.createJobDefinitions().stream()
-                .map(job -> bench.findKafka()
-                        .map(kafka -> kafka.getTopics().replaceSource(job))
-                        .orElse(job))
-                .map(job -> jsonlFiles == null ? job : jsonlFiles.replaceSource(job))
-                .map(RunPlan::parseJobDefinition)
-                .toList();
+        this.jsonlFiles = new JsonlFiles(cluster.getDirectory().resolve("events"));
+        this.offsetHistory =
+                new OffsetHistory(ClusterPlanner.getHistoryFile(cluster.getDirectory(), OFFSET_HISTORY_ID));
+        for (ObjectNode job : plan.createJobDefinitions()) {
+            String name = job.path("name").asText();
+            jobDefinitions.put(
+                    name,
+                    switch (plan.getSource(name)) {
+                        case GENERATOR -> job;
+                        case JSONL -> jsonlFiles.replaceSource(job);
+                        case KAFKA ->
+                            bench.findKafka().orElseThrow().getTopics().replaceSource(job);
+                    });
+        }
     }
 
     /** Runs {@code scenario} with its files in the empty {@code directory}, and prints its progress. */
-    public static Report runScenario(Scenario scenario, Path directory, Duration progressInterval)
+    public static Report runScenario(
+            Scenario scenario, Path directory, Duration progressInterval, @Nullable Report baseline)
             throws IOException, InterruptedException {
         // Rejects an invalid job before any process starts.
         new RunPlan(scenario, 0).createJobLoads();
@@ -86,20 +90,21 @@ public final class BenchRun {
                 var plan = new RunPlan(
                         scenario, Instant.now().plus(scenario.startDelay()).toEpochMilli());
                 Recording recording = new BenchRun(bench, plan, access).recordRun(progressInterval);
-                return new ReportBuilder(plan, recording).checkLedger(access).buildReport(Duration.ZERO);
+                return new ReportBuilder(plan, recording)
+                        .checkLedger(access)
+                        .setBaseline(baseline)
+                        .buildReport(Duration.ZERO);
             }
         }
     }
 
     private Recording recordRun(Duration progressInterval) {
-        CompletableFuture<Void> producers = bench.findKafka()
-                .map(kafka -> kafka.getTopics()
-                        .startProducers(
-                                plan.createJobLoads(),
-                                ClusterPlanner.getHistoryFile(cluster.getDirectory(), GROUP_HISTORY_ID)))
-                .orElseGet(() -> jsonlFiles == null
-                        ? CompletableFuture.completedFuture(null)
-                        : jsonlFiles.startProducers(plan.createJobLoads()));
+        CompletableFuture<Void> producers = CompletableFuture.allOf(
+                bench.findKafka()
+                        .map(kafka -> kafka.getTopics()
+                                .startProducers(plan.createJobLoads(Scenario.Source.KAFKA), offsetHistory))
+                        .orElse(CompletableFuture.completedFuture(null)),
+                jsonlFiles.startProducers(plan.createJobLoads(Scenario.Source.JSONL), offsetHistory));
         startJobs();
         List<TableWatcher> watchers = plan.getTables().stream()
                 .map(table -> new TableWatcher(access, plan, table))
@@ -107,7 +112,8 @@ public final class BenchRun {
         watchers.forEach(TableWatcher::startReaders);
         var injector = new FaultInjector(new FaultContext(
                 plan,
-                jobFiles,
+                jobDefinitions,
+                offsetHistory,
                 cluster,
                 bench.getPlanner(),
                 bench.getNetwork(),
@@ -133,14 +139,13 @@ public final class BenchRun {
 
         List<Violation> violations =
                 new ArrayList<>(progress.waitUntilDrained(plan.scenario().drainTimeout()));
+        injector.replayRemainingDeadLetters().ifPresent(violations::add);
         WallClock.sleepFor(NOTIFICATION_DELAY);
         long endMicros = WallClock.getMicros();
         violations.addAll(injector.findCrashes());
         printEvent(progress.formatProgress());
         if (!injector.getInjectedFaults().isEmpty()) {
-            if (plan.scenario().store().storage() == Scenario.Storage.MINIO) {
-                stopCommitsAndStoreMetadata();
-            }
+
             plan.getTables().forEach(table -> auditTable(table).ifPresent(violations::add));
         }
         cluster.killProcesses(Role.WRITER);
@@ -161,27 +166,16 @@ public final class BenchRun {
     private void startJobs() {
         Settings settings = bench.getSimulator().getSettings();
         bench.getSimulator().updateSettings(current -> Settings.IMMEDIATE);
-        bench.getStartup().submitJobs(jobFiles);
+        bench.getStartup()
+                .submitJobs(jobDefinitions.values().stream()
+                        .map(RunPlan::parseJobDefinition)
+                        .toList());
         bench.getSimulator().updateSettings(current -> settings);
         bench.getStartup().waitForAlignment();
         printEvent(
                 WallClock.getMicros() <= plan.getLoadStartMicros()
                         ? "aligned"
                         : "aligned after the start of the load, which counts against freshness; raise start_delay");
-    }
-
-    /** The simulator writes metadata files to its own store, but the audit requires the current one in MinIO. */
-    private void stopCommitsAndStoreMetadata() {
-        cluster.killProcesses(Role.COORDINATOR);
-        boolean haveCallsEnded = WallClock.waitUntil(
-                plan.scenario().drainTimeout(),
-                POLL_INTERVAL,
-                () -> bench.getSimulator().getHistory(0).stream().noneMatch(call -> call.outcome() == Outcome.PENDING));
-        Preconditions.checkState(haveCallsEnded, "A commit call is still pending after drain_timeout");
-        for (String table : plan.getTables()) {
-            access.storeMetadataFile(table);
-            access.storeMetadataFile(DeadLetterTable.getTableName(table));
-        }
     }
 
     /** Runs the product's audit, which a user may do beside the committer. It must accept whatever faults leave behind. */
@@ -215,7 +209,7 @@ public final class BenchRun {
         return new Recording(
                 Stream.concat(
                                 cluster.getProcesses(Role.WRITER).stream().map(ClusterProcess::getId),
-                                Stream.of(GROUP_HISTORY_ID))
+                                Stream.of(OFFSET_HISTORY_ID))
                         .map(id -> ClusterPlanner.getHistoryFile(cluster.getDirectory(), id))
                         .filter(file -> file.toFile().exists())
                         .toList(),

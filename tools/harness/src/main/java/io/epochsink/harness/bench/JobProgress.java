@@ -1,5 +1,6 @@
 package io.epochsink.harness.bench;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochsink.admin.AdminClient;
 import io.epochsink.admin.AdminException;
 import io.epochsink.harness.check.ReadingCheck.HealthyStatus;
@@ -8,6 +9,7 @@ import io.epochsink.harness.check.Violation.Promise;
 import io.epochsink.harness.load.JobLoad;
 import io.epochsink.harness.load.RunPlan;
 import io.epochsink.harness.reader.TableAccess;
+import io.epochsink.harness.util.Threads;
 import io.epochsink.harness.util.WallClock;
 import io.epochsink.protocol.v1.EpochTimeline;
 import io.epochsink.protocol.v1.JobDetails;
@@ -21,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.apache.iceberg.Table;
@@ -47,6 +50,7 @@ public final class JobProgress {
 
     /** Prints the state of the jobs at each interval, and returns at the end of the load. */
     public void printUntilLoadEnd(RunPlan plan, Duration interval) {
+        CompletableFuture<Void> sampler = Threads.startTask("status-sampler", () -> sampleStatuses(plan));
         long intervalMicros = WallClock.toMicros(interval);
         for (long micros = plan.getLoadStartMicros() + intervalMicros;
                 micros < plan.getLoadEndMicros();
@@ -57,6 +61,19 @@ public final class JobProgress {
             }
         }
         WallClock.sleepUntil(plan.getLoadEndMicros());
+        sampler.join();
+    }
+
+    private void sampleStatuses(RunPlan plan) {
+        Duration interval = plan.scenario().reader().statusInterval();
+        while (!interval.isZero() && WallClock.getMicros() < plan.getLoadEndMicros()) {
+            try {
+                readJobs();
+            } catch (AdminException e) {
+                // A request without a response reports no job as healthy.
+            }
+            WallClock.sleepFor(interval);
+        }
     }
 
     /** Prints {@code text} with the time since the start of the load. */
@@ -132,12 +149,14 @@ public final class JobProgress {
         return Set.copyOf(healthyStatuses);
     }
 
+    @CanIgnoreReturnValue
     private List<JobDetails> readJobs() {
+        long requestMicros = WallClock.getMicros();
         List<JobDetails> jobs = admin.listJobs();
         for (JobDetails job : jobs) {
             JobStatus status = job.getStatus();
             if (status.getPhase().equals("running") && status.getBlockedBy().isEmpty()) {
-                healthyStatuses.add(new HealthyStatus(job.getSpec().getName(), status.getSavedEpoch()));
+                healthyStatuses.add(new HealthyStatus(job.getSpec().getName(), status.getSavedEpoch(), requestMicros));
             }
         }
         return jobs;

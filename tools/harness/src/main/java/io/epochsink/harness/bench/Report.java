@@ -23,6 +23,7 @@ public record Report(
         long eventsInTable,
         long eventsDeadLettered,
         Percentiles freshnessMs,
+        @Nullable Percentiles baselineFreshnessMs,
         Map<String, Double> freshnessCurveMs,
         Percentiles freshnessWithWarmupMs,
         Percentiles freshnessBeforeFaultsMs,
@@ -121,6 +122,13 @@ public record Report(
                                 + Math.round(floor.getValue().p99()))
                         .collect(Collectors.joining("  ")));
         addLine(lines, "freshness ms", freshnessMs.toString());
+        if (baselineFreshnessMs != null) {
+            addLine(lines, "without noisy job", baselineFreshnessMs.toString());
+            addLine(
+                    lines,
+                    "ratio of p99",
+                    String.format(Locale.ROOT, "%.2f", freshnessMs.p99() / baselineFreshnessMs.p99()));
+        }
         addLine(lines, "violations", Integer.toString(violations.size()));
         return String.join(System.lineSeparator(), lines);
     }

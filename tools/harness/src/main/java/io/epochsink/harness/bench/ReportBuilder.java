@@ -1,8 +1,10 @@
 package io.epochsink.harness.bench;
 
 import io.epochsink.harness.check.Checker;
+import io.epochsink.harness.check.IsolationCheck;
 import io.epochsink.harness.check.LedgerOwnerCheck;
 import io.epochsink.harness.check.ReadingCheck;
+import io.epochsink.harness.check.SavedThroughCheck;
 import io.epochsink.harness.check.Violation;
 import io.epochsink.harness.history.CommitCall;
 import io.epochsink.harness.history.JobHistory;
@@ -35,6 +37,7 @@ import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks a recording and computes its figures. */
 public final class ReportBuilder {
@@ -44,6 +47,7 @@ public final class ReportBuilder {
     private final RunHistory history;
     private final Figures figures;
     private List<Violation> ledgerViolations = List.of();
+    private @Nullable Report baseline;
 
     public ReportBuilder(RunPlan plan, Recording recording) {
         this(plan, recording, file -> 0);
@@ -59,7 +63,7 @@ public final class ReportBuilder {
                 WriterHistoryFiles.readEvents(
                         recording.writerHistoryFiles(),
                         getClockOffsetMicros,
-                        offset -> JobLoad.toEventOffset(scenario.load().source(), offset)),
+                        (job, offset) -> JobLoad.toEventOffset(plan.getSource(job), offset)),
                 recording.calls(),
                 recording.observations());
         this.figures = new Figures(
@@ -78,12 +82,25 @@ public final class ReportBuilder {
         return this;
     }
 
+    /** {@code report} is that of the same scenario without its noisy job. Its violations count for this run too. */
+    ReportBuilder setBaseline(@Nullable Report report) {
+        baseline = report;
+        return this;
+    }
+
     public Report buildReport(Duration maxClockSkew) {
         List<Violation> violations = new ArrayList<>(Checker.checkHistory(
                 history, new Checker.Limits(maxClockSkew, scenario.cluster().maxLogBytes(), recording.endMicros())));
         violations.addAll(ReadingCheck.checkStatuses(history, recording.healthyStatuses()));
+        violations.addAll(IsolationCheck.checkEventAges(history, recording.faults(), scenario.maxEventAge()));
+        violations.addAll(SavedThroughCheck.checkTimes(history, maxClockSkew, /* isRequired= */ false));
         violations.addAll(ledgerViolations);
         violations.addAll(recording.violations());
+        if (baseline != null) {
+            baseline.violations()
+                    .forEach(found -> violations.add(new Violation(
+                            found.promise(), found.subject(), "without the noisy job, " + found.message())));
+        }
         Map<String, RecordedSnapshot> lastSnapshots = new TreeMap<>();
         recording.snapshots().forEach(snapshot -> lastSnapshots.put(snapshot.table(), snapshot));
         return new Report(
@@ -96,6 +113,7 @@ public final class ReportBuilder {
                 countRows(Observation.Kind.FINAL_SCAN),
                 countRows(Observation.Kind.DEAD_LETTERS),
                 figures.getFreshness(),
+                baseline == null ? null : baseline.freshnessMs(),
                 figures.getFreshnessCurve(),
                 figures.getFreshnessWithWarmup(),
                 figures.getFreshnessBeforeFaults(),

@@ -21,9 +21,15 @@ public final class RunDirectory {
                     + " one, which is kept only if the run fails.")
     private @Nullable Path requestedDirectory;
 
-    public Report runScenario(Scenario scenario, Duration progressInterval) throws IOException, InterruptedException {
+    /** Runs {@code baseline}, if there is one, and then {@code scenario}. */
+    public Report runScenario(Scenario scenario, @Nullable Scenario baseline, Duration progressInterval)
+            throws IOException, InterruptedException {
         Path directory = createDirectory().toRealPath();
-        Report report = BenchRun.runScenario(scenario, directory, progressInterval);
+        Report baselineReport = baseline == null
+                ? null
+                : BenchRun.runScenario(
+                        baseline, Files.createDirectory(directory.resolve("baseline")), progressInterval, null);
+        Report report = BenchRun.runScenario(scenario, directory, progressInterval, baselineReport);
         if (requestedDirectory == null && report.violations().isEmpty()) {
             MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
         } else {

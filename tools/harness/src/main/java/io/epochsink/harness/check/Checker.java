@@ -24,6 +24,7 @@ public final class Checker {
         long skewMicros = WallClock.toMicros(limits.maxClockSkew());
         history.callsByTable().keySet().parallelStream().forEach(table -> {
             CommitOrderCheck.checkTable(history, table, violations);
+            SourceTimeCheck.checkTable(history, table, violations);
             new ContentCheck(history, table, violations).checkObservations();
         });
         history.jobs().parallelStream().forEach(job -> {

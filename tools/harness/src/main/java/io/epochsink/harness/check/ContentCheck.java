@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * P2 and P3: each snapshot that a reader saw holds exactly the records of the epochs committed up to it, and the rows
@@ -131,10 +133,37 @@ final class ContentCheck {
         for (RowId row : deletedRows.subList(start.deletedRowCount(), end.deletedRowCount())) {
             getCounts(difference, row.job()).addRange(row.slice(), row.offset(), row.offset() + 1, 1);
         }
+        for (int index = 0; index < jobs.size(); index++) {
+            JobHistory job = jobs.get(index);
+            if (job.getLoad().variations().hasReplayableEvents()) {
+                subtractReplayedRows(
+                        getCounts(difference, job.getLoad().name()),
+                        job.getLoad(),
+                        job.getEndOffsets(end.epochs().get(index)),
+                        scan.kind());
+            }
+        }
         reportDifference(
                 difference,
                 scan.kind() == Kind.FINAL_SCAN ? Promise.P2 : Promise.P3,
                 "snapshot " + scan.snapshotId() + " (" + scan.kind() + ", epochs " + end.epochs() + ")");
+    }
+
+    /**
+     * A scan may add one copy of a replayable dead letter of a committed epoch, and the final scan must have one. No scan
+     * may remove it, so a second copy in any snapshot is found.
+     */
+    private static void subtractReplayedRows(OffsetCounts difference, JobLoad load, long[] endOffsets, Kind kind) {
+        List<OffsetCounts.Run> candidates = kind == Kind.FINAL_SCAN
+                ? IntStream.range(0, endOffsets.length)
+                        .mapToObj(slice -> new OffsetCounts.Run(slice, 0, endOffsets[slice], 1))
+                        .toList()
+                : difference.getRuns();
+        for (OffsetCounts.Run run : candidates) {
+            LongStream.range(run.startOffset(), Math.min(run.endOffset(), endOffsets[run.slice()]))
+                    .filter(offset -> run.count() > 0 && load.variations().isReplayable(run.slice(), offset))
+                    .forEach(offset -> difference.addRange(run.slice(), offset, offset + 1, -1));
+        }
     }
 
     private void checkDeadLetters(Map<String, OffsetCounts> difference) {

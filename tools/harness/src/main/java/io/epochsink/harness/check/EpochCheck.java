@@ -62,7 +62,9 @@ final class EpochCheck {
 
     /** P5: before an epoch was applied, one owner had reported each slice, from where the previous epoch ended. */
     void checkOwnership() {
+        int sliceCount = 0;
         for (CommittedEpoch epoch : job.getEpochs()) {
+            sliceCount = Math.max(sliceCount, job.countRequiredSlices(epoch.reports()));
             Writer[] owners = new Writer[job.getLoad().getSliceCount()];
             long[] previousEndOffsets = job.getEndOffsets(epoch.epoch() - 1);
             for (Report report : epoch.reports()) {
@@ -70,7 +72,7 @@ final class EpochCheck {
                     checkReport(report, owners, previousEndOffsets);
                 }
             }
-            for (int slice = 0; slice < owners.length; slice++) {
+            for (int slice = 0; slice < sliceCount; slice++) {
                 if (owners[slice] == null) {
                     violations.addViolation(
                             Promise.P5,

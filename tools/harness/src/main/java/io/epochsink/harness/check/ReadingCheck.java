@@ -7,32 +7,62 @@ import io.epochsink.harness.history.RunHistory;
 import io.epochsink.harness.load.JobLoad;
 import io.epochsink.harness.util.WallClock;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
-/** A job that reports healthy is reading every slice. Empty ranges are valid, so no other check would notice. */
+/** P10: a job that reports healthy is saving every slice. Empty ranges are valid, so no other check would notice. */
 public final class ReadingCheck {
     private static final int MAX_UNREAD_EPOCH_COUNT = 10;
     private static final Duration MAX_UNREAD_TIME = Duration.ofSeconds(10);
 
-    /** The status of {@code job} was "running" with nothing that blocks it, and {@code savedEpoch} was its last. */
-    public record HealthyStatus(String job, long savedEpoch) {}
+    /** The 10 s of P10, and 5 s for a writer's observation to reach the job's status. */
+    private static final Duration MAX_UNREPORTED_WAIT = Duration.ofSeconds(15);
+
+    /** A status that was requested at {@code timeMicros} had the phase "running", no blocker and {@code savedEpoch}. */
+    public record HealthyStatus(String job, long savedEpoch, long timeMicros) {}
 
     private ReadingCheck() {}
 
     public static List<Violation> checkStatuses(RunHistory history, Set<HealthyStatus> statuses) {
         var violations = new Violations();
+        Map<String, List<HealthyStatus>> statusesByJob = statuses.stream()
+                .sorted(Comparator.comparingLong(HealthyStatus::timeMicros))
+                .collect(Collectors.groupingBy(HealthyStatus::job));
         for (JobHistory job : history.jobs()) {
-            for (CommittedEpoch epoch : job.getEpochs()) {
-                if (statuses.contains(new HealthyStatus(job.getLoad().name(), epoch.epoch()))) {
-                    findWindowStart(job, epoch)
-                            .ifPresent(start -> checkSlices(job.getLoad(), start, epoch, violations));
-                }
+            for (HealthyStatus status : statusesByJob.getOrDefault(job.getLoad().name(), List.of())) {
+                job.findEpoch(status.savedEpoch())
+                        .ifPresent(epoch -> findWindowStart(job, epoch)
+                                .ifPresent(start -> checkSlices(job.getLoad(), start, epoch, violations)));
+                checkWaitingEvents(job, status, violations);
             }
         }
         return violations.toList();
+    }
+
+    private static void checkWaitingEvents(JobHistory job, HealthyStatus status, Violations violations) {
+        long[] appliedOffsets = job.getEndOffsetsAt(status.timeMicros());
+        long[] savedOffsets = job.getEndOffsets(status.savedEpoch());
+        for (int slice = 0; slice < appliedOffsets.length; slice++) {
+            long offset = Math.max(appliedOffsets[slice], savedOffsets[slice]);
+            long waitMicros = status.timeMicros() - job.getAvailableMicros(slice, offset);
+            if (waitMicros > WallClock.toMicros(MAX_UNREPORTED_WAIT)) {
+                violations.addViolation(
+                        Promise.P10,
+                        status.job(),
+                        "status was healthy at %d us and epoch %d, but offset %d of slice %d had been waiting for %d ms",
+                        status.timeMicros(),
+                        status.savedEpoch(),
+                        offset,
+                        slice,
+                        waitMicros / 1_000);
+                return;
+            }
+        }
     }
 
     /** Returns the latest epoch that precedes {@code end} by both limits. */
@@ -52,7 +82,7 @@ public final class ReadingCheck {
                     && load.model().getScheduledMicros(slice, offset)
                             < start.call().appliedMicros()) {
                 violations.addViolation(
-                        Promise.LIVENESS,
+                        Promise.P10,
                         load.name(),
                         "status was healthy at epoch %d, but offset %d of slice %d has been waiting since epoch %d",
                         end.epoch(),

@@ -16,6 +16,8 @@ public record Violation(Promise promise, String subject, String message) {
         P6,
         P7,
         P8,
+        P9,
+        P10,
         /** What commits tell readers besides the rows: operations, totals, source times and retained snapshots. */
         METADATA,
         /** Once faults stop, every job saves all its events, and no process exits by itself. */

@@ -103,6 +103,11 @@ public final class ClusterPlanner {
                         "process-id=" + id));
     }
 
+    /** Returns the address at which the other nodes reach the Raft port of a coordinator. */
+    public String getRaftAddress(String coordinatorId) {
+        return getAdvertisedAddress(getRaftPortName(coordinatorId));
+    }
+
     private String formatCoordinatorAddresses() {
         return getCoordinatorIds().stream().map(this::getAdvertisedAddress).collect(Collectors.joining(","));
     }
@@ -113,7 +118,7 @@ public final class ClusterPlanner {
 
     private ProcessEntry planCoordinator(String id) {
         String peers = getCoordinatorIds().stream()
-                .map(peer -> peer + "=" + getAdvertisedAddress(getRaftPortName(peer)))
+                .map(peer -> peer + "=" + getRaftAddress(peer))
                 .collect(Collectors.joining(","));
         List<String> arguments = new ArrayList<>(List.of("--id", id, "--listen", ports.getAddress(id)));
         arguments.addAll(List.of("--raft-listen", ports.getAddress(getRaftPortName(id)), "--peers", peers));

@@ -17,12 +17,20 @@ final class ClientFaults {
 
     private final FaultContext context;
     private final OutsideCommitter outsideCommitter;
+    private final JobUpdates jobUpdates;
+    private final DeadLetterReplays replays;
     private final AtomicInteger unsolicitedProcessCount = new AtomicInteger();
 
     ClientFaults(FaultContext context) {
         this.context = context;
         this.outsideCommitter =
                 new OutsideCommitter(context.tables(), context.plan().createOutsideLoad());
+        this.jobUpdates = new JobUpdates(context);
+        this.replays = new DeadLetterReplays(context, outsideCommitter);
+    }
+
+    DeadLetterReplays getReplays() {
+        return replays;
     }
 
     ActiveFault startFault(FaultSpec fault, SplittableRandom random) {
@@ -40,6 +48,12 @@ final class ClientFaults {
             case OUTSIDE_DELETE -> ActiveFault.createInstant(outsideCommitter.deleteRow(random));
             case OUTSIDE_REWRITE -> ActiveFault.createInstant(outsideCommitter.rewriteFile(random));
             case SCHEMA_CHANGE -> ActiveFault.createInstant(outsideCommitter.changeSchema(random));
+            case JOB_UPDATE -> ActiveFault.createInstant(jobUpdates.changeEpochInterval(job, random));
+            case ADD_TOPIC -> {
+                jobUpdates.addTopics();
+                yield ActiveFault.createInstant("");
+            }
+            case REPLAY -> ActiveFault.createInstant(replays.replaySavedDeadLetters(random));
             default -> throw new IllegalArgumentException(fault.type() + " is not a client fault");
         };
     }

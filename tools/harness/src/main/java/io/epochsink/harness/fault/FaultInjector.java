@@ -6,8 +6,10 @@ import io.epochsink.harness.cluster.ClusterProcess;
 import io.epochsink.harness.history.InjectedFault;
 import io.epochsink.harness.scenario.FaultSchedule;
 import io.epochsink.harness.scenario.FaultSpec;
+import io.epochsink.harness.scenario.FaultType;
 import io.epochsink.harness.util.Threads;
 import io.epochsink.harness.util.WallClock;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -49,6 +51,11 @@ public final class FaultInjector {
         tasks.forEach(CompletableFuture::join);
     }
 
+    /** Replays the dead letters that no replay fault has saved. Returns a violation if the command fails. */
+    public Optional<Violation> replayRemainingDeadLetters() {
+        return clientFaults.getReplays().replayRemainingDeadLetters();
+    }
+
     public List<InjectedFault> getInjectedFaults() {
         return injectedFaults.stream()
                 .sorted(Comparator.comparingLong(InjectedFault::startMicros))
@@ -63,6 +70,10 @@ public final class FaultInjector {
 
     private void injectFault(FaultSpec fault, SplittableRandom random) {
         Optional<TargetSelector.Targets> targets = selector.acquireTargets(fault, random);
+        while (targets.isEmpty() && fault.type() == FaultType.ADD_TOPIC) {
+            WallClock.sleepFor(Duration.ofMillis(100));
+            targets = selector.acquireTargets(fault, random);
+        }
         if (targets.isEmpty()) {
             context.log().accept("skipped " + fault.type().getLabel() + ": other faults are using its target");
             return;
@@ -86,6 +97,8 @@ public final class FaultInjector {
         try {
             active = switch (fault.type().getCategory()) {
                 case PROCESS, DISK -> processFaults.startFault(fault.type(), targets, random);
+                case MEMBERSHIP -> new MembershipFaults(context).startFault(targets.get(0), random);
+                case NOISY_JOB -> new NoisyJobFaults(context, storeFaults).startFault(fault.type());
                 case NETWORK -> context.network().startFault(fault, targets, random, hasRandomFaults());
                 case CLIENT -> clientFaults.startFault(fault, random);
                 case STORE -> storeFaults.startFault(fault.type(), random);
@@ -104,7 +117,14 @@ public final class FaultInjector {
                                 ? ""
                                 : " for " + fault.duration().toMillis() + " ms"));
         WallClock.sleepFor(fault.duration());
-        active.undo().run();
+        try {
+            active.undo().run();
+        } catch (AdminException e) {
+            violations.add(new Violation(
+                    Violation.Promise.LIVENESS,
+                    fault.type().getLabel(),
+                    "cannot undo " + detail + ": " + e.getMessage()));
+        }
         injectedFaults.add(new InjectedFault(fault.type().getLabel(), detail, startMicros, WallClock.getMicros()));
     }
 

@@ -1,6 +1,7 @@
 package io.epochsink.harness.fault;
 
 import com.google.common.collect.Streams;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochsink.harness.history.CommitCall;
 import io.epochsink.harness.load.JobLoad;
 import io.epochsink.harness.reader.EventFiles;
@@ -108,6 +109,27 @@ final class OutsideCommitter {
             }
             update.commit();
         });
+    }
+
+    /** Tries to add each of {@code names} that the table lacks as a long column, and returns whether it lacked none. */
+    @CanIgnoreReturnValue
+    boolean addMissingColumns(List<String> names) {
+        if (findMissingColumns(tables.loadTable(load.table()), names).isEmpty()) {
+            return true;
+        }
+        commitChange(table -> transaction -> {
+            UpdateSchema update = transaction.updateSchema();
+            findMissingColumns(transaction.table(), names)
+                    .forEach(name -> update.addColumn(name, Types.LongType.get()));
+            update.commit();
+        });
+        return false;
+    }
+
+    private static List<String> findMissingColumns(Table table, List<String> names) {
+        return names.stream()
+                .filter(name -> table.schema().findField(name) == null)
+                .toList();
     }
 
     private Consumer<Transaction> prepareDeletion(Table table, DeleteMode mode, SplittableRandom random)

@@ -2,17 +2,16 @@ package io.epochsink.harness.fault;
 
 import io.epochsink.admin.AdminClient;
 import io.epochsink.admin.AdminException;
-import io.epochsink.admin.JobFile;
 import io.epochsink.harness.cluster.ClusterProcess;
 import io.epochsink.harness.cluster.LocalCluster;
 import io.epochsink.harness.cluster.Processes;
 import io.epochsink.harness.cluster.Role;
+import io.epochsink.harness.load.RunPlan;
 import io.epochsink.harness.scenario.FaultSpec;
 import io.epochsink.harness.scenario.FaultType;
 import io.epochsink.harness.util.WallClock;
 import io.epochsink.protocol.v1.ClusterStatus;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -57,7 +56,7 @@ final class ProcessFaults {
      * has forgotten, as the runbook says. If it does not recover, the run ends with stuck jobs.
      */
     void waitForRecovery(FaultSpec fault, List<ClusterProcess> targets) {
-        if (fault.type().getCategory() == FaultType.Category.DISK
+        if ((fault.type().getCategory() == FaultType.Category.DISK || fault.type() == FaultType.MEMBERSHIP_CHANGE)
                 && targets.get(0).getRole() == Role.COORDINATOR) {
             WallClock.waitUntil(RECOVERY_TIMEOUT, Duration.ofMillis(250), () -> {
                 try {
@@ -91,11 +90,10 @@ final class ProcessFaults {
         List<String> existingJobs = context.admin().listJobs().stream()
                 .map(job -> job.getSpec().getName())
                 .toList();
-        for (JobFile file : context.jobFiles()) {
-            String name = file.buildSpec(Instant.EPOCH).getName();
+        for (String name : context.getJobNames()) {
             if (!existingJobs.contains(name)) {
                 context.log().accept("submitting " + name + " again");
-                context.admin().submitJob(file);
+                context.admin().submitJob(RunPlan.parseJobDefinition(context.getJobDefinition(name)));
             }
         }
     }

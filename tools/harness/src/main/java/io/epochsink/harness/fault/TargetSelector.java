@@ -63,6 +63,10 @@ final class TargetSelector {
     /** Returns nothing if other faults hold the processes that {@code fault} needs. */
     Optional<Targets> acquireTargets(FaultSpec fault, SplittableRandom random) {
         Target target = fault.target();
+        if (fault.type() == FaultType.ADD_TOPIC) {
+            // A restore of older coordinator state would undo the update, which an operator then repeats.
+            return acquireResources(List.of(), Set.of(SharedResource.COORDINATOR_DISKS));
+        }
         if (target == null) {
             return Optional.of(new Targets(List.of(), Set.of()));
         }
@@ -88,10 +92,15 @@ final class TargetSelector {
                 .limit(count)
                 .toList();
         Set<Object> resources = new HashSet<>(processes);
-        if (category == Category.DISK && candidates.get(0).getRole() == Role.COORDINATOR) {
+        if ((category == Category.DISK || category == Category.MEMBERSHIP)
+                && candidates.get(0).getRole() == Role.COORDINATOR) {
             resources.add(SharedResource.COORDINATOR_DISKS);
         }
-        if (processes.size() < count || !Collections.disjoint(resources, heldResources)) {
+        return processes.size() < count ? Optional.empty() : acquireResources(processes, resources);
+    }
+
+    private synchronized Optional<Targets> acquireResources(List<ClusterProcess> processes, Set<Object> resources) {
+        if (!Collections.disjoint(resources, heldResources)) {
             return Optional.empty();
         }
         heldResources.addAll(resources);

@@ -1,12 +1,17 @@
 package io.epochsink.harness.history;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
+import io.epochsink.harness.util.Json;
 import io.epochsink.tablesim.api.CommitCall.AddedSnapshot;
 import io.epochsink.tablesim.api.CommitCall.Changes;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -44,6 +49,11 @@ public record CommitCall(
         /** Returns the epoch of {@code job} that this snapshot adds. */
         public OptionalLong findEpoch(String job) {
             return findNumber("epochsink.epoch." + job);
+        }
+
+        /** Returns the ISO 8601 time under {@code summaryKey}. */
+        public Optional<Instant> findTime(String summaryKey) {
+            return Optional.ofNullable(summary.get(summaryKey)).map(Instant::parse);
         }
 
         public OptionalLong findNumber(String summaryKey) {
@@ -87,5 +97,14 @@ public record CommitCall(
 
     public boolean isApplied() {
         return appliedMicros != NEVER;
+    }
+
+    /** Returns the watermark of {@code job} that this call set; a missing node if it set none or an invalid one. */
+    public JsonNode parseWatermark(String job) {
+        try {
+            return Json.MAPPER.readTree(properties.getOrDefault("epochsink.watermark." + job, ""));
+        } catch (JsonProcessingException e) {
+            return Json.MAPPER.missingNode();
+        }
     }
 }

@@ -5,6 +5,7 @@ import io.epochsink.harness.history.WriterEvent.Report;
 import io.epochsink.harness.history.WriterEvent.Saved;
 import io.epochsink.harness.load.JobLoad;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,8 @@ public final class JobHistory {
     private final List<Round> rounds;
     private final Map<String, Long> lastSavedEpochs;
     private final TreeMap<Long, CommittedEpoch> epochs = new TreeMap<>();
+    private final TreeMap<Long, Long> epochsByAppliedMicros = new TreeMap<>();
+    private final long addedTopicMicros;
 
     /**
      * An epoch that the catalog applied.
@@ -28,7 +31,8 @@ public final class JobHistory {
      * @param endOffsets by slice
      */
     @SuppressWarnings("ArrayRecordComponent") // Epochs are never compared.
-    public record CommittedEpoch(long epoch, CommitCall call, List<Report> reports, long[] endOffsets) {}
+    public record CommittedEpoch(
+            long epoch, CommitCall call, CommitCall.Snapshot snapshot, List<Report> reports, long[] endOffsets) {}
 
     /**
      * Joins the histories.
@@ -40,6 +44,10 @@ public final class JobHistory {
         this.load = load;
         this.events = events;
         this.calls = calls;
+        this.addedTopicMicros = getEvents(WriterEvent.AddedTopic.class).stream()
+                .mapToLong(WriterEvent::timeMicros)
+                .min()
+                .orElse(CommitCall.NEVER);
         this.rounds = Round.groupAligns(getEvents(Align.class));
         this.lastSavedEpochs =
                 getEvents(Saved.class).stream().collect(Collectors.toMap(Saved::round, Saved::epoch, Math::max));
@@ -48,7 +56,7 @@ public final class JobHistory {
         for (CommitCall call : selectAppliedCalls(calls)) {
             for (CommitCall.Snapshot snapshot : call.snapshots()) {
                 snapshot.findEpoch(load.name())
-                        .ifPresent(epoch -> addEpoch(epoch, call, reports.getOrDefault(epoch, List.of())));
+                        .ifPresent(epoch -> addEpoch(epoch, call, snapshot, reports.getOrDefault(epoch, List.of())));
             }
         }
     }
@@ -95,7 +103,56 @@ public final class JobHistory {
         return entry == null ? new long[load.getSliceCount()] : entry.getValue().endOffsets();
     }
 
-    private void addEpoch(long epoch, CommitCall call, List<Report> reportsOfAllRounds) {
+    /** Returns the initial slice count, or that of both topics if {@code reports} have a slice of the added topic. */
+    public int countRequiredSlices(List<Report> reports) {
+        boolean hasAddedSlice = reports.stream()
+                .flatMapToInt(report -> Arrays.stream(report.slices()))
+                .anyMatch(slice -> slice >= load.initialSliceCount());
+        return hasAddedSlice ? load.getSliceCount() : load.initialSliceCount();
+    }
+
+    /** Returns the slices that the times of {@code epoch} must cover: all, if it was reported after a topic was added. */
+    public int countInputSlices(CommittedEpoch epoch) {
+        return epoch.reports().stream().anyMatch(report -> report.timeMicros() > addedTopicMicros)
+                ? load.getSliceCount()
+                : countRequiredSlices(epoch.reports());
+    }
+
+    /** Returns whether {@code epoch} can be the first after the update that adds a topic, or the first with its slices. */
+    public boolean mayResetTimes(CommittedEpoch epoch) {
+        return getEvents(WriterEvent.AddingTopic.class).stream()
+                        .anyMatch(event -> event.timeMicros() < epoch.call().appliedMicros())
+                && findEpoch(epoch.epoch() - 1)
+                        .filter(previous -> countRequiredSlices(previous.reports()) < load.getSliceCount())
+                        .isPresent();
+    }
+
+    /** Returns since when the job has had {@code slice} as its input; {@link CommitCall#NEVER} if it never had. */
+    public long getInputStartMicros(int slice) {
+        if (slice >= load.initialSliceCount()) {
+            return addedTopicMicros;
+        }
+        return rounds.isEmpty() ? CommitCall.NEVER : rounds.get(0).getFirstAlignMicros();
+    }
+
+    /** Returns since when the job could have read the event; {@link CommitCall#NEVER} if there is no such event. */
+    public long getAvailableMicros(int slice, long offset) {
+        return Math.max(getInputStartMicros(slice), load.model().getScheduledMicros(slice, offset));
+    }
+
+    /** Returns, by slice, where the epochs end that the catalog had applied at {@code unixMicros}. */
+    public long[] getEndOffsetsAt(long unixMicros) {
+        Map.Entry<Long, Long> entry = epochsByAppliedMicros.floorEntry(unixMicros);
+        return getEndOffsets(entry == null ? 0 : entry.getValue());
+    }
+
+    public boolean isLastOfRequest(CommittedEpoch epoch) {
+        return findEpoch(epoch.epoch() + 1)
+                .filter(next -> next.call().equals(epoch.call()))
+                .isEmpty();
+    }
+
+    private void addEpoch(long epoch, CommitCall call, CommitCall.Snapshot snapshot, List<Report> reportsOfAllRounds) {
         List<Report> reports = selectCommittedReports(epoch, call, reportsOfAllRounds);
         long[] endOffsets = getEndOffsets(epoch - 1).clone();
         for (Report report : reports) {
@@ -103,7 +160,8 @@ public final class JobHistory {
                 endOffsets[report.slices()[index]] = report.endOffsets()[index];
             }
         }
-        epochs.putIfAbsent(epoch, new CommittedEpoch(epoch, call, reports, endOffsets));
+        epochsByAppliedMicros.put(call.appliedMicros(), epoch);
+        epochs.putIfAbsent(epoch, new CommittedEpoch(epoch, call, snapshot, reports, endOffsets));
     }
 
     /**
@@ -127,6 +185,6 @@ public final class JobHistory {
                         .filter(report -> report.timeMicros() <= byMicros)
                         .mapToInt(report -> report.slices().length)
                         .sum()
-                >= load.getSliceCount();
+                >= countRequiredSlices(reports);
     }
 }

@@ -39,6 +39,15 @@ public sealed interface WriterEvent {
     /** The offsets that a job's Kafka consumer group was found to have. */
     record GroupOffsets(Writer writer, long timeMicros, int[] slices, long[] offsets) implements WriterEvent {}
 
+    /** The source had every record below {@code offsets} at this time. */
+    record SourceEnds(Writer writer, long timeMicros, int[] slices, long[] offsets) implements WriterEvent {}
+
+    /** The update that adds the job's second topic is about to be sent. */
+    record AddingTopic(Writer writer, long timeMicros) implements WriterEvent {}
+
+    /** The update that adds the job's second topic has returned. */
+    record AddedTopic(Writer writer, long timeMicros) implements WriterEvent {}
+
     record Saved(Writer writer, long timeMicros, String round, long epoch, int[] slices, long[] endOffsets)
             implements WriterEvent {}
 }

@@ -12,7 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.LongUnaryOperator;
+import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -52,15 +52,15 @@ public final class WriterHistoryFiles {
 
     /** Returns the events of each job, in order of time. */
     public static Map<String, List<WriterEvent>> readEvents(List<Path> files) {
-        return readEvents(files, file -> 0, offset -> offset);
+        return readEvents(files, file -> 0, (job, offset) -> offset);
     }
 
     /**
      * {@code getClockOffsetMicros} says how far the clock that wrote a file was ahead of the catalog's, and {@code
-     * convertOffset} maps an offset of the source to that of the event model.
+     * convertOffset} maps an offset of a job's source to that of the event model.
      */
     public static Map<String, List<WriterEvent>> readEvents(
-            List<Path> files, ToLongFunction<Path> getClockOffsetMicros, LongUnaryOperator convertOffset) {
+            List<Path> files, ToLongFunction<Path> getClockOffsetMicros, ToLongBiFunction<String, Long> convertOffset) {
         Map<String, List<WriterEvent>> merged = new HashMap<>();
         for (var events : files.parallelStream()
                 .map(file -> readFile(file, getClockOffsetMicros.applyAsLong(file), convertOffset))
@@ -74,12 +74,13 @@ public final class WriterHistoryFiles {
     }
 
     private static Map<String, List<WriterEvent>> readFile(
-            Path file, long clockOffsetMicros, LongUnaryOperator convertOffset) {
+            Path file, long clockOffsetMicros, ToLongBiFunction<String, Long> convertOffset) {
         var reader = new WriterHistoryFiles(file, clockOffsetMicros);
         Json.readLines(file, Line.class, line -> {
             Stream.of(line.offsets(), line.startOffsets(), line.endOffsets())
                     .filter(Objects::nonNull)
-                    .forEach(offsets -> Arrays.setAll(offsets, index -> convertOffset.applyAsLong(offsets[index])));
+                    .forEach(offsets ->
+                            Arrays.setAll(offsets, index -> convertOffset.applyAsLong(line.job(), offsets[index])));
             reader.addLine(line);
         });
         return reader.eventsByJob;
@@ -128,6 +129,10 @@ public final class WriterHistoryFiles {
             case "group_offsets" ->
                 addEvent(
                         line, new WriterEvent.GroupOffsets(getWriter(line), timeMicros, line.slices(), line.offsets()));
+            case "source_ends" ->
+                addEvent(line, new WriterEvent.SourceEnds(getWriter(line), timeMicros, line.slices(), line.offsets()));
+            case "adding_topic" -> addEvent(line, new WriterEvent.AddingTopic(getWriter(line), timeMicros));
+            case "added_topic" -> addEvent(line, new WriterEvent.AddedTopic(getWriter(line), timeMicros));
             default -> {} // No check uses the other types.
         }
     }

@@ -12,12 +12,15 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.RoundingMode;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * A run's events as JSON Lines: one directory per job, with one file per slice. Lines are padded to one length, so that
@@ -32,12 +35,17 @@ public record JsonlFiles(Path directory) {
         return LongMath.divide(byteOffset, LINE_BYTES, RoundingMode.CEILING);
     }
 
-    /** Returns a copy of a job's definition that reads the job's directory. */
+    /** Returns a copy of a job's definition that reads the job's directory through a new link, which a fault can move. */
     public ObjectNode replaceSource(ObjectNode definition) {
+        String job = definition.path("name").asText();
+        Path link = directory.resolve(job + "-link");
+        try {
+            Files.createSymbolicLink(link, Files.createDirectories(directory.resolve(job)));
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot create " + link, e);
+        }
         ObjectNode copy = definition.deepCopy();
-        copy.putObject("source")
-                .put("type", "jsonl")
-                .put("path", directory.resolve(definition.path("name").asText()).toString());
+        copy.putObject("source").put("type", "jsonl").put("path", link.toString());
         return copy;
     }
 
@@ -45,7 +53,8 @@ public record JsonlFiles(Path directory) {
      * Writes the first event of every slice at once, so that a job discovers its files in the order of their names, and
      * then appends each other event when it is due. The future completes once the files have all events.
      */
-    public CompletableFuture<Void> startProducers(List<JobLoad> loads) {
+    public CompletableFuture<Void> startProducers(List<JobLoad> loads, OffsetHistory history) {
+
         for (JobLoad load : loads) {
             for (int slice = 0; slice < load.getSliceCount(); slice++) {
                 checkArgument(load.countEvents(slice) > 0, "load.source is jsonl, but slice %s has no event", slice);
@@ -53,11 +62,11 @@ public record JsonlFiles(Path directory) {
             }
         }
         return CompletableFuture.allOf(loads.stream()
-                .map(load -> Threads.startTask("producer-" + load.name(), () -> produceEvents(load)))
+                .map(load -> Threads.startTask("producer-" + load.name(), () -> produceEvents(load, history)))
                 .toArray(CompletableFuture[]::new));
     }
 
-    private void produceEvents(JobLoad load) {
+    private void produceEvents(JobLoad load, OffsetHistory history) {
         long[] nextOffsets = new long[load.getSliceCount()];
         Arrays.fill(nextOffsets, 1);
         long eventCount = load.countEvents();
@@ -69,6 +78,11 @@ public record JsonlFiles(Path directory) {
                     nextOffsets[slice] = dueCount;
                 }
             }
+            history.recordSourceEnds(
+                    load.name(),
+                    IntStream.range(0, nextOffsets.length)
+                            .boxed()
+                            .collect(Collectors.toMap(slice -> slice, slice -> nextOffsets[slice] * LINE_BYTES)));
             WallClock.sleepFor(WRITE_INTERVAL);
         }
     }

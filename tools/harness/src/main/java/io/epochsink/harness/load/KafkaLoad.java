@@ -29,7 +29,11 @@ public final class KafkaLoad implements AutoCloseable {
     public void createTopics(Scenario scenario) throws IOException, InterruptedException {
         warmUpBroker(scenario.jobs().slices());
         for (String job : RunPlan.getHostedWriters(scenario).keySet()) {
-            broker.createTopic(job, scenario.jobs().slices(), Map.of());
+            int addedCount = scenario.load().addedSlices();
+            broker.createTopic(job, scenario.jobs().slices() - addedCount, Map.of());
+            if (addedCount > 0) {
+                broker.createTopic(KafkaTopics.getAddedTopic(job), addedCount, Map.of());
+            }
         }
     }
 

@@ -1,30 +1,40 @@
 package io.epochsink.harness.load;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.epochsink.harness.util.Json;
+import com.google.common.base.Preconditions;
 import io.epochsink.harness.util.Threads;
 import io.epochsink.harness.util.WallClock;
 import io.epochsink.kafkabroker.EventProducer;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 
-/** A run's topics in any Kafka cluster: one topic per job, with one partition per slice. */
+/** A run's topics in any Kafka cluster: one or two topics per job, with one partition per slice. */
 public record KafkaTopics(String bootstrapServers) {
-    private static final Duration GROUP_POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration BACKLOG_TIMEOUT = Duration.ofMinutes(5);
+
+    /** Returns the topic of the slices from {@link JobLoad#initialSliceCount} on. */
+    public static String getAddedTopic(String job) {
+        return job + "-added";
+    }
 
     /** Returns a copy of a job's definition that reads the job's topic. */
     public ObjectNode replaceSource(ObjectNode definition) {
@@ -39,7 +49,13 @@ public record KafkaTopics(String bootstrapServers) {
     public void createTopics(List<JobLoad> loads) throws ExecutionException, InterruptedException {
         try (Admin admin = openAdmin()) {
             admin.createTopics(loads.stream()
-                            .map(load -> new NewTopic(load.name(), load.getSliceCount(), (short) 1))
+                            .flatMap(load -> Stream.of(
+                                    new NewTopic(load.name(), load.initialSliceCount(), (short) 1),
+                                    new NewTopic(
+                                            getAddedTopic(load.name()),
+                                            load.getSliceCount() - load.initialSliceCount(),
+                                            (short) 1)))
+                            .filter(topic -> topic.numPartitions() > 0)
                             .toList())
                     .all()
                     .get();
@@ -47,67 +63,92 @@ public record KafkaTopics(String bootstrapServers) {
     }
 
     /**
-     * Sends each event when it is due, and meanwhile writes the offsets of the jobs' consumer groups to {@code
-     * historyFile}. The future completes once the broker has all events.
+     * Sends each event when it is due, and meanwhile records the end offsets and those of the jobs' consumer groups.
+     * Returns once the broker has the backlog. The future completes once the broker has all events.
      */
-    public CompletableFuture<Void> startProducers(List<JobLoad> loads, Path historyFile) {
+    public CompletableFuture<Void> startProducers(List<JobLoad> loads, OffsetHistory history) {
         CompletableFuture<Void> producers = CompletableFuture.allOf(loads.stream()
                 .map(load -> Threads.startTask("producer-" + load.name(), () -> produceEvents(load)))
                 .toArray(CompletableFuture[]::new));
-        return CompletableFuture.allOf(
-                producers, Threads.startTask("group-offsets", () -> recordGroupOffsets(loads, historyFile, producers)));
+        CompletableFuture<Void> recorder =
+                Threads.startTask("offset-recorder", () -> recordOffsets(loads, history, producers));
+        waitForBacklog(loads);
+        return CompletableFuture.allOf(producers, recorder);
     }
 
     private void produceEvents(JobLoad load) {
         try {
-            EventProducer.produceEvents(bootstrapServers, load.name(), load.model());
+            EventProducer.produceEvents(
+                    bootstrapServers, slice -> getPartition(load, slice), load.model(), load::encodeRecord);
         } catch (IOException | InterruptedException e) {
             throw new IllegalStateException("Cannot produce the events of " + load.name(), e);
         }
     }
 
-    private void recordGroupOffsets(List<JobLoad> loads, Path historyFile, CompletableFuture<Void> producers) {
-        try (Admin admin = openAdmin();
-                var history = Files.newBufferedWriter(historyFile)) {
+    private void recordOffsets(List<JobLoad> loads, OffsetHistory history, CompletableFuture<Void> producers) {
+        try (Admin admin = openAdmin()) {
             while (!producers.isDone()) {
                 for (JobLoad load : loads) {
-                    history.write(formatGroupOffsets(load.name(), readGroupOffsets(admin, load.name())) + "\n");
+                    history.recordGroupOffsets(
+                            load.name(),
+                            readOffsets(
+                                    load,
+                                    admin.listConsumerGroupOffsets("epochsink-" + load.name())
+                                            .partitionsToOffsetAndMetadata(),
+                                    OffsetAndMetadata::offset));
+                    history.recordSourceEnds(load.name(), readEndOffsets(admin, load));
                 }
-                WallClock.sleepFor(GROUP_POLL_INTERVAL);
+                WallClock.sleepFor(POLL_INTERVAL);
             }
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot write " + historyFile, e);
         }
     }
 
-    /** Returns no offsets while the broker is unavailable. */
-    private static Map<TopicPartition, OffsetAndMetadata> readGroupOffsets(Admin admin, String job) {
+    private void waitForBacklog(List<JobLoad> loads) {
+        long nowMicros = WallClock.getMicros();
+        try (Admin admin = openAdmin()) {
+            for (JobLoad load : loads) {
+                boolean isStored = WallClock.waitUntil(BACKLOG_TIMEOUT, () -> {
+                    Map<Integer, Long> endOffsets = readEndOffsets(admin, load);
+                    return IntStream.range(0, load.getSliceCount())
+                            .allMatch(slice -> endOffsets.getOrDefault(slice, 0L)
+                                    >= load.model().countDueEvents(slice, nowMicros));
+                });
+                Preconditions.checkState(
+                        isStored, "Kafka lacks the backlog of %s after %s", load.name(), BACKLOG_TIMEOUT);
+            }
+        }
+    }
+
+    private static Map<Integer, Long> readEndOffsets(Admin admin, JobLoad load) {
+        Map<TopicPartition, OffsetSpec> request = IntStream.range(0, load.getSliceCount())
+                .boxed()
+                .collect(Collectors.toMap(slice -> getPartition(load, slice), slice -> OffsetSpec.latest()));
+        return readOffsets(load, admin.listOffsets(request).all(), ListOffsetsResult.ListOffsetsResultInfo::offset);
+    }
+
+    /** Returns the offsets in {@code response} by slice, and none while the broker is unavailable. */
+    private static <T> Map<Integer, Long> readOffsets(
+            JobLoad load, Future<Map<TopicPartition, T>> response, ToLongFunction<T> getOffset) {
+        Map<Integer, Long> offsets = new TreeMap<>();
         try {
-            return admin.listConsumerGroupOffsets("epochsink-" + job)
-                    .partitionsToOffsetAndMetadata()
-                    .get();
-        } catch (ExecutionException | InterruptedException e) {
-            if (e.getCause() instanceof RetriableException) {
-                return Map.of();
+            for (int slice = 0; slice < load.getSliceCount(); slice++) {
+                T value = response.get().get(getPartition(load, slice));
+                if (value != null) {
+                    offsets.put(slice, getOffset.applyAsLong(value));
+                }
             }
-            throw new IllegalStateException("Cannot read the group offsets of " + job, e);
+        } catch (ExecutionException | InterruptedException e) {
+            if (!(e.getCause() instanceof RetriableException)) {
+                throw new IllegalStateException("Cannot read the offsets of " + load.name(), e);
+            }
         }
+        return offsets;
     }
 
-    private static ObjectNode formatGroupOffsets(String job, Map<TopicPartition, OffsetAndMetadata> offsets) {
-        ObjectNode line = Json.MAPPER
-                .createObjectNode()
-                .put("type", "group_offsets")
-                .put("time_us", WallClock.getMicros())
-                .put("job", job)
-                .put("writer", "consumer group");
-        ArrayNode slices = line.putArray("slices");
-        ArrayNode values = line.putArray("offsets");
-        offsets.forEach((partition, offset) -> {
-            slices.add(partition.partition());
-            values.add(offset.offset());
-        });
-        return line;
+    private static TopicPartition getPartition(JobLoad load, int slice) {
+        return slice < load.initialSliceCount()
+                ? new TopicPartition(load.name(), slice)
+                : new TopicPartition(getAddedTopic(load.name()), slice - load.initialSliceCount());
     }
 
     private Admin openAdmin() {

@@ -18,9 +18,13 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A scenario and the time at which its load starts, which together determine every event of a run. */
 public record RunPlan(Scenario scenario, long startUnixMs) {
+    private static final int NOISY_SLICE_COUNT = 2;
+    private static final int NOISY_EVENTS_PER_SECOND = 200;
+
     public long getLoadStartMicros() {
         return startUnixMs * 1_000;
     }
@@ -41,7 +45,18 @@ public record RunPlan(Scenario scenario, long startUnixMs) {
                     getJobName(index),
                     scenario.jobs().writers() + scenario.cluster().standbyWriters());
         }
+        if (scenario.load().hasNoisyJob()) {
+            hostedWriters.put(JobLoad.NOISY_JOB, 1);
+        }
         return hostedWriters;
+    }
+
+    public Scenario.Source getSource(String job) {
+        return switch (job) {
+            case JobLoad.NOISY_JOB -> Scenario.Source.JSONL;
+            case JobLoad.OUTSIDE_JOB -> Scenario.Source.GENERATOR;
+            default -> scenario.load().source();
+        };
     }
 
     public List<String> getTables() {
@@ -50,7 +65,10 @@ public record RunPlan(Scenario scenario, long startUnixMs) {
 
     /** Returns the definitions of the jobs with generator sources, as the trees of job files. */
     public List<ObjectNode> createJobDefinitions() {
-        return streamJobIndexes().mapToObj(this::createJobDefinition).toList();
+        return Stream.concat(
+                        streamJobIndexes().mapToObj(this::createJobDefinition),
+                        scenario.load().hasNoisyJob() ? Stream.of(createNoisyDefinition()) : Stream.empty())
+                .toList();
     }
 
     public static JobFile parseJobDefinition(ObjectNode definition) {
@@ -59,6 +77,10 @@ public record RunPlan(Scenario scenario, long startUnixMs) {
 
     public List<JobLoad> createJobLoads() {
         return createJobDefinitions().stream().map(this::createLoad).toList();
+    }
+
+    public List<JobLoad> createJobLoads(Scenario.Source source) {
+        return createJobLoads().stream().filter(load -> load.source() == source).toList();
     }
 
     /** Returns the rows that an outside client may append to the first table: those of slice 0. */
@@ -83,14 +105,49 @@ public record RunPlan(Scenario scenario, long startUnixMs) {
     }
 
     private JobLoad createLoad(ObjectNode definition) {
-        var spec = parseJobDefinition(definition).buildSpec(Instant.EPOCH);
+        // A generator, which stands in for every source here, refuses add_column.
+        var spec = parseJobDefinition(definition.deepCopy().without("on_unknown_field"))
+                .buildSpec(Instant.EPOCH);
+        EventModel model = EventModel.fromSpec(spec);
+        Scenario.Source source = getSource(spec.getName());
         return new JobLoad(
                 spec.getName(),
                 spec.getTable(),
-                EventModel.fromSpec(spec),
-                scenario.load().source(),
+                model,
+                new EventVariations(
+                        spec.getName(),
+                        model,
+                        this,
+                        definition.path("on_unknown_field").asText().equals("add_column")),
+                model.getOptions().sliceCount()
+                        - (source == Scenario.Source.KAFKA ? scenario.load().addedSlices() : 0),
+                source,
                 definition.path("max_snapshots_per_request").asInt(1),
                 Json.MAPPER.convertValue(definition.path("idle_slice_timeout").asText("5m"), Duration.class));
+    }
+
+    /** One writer reads both slices, so that the bursts of slice 0 compete with the ordinary events of slice 1. */
+    private ObjectNode createNoisyDefinition() {
+        ObjectNode job = createJobDefinition(0)
+                .put("name", JobLoad.NOISY_JOB)
+                .put("writers", 1)
+                .put("on_unknown_field", "add_column");
+        job.remove("min_writers");
+        ArrayNode changes = job.putObject("source")
+                .put("type", "generator")
+                .put("seed", scenario.seed())
+                .put("slices", NOISY_SLICE_COUNT)
+                .put("hot_keys", 0)
+                .put("hot_key_fraction", 0)
+                .put("events_per_second", NOISY_EVENTS_PER_SECOND)
+                .put("start_time", Instant.ofEpochMilli(startUnixMs).toString())
+                .put("duration", DurationFormat.formatDuration(scenario.duration()))
+                .putArray("rate_changes");
+        for (Scenario.Burst burst : scenario.load().noisyBursts()) {
+            addRateChange(changes, burst.at(), (double) burst.events() * NOISY_SLICE_COUNT);
+            addRateChange(changes, burst.at().plus(Scenario.Burst.LENGTH), NOISY_EVENTS_PER_SECOND);
+        }
+        return job;
     }
 
     private ObjectNode createJobDefinition(int index) {
@@ -98,6 +155,11 @@ public record RunPlan(Scenario scenario, long startUnixMs) {
         job.put("name", getJobName(index)).put("table", getTable(index));
         ObjectNode columns = job.putObject("columns");
         EventModel.COLUMNS.forEach(column -> columns.put(column.getName(), column.getType()));
+        IntStream.range(0, scenario.load().extraColumns())
+                .forEach(column -> columns.put(EventVariations.getExtraColumnName(column), "long"));
+        if (scenario.load().newKeyFraction() > 0 && index > 0) {
+            job.put("on_unknown_field", "add_column");
+        }
         if (scenario.cluster().placement() == ClusterOptions.Placement.POOL) {
             job.put("pool", Scenario.POOL_NAME);
         }
@@ -112,13 +174,16 @@ public record RunPlan(Scenario scenario, long startUnixMs) {
         Scenario.Load load = scenario.load();
         double totalWeight = streamJobIndexes().mapToDouble(this::getWeight).sum();
         double eventsPerSecond = load.eventsPerSecond() * getWeight(jobIndex) / totalWeight;
+        Duration backlogSpan = load.backlog().span();
         ObjectNode source = Json.MAPPER
                 .createObjectNode()
                 .put("type", "generator")
                 .put("seed", scenario.seed())
                 .put("slices", scenario.jobs().slices())
-                .put("start_time", Instant.ofEpochMilli(startUnixMs).toString())
-                .put("duration", DurationFormat.formatDuration(scenario.duration()))
+                .put(
+                        "start_time",
+                        Instant.ofEpochMilli(startUnixMs).minus(backlogSpan).toString())
+                .put("duration", DurationFormat.formatDuration(backlogSpan.plus(getEventDuration(jobIndex))))
                 .put("events_per_second", eventsPerSecond)
                 .put("hot_keys", load.hotKeys())
                 .put("hot_key_fraction", load.hotKeyFraction())
@@ -134,12 +199,29 @@ public record RunPlan(Scenario scenario, long startUnixMs) {
                     .put("max_lateness", DurationFormat.formatDuration(load.maxLateness()));
         }
         ArrayNode changes = source.putArray("rate_changes");
+        if (!backlogSpan.isZero()) {
+            source.put(
+                    "events_per_second",
+                    (double) load.backlog().events()
+                            * getWeight(jobIndex)
+                            / totalWeight
+                            * 1e3
+                            / (double) backlogSpan.toMillis());
+            addRateChange(changes, backlogSpan, eventsPerSecond);
+        }
         for (Scenario.RateChange change : load.rateChanges()) {
-            changes.addObject()
-                    .put("at", DurationFormat.formatDuration(change.at()))
-                    .put("events_per_second", eventsPerSecond * change.factor());
+            addRateChange(changes, backlogSpan.plus(change.at()), eventsPerSecond * change.factor());
         }
         return source;
+    }
+
+    private static void addRateChange(ArrayNode changes, Duration at, double eventsPerSecond) {
+        changes.addObject().put("at", DurationFormat.formatDuration(at)).put("events_per_second", eventsPerSecond);
+    }
+
+    private Duration getEventDuration(int jobIndex) {
+        boolean isQuiet = jobIndex >= scenario.jobs().count() - scenario.load().quietJobs();
+        return isQuiet ? Duration.ofMillis(scenario.duration().toMillis() / 3) : scenario.duration();
     }
 
     private double getWeight(int jobIndex) {

@@ -3,6 +3,7 @@ package io.epochsink.harness.measure;
 import io.epochsink.harness.history.InjectedFault;
 import io.epochsink.harness.history.JobHistory;
 import io.epochsink.harness.history.RunHistory;
+import io.epochsink.harness.load.JobLoad;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +11,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.HdrHistogram.Histogram;
 
-/** The latency figures of all jobs of a run. docs/benchmarks.md defines them. */
+/** The latency figures of all jobs of a run but the noisy one. docs/benchmarks.md defines them. */
 public final class Figures {
     private static final long MARGIN_BEFORE_FAULT_MICROS = 5_000_000;
 
@@ -35,7 +36,10 @@ public final class Figures {
         this.times = times;
         this.faults = faults;
         this.freshness = new Freshness(times);
-        this.jobs = history.jobs().parallelStream().map(this::measureJob).toList();
+        this.jobs = history.jobs().parallelStream()
+                .filter(job -> !job.getLoad().name().equals(JobLoad.NOISY_JOB))
+                .map(this::measureJob)
+                .toList();
     }
 
     public Percentiles getFreshness() {

@@ -82,7 +82,7 @@ public final class Freshness {
     }
 
     private void addEvent(long arrivalMicros, long savedMicros) {
-        if (arrivalMicros > times.endMicros()) {
+        if (arrivalMicros < times.loadStartMicros() || arrivalMicros > times.endMicros()) {
             return;
         }
         long ageMicros = Math.max(0, savedMicros - arrivalMicros);

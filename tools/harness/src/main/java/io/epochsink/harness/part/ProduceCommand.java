@@ -2,6 +2,9 @@ package io.epochsink.harness.part;
 
 import io.epochsink.harness.load.JobLoad;
 import io.epochsink.harness.load.KafkaTopics;
+import io.epochsink.harness.load.OffsetHistory;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -32,12 +35,13 @@ public final class ProduceCommand implements Callable<Integer> {
     private Path outputFile;
 
     @Override
-    public Integer call() throws ExecutionException, InterruptedException {
+    public Integer call() throws IOException, ExecutionException, InterruptedException {
         List<JobLoad> loads = planOption.readPlan().createJobLoads();
         var topics = new KafkaTopics(bootstrapServers);
         topics.createTopics(loads);
         System.out.printf("Created %d topics%n", loads.size());
-        topics.startProducers(loads, outputFile).join();
+        Files.deleteIfExists(outputFile);
+        topics.startProducers(loads, new OffsetHistory(outputFile)).join();
         return 0;
     }
 }

@@ -24,8 +24,9 @@ import picocli.CommandLine.Option;
 /** Merges the outputs of the other parts. */
 @Command(
         name = "report",
-        description = "Checks the promises P1 to P8 on the collected files, and prints the headline figures. Exits with"
-                + " 1 on a violation. JSON Lines files may be gzipped.")
+        description =
+                "Checks the promises P1 to P10 on the collected files, and prints the headline figures. Exits with"
+                        + " 1 on a violation. JSON Lines files may be gzipped.")
 @SuppressWarnings("NullAway.Init") // picocli sets required options and defaults.
 public final class ReportCommand implements Callable<Integer> {
     @Mixin

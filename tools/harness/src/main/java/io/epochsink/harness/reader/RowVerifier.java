@@ -3,17 +3,24 @@ package io.epochsink.harness.reader;
 import io.epochsink.harness.history.RowId;
 import io.epochsink.harness.load.JobLoad;
 import io.epochsink.sources.events.Event;
+import io.epochsink.sources.events.EventModel;
 import java.nio.ByteBuffer;
 import java.time.OffsetDateTime;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.iceberg.data.Record;
+import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.DateTimeUtil;
 
 /** Compares every column of a row with the event that the row claims to be. Thread-safe. */
 final class RowVerifier {
+    private static final Set<String> MODEL_COLUMNS =
+            EventModel.COLUMNS.stream().map(column -> column.getName()).collect(Collectors.toSet());
+
     private final Map<String, JobLoad> loadsByJob;
 
     RowVerifier(List<JobLoad> loads) {
@@ -23,7 +30,7 @@ final class RowVerifier {
     /** Throws {@link IllegalArgumentException} unless {@code row} equals a generated event. */
     RowId verifyEvent(Record row) {
         var id = readId(row, "slice");
-        Event expected = getLoad(id).model().createEvent(id.slice(), id.offset());
+        Event expected = getLoad(id).createEvent(id.slice(), id.offset());
         var actual = new Event(
                 readField(row, "event_id", String.class),
                 id.job(),
@@ -37,6 +44,12 @@ final class RowVerifier {
                 readField(row, "payload", String.class));
         if (!actual.equals(expected)) {
             throw new IllegalArgumentException("found " + actual + ", expected " + expected);
+        }
+        Map<String, Long> expectedFields = getLoad(id).variations().createExtraFields(id.slice(), id.offset());
+        Map<String, Object> actualFields = readExtraFields(row);
+        if (!actualFields.equals(expectedFields)) {
+            throw new IllegalArgumentException(
+                    id + " has the further values " + actualFields + ", expected " + expectedFields);
         }
         return id;
     }
@@ -54,6 +67,18 @@ final class RowVerifier {
             throw new IllegalArgumentException("the dead letter of " + id + " has wrong raw_bytes or no reason");
         }
         return id;
+    }
+
+    private static Map<String, Object> readExtraFields(Record row) {
+        Map<String, Object> fields = new HashMap<>();
+        List<Types.NestedField> columns = row.struct().fields();
+        for (int index = 0; index < columns.size(); index++) {
+            if (row.get(index) != null
+                    && !MODEL_COLUMNS.contains(columns.get(index).name())) {
+                fields.put(columns.get(index).name(), row.get(index));
+            }
+        }
+        return fields;
     }
 
     private JobLoad getLoad(RowId id) {

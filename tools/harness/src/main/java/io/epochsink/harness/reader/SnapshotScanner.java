@@ -12,9 +12,11 @@ import io.epochsink.harness.history.OffsetCounts;
 import io.epochsink.harness.history.RowId;
 import io.epochsink.harness.load.JobLoad;
 import io.epochsink.harness.reader.DataFileReader.Content;
+import io.epochsink.harness.util.WallClock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,6 +37,7 @@ import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.exceptions.NotFoundException;
@@ -47,6 +50,7 @@ import org.apache.iceberg.io.CloseableIterable;
 public final class SnapshotScanner {
     private static final int FILES_PER_BATCH = 10_000;
     private static final int MAX_ERROR_COUNT = 10;
+    private static final Duration SCHEMA_TIMEOUT = Duration.ofSeconds(30);
 
     private final TableAccess access;
     private final String tableName;
@@ -64,6 +68,7 @@ public final class SnapshotScanner {
     /** The rows that the previous snapshot's delete files removed from its live files. */
     private List<RowId> deletedRows = List.of();
 
+    private final TreeMap<Integer, Schema> schemas;
     private long previousSnapshotId = CommitCall.NO_SNAPSHOT;
 
     /**
@@ -133,6 +138,7 @@ public final class SnapshotScanner {
         this.access = access;
         this.tableName = tableName;
         this.table = table;
+        this.schemas = new TreeMap<>(table.schemas());
         this.verifier = new RowVerifier(loads);
         this.kind = kind;
         this.shard = shard;
@@ -150,8 +156,9 @@ public final class SnapshotScanner {
         } catch (NotFoundException | CompletionException e) {
             errors.add("cannot read its manifests: " + Throwables.getRootCause(e));
         }
+        Schema schema = loadSchema(snapshot);
         for (List<DataFile> batch : Lists.partition(new ArrayList<>(newFiles.values()), FILES_PER_BATCH)) {
-            List<Content> contents = access.mapInParallel(batch, this::readFile);
+            List<Content> contents = access.mapInParallel(batch, file -> readFile(file, schema));
             for (int index = 0; index < batch.size(); index++) {
                 liveFiles.put(
                         batch.get(index).location(),
@@ -244,12 +251,26 @@ public final class SnapshotScanner {
         });
     }
 
-    private Content readFile(DataFile file) {
+    /** A load can be stale, so it is repeated until it has the snapshot's schema or, if that was removed, a later one. */
+    private Schema loadSchema(Snapshot snapshot) {
+        int schemaId =
+                Objects.requireNonNullElse(snapshot.schemaId(), table.schema().schemaId());
+        WallClock.waitUntil(SCHEMA_TIMEOUT, () -> {
+            if (schemas.lastKey() < schemaId) {
+                schemas.putAll(access.loadTable(tableName).schemas());
+            }
+            return schemas.lastKey() >= schemaId;
+        });
+        return Objects.requireNonNull(schemas.ceilingEntry(schemaId), () -> tableName + " has no schema " + schemaId)
+                .getValue();
+    }
+
+    private Content readFile(DataFile file, Schema schema) {
         try {
             return DataFileReader.readFile(
                     file,
                     access.readObject(file.location()),
-                    table.schema(),
+                    schema,
                     Objects.requireNonNull(table.specs().get(file.specId())),
                     kind == Kind.DEAD_LETTERS ? verifier::verifyDeadLetter : verifier::verifyEvent);
         } catch (NotFoundException e) {

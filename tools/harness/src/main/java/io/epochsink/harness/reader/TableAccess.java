@@ -7,7 +7,6 @@ import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.tablesim.api.TableSimClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -19,9 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.Table;
-import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
@@ -71,15 +68,6 @@ public final class TableAccess implements AutoCloseable {
 
     public Table loadTable(String name) {
         return findTable(name).orElseThrow(() -> new IllegalStateException("Table " + name + " does not exist"));
-    }
-
-    /** Stores the current metadata of table {@code name}, if it exists, at the location that the catalog names. */
-    public void storeMetadataFile(String name) {
-        findTable(name)
-                .map(table -> ((BaseTable) table).operations().current())
-                .ifPresent(metadata -> storage.putObject(
-                        metadata.metadataFileLocation(),
-                        TableMetadataParser.toJson(metadata).getBytes(StandardCharsets.UTF_8)));
     }
 
     public RESTCatalog getCatalog() {

@@ -38,7 +38,7 @@ public final class FaultSchedule {
         List<FaultType> types = new ArrayList<>();
         for (FaultType type : FaultType.values()) {
             if (!scenario.randomFaults().excludedTypes().contains(type)) {
-                for (int copy = 0; copy < getWeight(type); copy++) {
+                for (int copy = 0; copy < getWeight(scenario, type); copy++) {
                     types.add(type);
                 }
             }
@@ -57,12 +57,15 @@ public final class FaultSchedule {
         return faults;
     }
 
-    private static int getWeight(FaultType type) {
+    private static int getWeight(Scenario scenario, FaultType type) {
         return switch (type) {
             case KILL -> 6;
+            // These need the load that their scenario defines.
+            case ADD_TOPIC, REFUSED_SCHEMA_CHANGES, HELD_UPLOADS, UNREADABLE_SOURCE -> 0;
+            case REPLAY -> scenario.load().newKeyFraction() > 0 ? 6 : 0;
             case RESCALE -> 4;
             case PAUSE, OUTSIDE_COMMIT, OUTSIDE_DELETE -> 3;
-            case OUTSIDE_REWRITE, SCHEMA_CHANGE, STALE_LOADS, TRUNCATED_READS -> 2;
+            case OUTSIDE_REWRITE, SCHEMA_CHANGE, JOB_UPDATE, STALE_LOADS, TRUNCATED_READS -> 2;
             default -> type.hasTarget() ? 2 : 1;
         };
     }
@@ -92,8 +95,9 @@ public final class FaultSchedule {
         if (type == FaultType.TORN_LOG) {
             return Target.WRITER;
         }
-        if (type == FaultType.FULL_DISK) {
-            return drawElement(FaultSpec.COORDINATOR_TARGETS, random);
+        if (type == FaultType.FULL_DISK || type == FaultType.MEMBERSHIP_CHANGE) {
+            return drawElement(
+                    type == FaultType.FULL_DISK ? FaultSpec.COORDINATOR_TARGETS : FaultSpec.NODE_TARGETS, random);
         }
         if (random.nextDouble() < WHOLE_ROLE_PROBABILITY) {
             return type.getCategory() == FaultType.Category.DISK

@@ -30,6 +30,7 @@ public record FaultSpec(
         @Nullable List<Integer> writers,
         @Nullable Duration delay) {
 
+    static final List<Target> NODE_TARGETS = List.of(Target.COORDINATOR, Target.JOB_OWNER, Target.COMMITTER);
     static final List<Target> COORDINATOR_TARGETS =
             List.of(Target.COORDINATOR, Target.JOB_OWNER, Target.COMMITTER, Target.ALL_COORDINATORS);
 
@@ -78,6 +79,9 @@ public record FaultSpec(
         checkArgument(
                 type != FaultType.FULL_DISK || COORDINATOR_TARGETS.contains(target),
                 "a full_disk fault must target coordinators, because a writer must be able to write its history file");
+        checkArgument(
+                type != FaultType.MEMBERSHIP_CHANGE || (NODE_TARGETS.contains(target) && processes == null),
+                "a membership_change fault must target one coordinator");
         checkArgument(
                 (type == FaultType.RESCALE) == (writers != null && !writers.isEmpty()),
                 "'writers' goes with a rescale fault, and only with it");

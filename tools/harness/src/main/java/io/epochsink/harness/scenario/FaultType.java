@@ -9,6 +9,7 @@ public enum FaultType {
     PAUSE(Category.PROCESS),
     UPGRADE(Category.PROCESS),
     FULL_DISK(Category.PROCESS),
+    MEMBERSHIP_CHANGE(Category.MEMBERSHIP),
     MACHINE_LOSS(Category.DISK),
     DISK_LOSS(Category.DISK),
     DISK_ROLLBACK(Category.DISK),
@@ -25,6 +26,12 @@ public enum FaultType {
     OUTSIDE_DELETE(Category.CLIENT),
     OUTSIDE_REWRITE(Category.CLIENT),
     SCHEMA_CHANGE(Category.CLIENT),
+    JOB_UPDATE(Category.CLIENT),
+    ADD_TOPIC(Category.CLIENT),
+    REPLAY(Category.CLIENT),
+    REFUSED_SCHEMA_CHANGES(Category.NOISY_JOB),
+    HELD_UPLOADS(Category.NOISY_JOB),
+    UNREADABLE_SOURCE(Category.NOISY_JOB),
     CATALOG_OUTAGE(Category.STORE),
     STORAGE_OUTAGE(Category.STORE),
     STORE_OUTAGE(Category.STORE),
@@ -43,9 +50,11 @@ public enum FaultType {
     /** What a type acts on. */
     public enum Category {
         PROCESS,
+        MEMBERSHIP,
         DISK,
         NETWORK,
         CLIENT,
+        NOISY_JOB,
         STORE
     }
 
@@ -61,7 +70,7 @@ public enum FaultType {
 
     /** Returns whether a fault of this type acts on the processes of its target. */
     public boolean hasTarget() {
-        return category != Category.CLIENT && category != Category.STORE;
+        return category != Category.CLIENT && category != Category.NOISY_JOB && category != Category.STORE;
     }
 
     public String getLabel() {

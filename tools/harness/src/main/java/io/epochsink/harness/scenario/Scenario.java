@@ -19,6 +19,7 @@ public record Scenario(
         Duration startDelay,
         Duration warmup,
         Duration drainTimeout,
+        Duration maxEventAge,
         Cluster cluster,
         Jobs jobs,
         Load load,
@@ -33,6 +34,22 @@ public record Scenario(
         checkArgument(!duration.isZero(), "duration must be positive");
         Duration maxWarmup = duration.dividedBy(2);
         warmup = warmup.compareTo(maxWarmup) > 0 ? maxWarmup : warmup;
+        checkArgument(
+                load.addedSlices() < jobs.slices(),
+                "added_slices is %s, expected fewer than slices",
+                load.addedSlices());
+        checkArgument(
+                (load.addedSlices() > 0)
+                        == faults.stream()
+                                .anyMatch(fault -> fault.type() == FaultType.ADD_TOPIC
+                                        && fault.at().compareTo(duration) < 0),
+                "added_slices is %s, and must be positive exactly if an add_topic fault starts within duration",
+                load.addedSlices());
+        checkArgument(
+                load.hasNoisyJob()
+                        || faults.stream()
+                                .noneMatch(fault -> fault.type().getCategory() == FaultType.Category.NOISY_JOB),
+                "noisy_bursts is empty, so there is no noisy job for a fault to act on");
     }
 
     /** {@code launcher} starts the writers and coordinators; empty for that of this installation. */
@@ -75,7 +92,55 @@ public record Scenario(
             int payloadBytesP99,
             double lateEventFraction,
             Duration maxLateness,
-            double badRecordFraction) {}
+            double badRecordFraction,
+            Backlog backlog,
+            int quietJobs,
+            int addedSlices,
+            int extraColumns,
+            double wrongClockFraction,
+            double newKeyFraction,
+            List<Burst> noisyBursts) {
+        public Load {
+            checkArgument(
+                    backlog.events() == 0 || source != Source.JSONL, "backlog needs the source generator or kafka");
+            checkArgument(
+                    addedSlices == 0 || source == Source.KAFKA,
+                    "added_slices is %s, which needs the source kafka",
+                    addedSlices);
+            checkArgument(
+                    source != Source.GENERATOR || wrongClockFraction + newKeyFraction == 0,
+                    "wrong_clock_fraction and new_key_fraction need the source kafka or jsonl");
+        }
+
+        public boolean hasNoisyJob() {
+            return !noisyBursts.isEmpty();
+        }
+    }
+
+    /** The events of all jobs that are scheduled within {@code span} before the start of the load. */
+    public record Backlog(long events, Duration span) {
+        public Backlog {
+            checkArgument(
+                    (events == 0) == span.isZero(),
+                    "events is %s and span is %s, expected both or neither to be zero",
+                    events,
+                    span);
+        }
+    }
+
+    /** In the second from {@code at}, each of the noisy job's two slices gets {@code events}; slice 0 of this type. */
+    public record Burst(BurstType type, Duration at, int events) {
+        public static final Duration LENGTH = Duration.ofSeconds(1);
+    }
+
+    public enum BurstType {
+        /** Event times are spread over the last 90 days. */
+        BACKFILL,
+        /** Each event has a key of its own. */
+        NEW_KEYS,
+        /** Each event has the key event_time_hour, which Iceberg refuses beside the partition field of that name. */
+        INVALID_KEY
+    }
 
     public enum Source {
         GENERATOR,
@@ -116,8 +181,8 @@ public record Scenario(
         }
     }
 
-    /** A {@code slowScanDelay} of zero means no slow reader. */
-    public record Reader(boolean concurrent, Duration slowScanDelay) {}
+    /** A {@code slowScanDelay} of zero means no slow reader, and a {@code statusInterval} of zero no status sampler. */
+    public record Reader(boolean concurrent, Duration slowScanDelay, Duration statusInterval) {}
 
     /** A {@code meanInterval} of zero means no random faults. */
     public record RandomFaults(Duration meanInterval, Duration maxDuration, List<FaultType> excludedTypes) {}

@@ -25,7 +25,12 @@ public final class ScenarioOptions {
     private Map<String, String> overrides = new LinkedHashMap<>();
 
     public Scenario loadScenario() {
+        return loadScenario(Map.of());
+    }
+
+    private Scenario loadScenario(Map<String, String> finalOverrides) {
         Map<String, String> allOverrides = new LinkedHashMap<>(overrides);
+        allOverrides.putAll(finalOverrides);
         if (duration != null) {
             allOverrides.put("duration", duration);
         }
@@ -33,5 +38,10 @@ public final class ScenarioOptions {
             allOverrides.put("seed", seed.toString());
         }
         return ScenarioLoader.loadScenario(nameOrPath, allOverrides);
+    }
+
+    /** Returns the scenario without its noisy job and its faults. */
+    public Scenario loadBaseline() {
+        return loadScenario(Map.of("load.noisy_bursts", "[]", "faults", "[]"));
     }
 }

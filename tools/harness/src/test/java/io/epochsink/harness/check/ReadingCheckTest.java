@@ -40,7 +40,28 @@ class ReadingCheckTest {
         assertThat(checkHealthyStatus("other", 13)).isEmpty();
     }
 
+    @Test
+    void findsAHealthyStatusOfAJobThatCommitsNothing() {
+        run.calls.subList(HistoryFixture.LAST_EPOCH, run.calls.size()).clear();
+
+        assertThat(checkStatusAt(17_900)).isEmpty();
+        assertThat(checkStatusAt(18_100))
+                .singleElement()
+                .asString()
+                .startsWith("P10")
+                .contains("had been waiting for 150");
+    }
+
+    private List<Violation> checkStatusAt(long millis) {
+        return ReadingCheck.checkStatuses(
+                run.buildHistory(),
+                Set.of(new ReadingCheck.HealthyStatus(
+                        run.load.name(), HistoryFixture.LAST_EPOCH, HistoryFixture.toMicros(millis))));
+    }
+
     private List<Violation> checkHealthyStatus(String job, long epoch) {
-        return ReadingCheck.checkStatuses(run.buildHistory(), Set.of(new ReadingCheck.HealthyStatus(job, epoch)));
+        return ReadingCheck.checkStatuses(
+                run.buildHistory(),
+                Set.of(new ReadingCheck.HealthyStatus(job, epoch, HistoryFixture.toMicros(1_000 * epoch + 500))));
     }
 }

@@ -32,7 +32,9 @@ class WriterHistoryFilesTest {
         Path exact = Files.writeString(directory.resolve("exact.jsonl"), line.formatted(20));
         Path ahead = Files.writeString(directory.resolve("ahead.jsonl"), line.formatted(5_000_010));
         assertThat(WriterHistoryFiles.readEvents(
-                                List.of(exact, ahead), file -> file.equals(ahead) ? 5_000_000 : 0, offset -> offset)
+                                List.of(exact, ahead),
+                                file -> file.equals(ahead) ? 5_000_000 : 0,
+                                (job, offset) -> offset)
                         .get("a"))
                 .map(WriterEvent::timeMicros)
                 .containsExactly(10L, 20L);

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -34,7 +35,9 @@ class ScenarioLoaderTest {
     @MethodSource("listScenarioNames")
     void loadsEachBundledScenarioAndSurvivesAPlanFile(String name) {
         var plan = new RunPlan(ScenarioLoader.loadScenario(name, Map.of()), 1_000);
-        assertThat(plan.createJobLoads()).hasSize(plan.scenario().jobs().count());
+        assertThat(plan.createJobLoads())
+                .hasSize(
+                        plan.scenario().jobs().count() + (plan.scenario().load().hasNoisyJob() ? 1 : 0));
         Json.writeFile(directory.resolve("plan.json"), plan);
         assertThat(Json.readFile(directory.resolve("plan.json"), RunPlan.class)).isEqualTo(plan);
     }
@@ -80,12 +83,17 @@ class ScenarioLoaderTest {
     }
 
     @Test
-    void drawsEveryFaultTypeFromTheSeed() {
+    void drawsEveryFaultTypeThatNoScenarioSchedules() {
         assertThat(drawFaults("1")).isEqualTo(drawFaults("1")).isNotEqualTo(drawFaults("2"));
-        assertThat(drawFaults("1")).extracting(FaultSpec::type).containsOnly(FaultType.values());
+        List<FaultSpec> faults = new ArrayList<>(drawFaults("1"));
+        faults.addAll(ScenarioLoader.loadScenario("noisy-neighbor", Map.of()).faults());
+        faults.addAll(
+                ScenarioLoader.loadScenario("chaos-completeness", Map.of()).faults());
+        assertThat(faults).extracting(FaultSpec::type).containsOnly(FaultType.values());
     }
 
     private static List<FaultSpec> drawFaults(String seed) {
-        return FaultSchedule.expandFaults(ScenarioLoader.loadScenario("chaos", Map.of("seed", seed, "duration", "1h")));
+        return FaultSchedule.expandFaults(
+                ScenarioLoader.loadScenario("chaos-jsonl", Map.of("seed", seed, "duration", "1h")));
     }
 }

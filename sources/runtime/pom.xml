@@ -31,6 +31,11 @@
     </dependency>
     <!-- kafka-clients needs it for SASL/OAUTHBEARER, but does not declare it. -->
     <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-compress</artifactId>
+      <version>1.28.0</version>
+    </dependency>
+    <dependency>
       <groupId>org.bitbucket.b_c</groupId>
       <artifactId>jose4j</artifactId>
       <version>0.9.6</version>

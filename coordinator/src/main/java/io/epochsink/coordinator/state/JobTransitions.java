@@ -10,6 +10,7 @@ import io.epochsink.protocol.v1.ChangeLayout;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.CommitEpoch;
 import io.epochsink.protocol.v1.CoordinatorRecord;
+import io.epochsink.protocol.v1.IdentityChange;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobUpdate;
@@ -20,8 +21,10 @@ import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.RoundStatus;
 import io.epochsink.protocol.v1.SchemaRequest;
 import io.epochsink.protocol.v1.Slice;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -55,7 +58,10 @@ final class JobTransitions {
             case OPEN_ROUND -> openRound(job, record.getRound());
             case ASSIGN_ROUND -> assignRound(job, record.getRound(), record.getAssignRound());
             case PREPARE_EPOCH -> prepareEpoch(job, record.getRound(), record.getPrepareEpoch());
-            case APPEND_SLICES -> appendSlices(job, record.getAppendSlices().getSlicesList());
+            case APPEND_SLICES ->
+                appendSlices(
+                        changeIdentities(job, record.getAppendSlices().getIdentityChangesList()),
+                        record.getAppendSlices().getSlicesList());
             case REQUEST_SCHEMA -> requestSchema(job, record.getRequestSchema());
             case FAIL_JOB -> {
                 // A repeated record must not stop a job that was resumed in the meantime.
@@ -117,6 +123,24 @@ final class JobTransitions {
                         && epoch.getPreviousDigest().equals(previous.getDigest()),
                 "The epoch does not follow the last prepared one");
         return job.toBuilder().addPrepared(epoch).build();
+    }
+
+    private static JobState changeIdentities(JobState job, List<IdentityChange> changes) {
+        Map<String, IdentityChange> changesByName = new HashMap<>();
+        changes.forEach(change -> changesByName.put(change.getSliceName(), change));
+        List<Slice> slices = job.getSlicesList().stream()
+                .map(slice -> {
+                    IdentityChange change = changesByName.get(slice.getName());
+                    return change != null && change.getExpectedIdentity().equals(slice.getIdentity())
+                            ? slice.toBuilder()
+                                    .setIdentity(change.getIdentity())
+                                    .build()
+                            : slice;
+                })
+                .toList();
+        return slices.equals(job.getSlicesList())
+                ? job
+                : endRound(job).clearSlices().addAllSlices(slices).build();
     }
 
     private static JobState appendSlices(JobState job, List<Slice> slices) throws RejectedRecordException {

@@ -38,9 +38,13 @@ public final class FakeSliceWriter implements SliceWriter {
     }
 
     /** Revokes this slice writer, and returns that of the next owner, which continues at its offset and fingerprint. */
-    public synchronized FakeSliceWriter createSuccessor() {
+    public FakeSliceWriter createSuccessor() {
+        return createSuccessor(slice);
+    }
+
+    synchronized FakeSliceWriter createSuccessor(Slice nextSlice) {
         revoke();
-        FakeSliceWriter successor = new FakeSliceWriter(index, slice, nextOffset);
+        FakeSliceWriter successor = new FakeSliceWriter(index, nextSlice, nextOffset);
         successor.fingerprint = fingerprint;
         return successor;
     }

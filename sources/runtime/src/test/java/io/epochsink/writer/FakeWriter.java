@@ -1,5 +1,6 @@
 package io.epochsink.writer;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.epochsink.protocol.v1.JobSpec;
@@ -64,6 +65,14 @@ public final class FakeWriter implements Writer {
                 .mapToObj(
                         index -> createSliceWriter(index, addedSlices.get(index).getStartOffset()))
                 .toList();
+    }
+
+    /** Returns the slice writer of the round after the source has changed the identity of {@code slice}, all of it saved. */
+    public FakeSliceWriter waitForNewIdentity(FakeSliceWriter slice) {
+        waitUntil(() ->
+                !addedSlices.get(slice.getSlice()).getIdentity().equals(slice.getIdentity()) || !failures.isEmpty());
+        assertThat(failures).isEmpty();
+        return slice.createSuccessor(addedSlices.get(slice.getSlice()));
     }
 
     public FakeSliceWriter createSliceWriter(int index, long nextOffset) {

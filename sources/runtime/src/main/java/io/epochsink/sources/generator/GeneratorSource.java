@@ -95,6 +95,9 @@ public final class GeneratorSource implements Source {
         public ReadResult readBatch() {
             Instant now = clock.instant();
             long nowMicros = now.getEpochSecond() * 1_000_000 + now.getNano() / 1_000;
+            // The sample precedes the appends, so that no epoch has the events without it.
+            slice.markEndOffset(
+                    now, dueMicros > nowMicros ? offset : model.countDueEvents(slice.getSlice(), nowMicros));
             for (int count = 0; dueMicros <= nowMicros; count++) {
                 if (count == batchEventCount) {
                     batchEventCount = Math.min(2 * batchEventCount, MAX_BATCH_EVENTS);

@@ -1,8 +1,9 @@
 package io.epochsink.sources.jsonl;
 
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -13,9 +14,10 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.zip.ZipException;
 
 /**
- * Orders files by their content, to find copies. Two files are copies of each other while one is a prefix of the other:
+ * Orders files by their decompressed content, to find copies. Two files are copies of each other while one is a prefix of the other:
  * a copy may be incomplete, and the original may have grown since. Appends do not change the order of other files.
  */
 final class ContentIndex {
@@ -29,16 +31,28 @@ final class ContentIndex {
 
         Entry(Path path) throws IOException {
             this.path = path;
-            try (FileChannel file = FileChannel.open(path)) {
-                head = FileBytes.readRange(file, 0, HEAD_BYTES);
+            try (InputStream content = FileBytes.openContent(path)) {
+                head = readChunk(content, 0, HEAD_BYTES);
             }
         }
     }
 
+    /** A comparison that found {@code equalLength} common bytes, and then the end of a file. */
+    private record Match(long equalLength, boolean isLeftLonger, FileVersion left, FileVersion right) {}
+
     private final NavigableMap<Entry, Path> pathsByContent = new TreeMap<>(this::compareEntries);
     private final Set<Path> indexedPaths = new HashSet<>();
-    /** How many bytes of a pair of copies were equal, so that each scan does not read them again. */
-    private final Map<List<Path>, Long> equalLengths = new HashMap<>();
+    /** By pair of copies, so that each scan does not read them again. */
+    private final Map<List<Path>, Match> matches = new HashMap<>();
+
+    /** Returns false for a gzip file that is valid so far but has yielded no byte, since it may become a copy. */
+    static boolean isComparable(Path path) throws IOException {
+        try (InputStream content = FileBytes.openContent(path)) {
+            return content.read(new byte[HEAD_BYTES]) > 0;
+        } catch (EOFException | ZipException e) {
+            return e instanceof ZipException;
+        }
+    }
 
     /** Adds {@code path}, unless it is a copy of an indexed file, which is then returned. */
     Optional<Path> addIfDistinct(Path path) throws IOException {
@@ -46,7 +60,11 @@ final class ContentIndex {
             return Optional.empty();
         }
         try {
-            Path original = pathsByContent.putIfAbsent(new Entry(path), path);
+            Entry entry = new Entry(path);
+            if (entry.head.length == 0) {
+                return Optional.empty();
+            }
+            Path original = pathsByContent.putIfAbsent(entry, path);
             if (original == null) {
                 indexedPaths.add(path);
             }
@@ -62,7 +80,13 @@ final class ContentIndex {
             return order;
         }
         try {
-            long position = Math.max(0, equalLengths.getOrDefault(List.of(left.path, right.path), 0L) - CHUNK_BYTES);
+            Match match = matches.get(List.of(left.path, right.path));
+            if (match != null
+                    && match.left.equals(FileVersion.readVersion(left.path))
+                    && (!match.isLeftLonger || match.right.equals(FileVersion.readVersion(right.path)))) {
+                return 0;
+            }
+            long position = match == null ? 0 : Math.max(0, match.equalLength - CHUNK_BYTES);
             order = compareFiles(left.path, right.path, position);
             // A rewritten file can also differ before the position.
             return order == 0 || position == 0 ? order : compareFiles(left.path, right.path, 0);
@@ -72,22 +96,50 @@ final class ContentIndex {
     }
 
     private int compareFiles(Path leftPath, Path rightPath, long startPosition) throws IOException {
-        try (FileChannel left = FileChannel.open(leftPath);
-                FileChannel right = FileChannel.open(rightPath)) {
+        FileVersion leftVersion = FileVersion.readVersion(leftPath);
+        FileVersion rightVersion = FileVersion.readVersion(rightPath);
+        try (InputStream left = FileBytes.openContent(leftPath);
+                InputStream right = FileBytes.openContent(rightPath)) {
             for (long position = startPosition; ; position += CHUNK_BYTES) {
-                byte[] leftBytes = FileBytes.readRange(left, position, CHUNK_BYTES);
-                byte[] rightBytes = FileBytes.readRange(right, position, CHUNK_BYTES);
+                long skippedBytes = position == startPosition ? startPosition : 0;
+                byte[] leftBytes = readChunk(left, skippedBytes, CHUNK_BYTES);
+                byte[] rightBytes = readChunk(right, skippedBytes, CHUNK_BYTES);
                 int order = compareCommonBytes(leftBytes, rightBytes);
                 int commonLength = Math.min(leftBytes.length, rightBytes.length);
                 if (order != 0) {
                     return order;
                 }
+                if (commonLength == 0 && skippedBytes > 0) {
+                    // A file has shrunk since the previous comparison.
+                    return compareFiles(leftPath, rightPath, 0);
+                }
                 if (commonLength < CHUNK_BYTES) {
-                    boolean hasShrunk = position == startPosition && commonLength == 0;
-                    equalLengths.put(List.of(leftPath, rightPath), hasShrunk ? 0 : position + commonLength);
+                    matches.put(
+                            List.of(leftPath, rightPath),
+                            new Match(
+                                    position + commonLength,
+                                    leftBytes.length > commonLength,
+                                    leftVersion,
+                                    rightVersion));
                     return 0;
                 }
             }
+        }
+    }
+
+    /** The content ends where a gzip file is incomplete or invalid. Its follower reports that. */
+    private static byte[] readChunk(InputStream content, long skippedBytes, int maxLength) throws IOException {
+        byte[] bytes = new byte[maxLength];
+        int length = 0;
+        try {
+            content.skipNBytes(skippedBytes);
+            int count;
+            while (length < maxLength && (count = content.read(bytes, length, maxLength - length)) >= 0) {
+                length += count;
+            }
+            return Arrays.copyOf(bytes, length);
+        } catch (EOFException | ZipException e) {
+            return Arrays.copyOf(bytes, length);
         }
     }
 

@@ -3,6 +3,7 @@ package io.epochsink.sources.jsonl;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.sources.options.JsonlOptions;
 import io.epochsink.sources.spi.GracePeriod;
+import io.epochsink.sources.spi.SliceDiscovery;
 import io.epochsink.sources.spi.SourceException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -30,7 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Finds the selected files of a directory that are not slices yet. */
-final class DirectoryScanner {
+final class DirectoryScanner implements SliceDiscovery.Scanner {
     private static final Logger LOG = LoggerFactory.getLogger(DirectoryScanner.class);
     /** Status names such a file if the job's pattern does not select it. */
     private static final Pattern DATA_FILE_NAME = Pattern.compile("(?is).*\\.(json|jsonl|ndjson)(\\.gz)?");
@@ -47,6 +49,8 @@ final class DirectoryScanner {
     private volatile Optional<String> unselectedFiles = Optional.empty();
     private final GracePeriod unreadablePeriod;
     private ContentIndex contentIndex = new ContentIndex();
+    private List<Slice> previousSlices = List.of();
+    private boolean isListingComplete;
     private volatile Optional<String> lastError = Optional.empty();
 
     DirectoryScanner(JsonlOptions options, Duration gracePeriod) {
@@ -61,7 +65,19 @@ final class DirectoryScanner {
         return lastError.or(() -> unselectedFiles);
     }
 
-    List<Slice> findNewSlices(List<Slice> jobSlices) {
+    @Override
+    public boolean isListingComplete() {
+        return isListingComplete;
+    }
+
+    @Override
+    public List<Slice> findNewSlices(List<Slice> jobSlices) {
+        isListingComplete = false;
+        if (Collections.indexOfSubList(jobSlices, previousSlices) != 0) {
+            // A slice has a new identity, so its indexed content is obsolete.
+            contentIndex = new ContentIndex();
+        }
+        previousSlices = jobSlices;
         try {
             List<Slice> newSlices = scanDirectory(jobSlices);
             unreadablePeriod.reset();
@@ -81,8 +97,8 @@ final class DirectoryScanner {
     }
 
     private List<Slice> scanDirectory(List<Slice> jobSlices) throws IOException {
-        Map<String, Path> pathsByName = listFiles();
         Set<String> knownNames = jobSlices.stream().map(Slice::getName).collect(Collectors.toSet());
+        Map<String, Path> pathsByName = listFiles(knownNames);
         if (!pathsByName.keySet().containsAll(knownNames)) {
             // A renamed file would be read twice. The follower of the missing file stops the job.
             return List.of();
@@ -100,7 +116,7 @@ final class DirectoryScanner {
             try (FileChannel file = FileChannel.open(path)) {
                 identity = FileIdentity.computeIdentity(file);
             }
-            if (identity.isEmpty()) {
+            if (identity.isEmpty() || !ContentIndex.isComparable(path)) {
                 continue;
             }
             String name = String.valueOf(path.getFileName());
@@ -125,6 +141,7 @@ final class DirectoryScanner {
             contentIndex = new ContentIndex();
             return List.of();
         }
+        isListingComplete = error.isEmpty();
         return newSlices;
     }
 
@@ -186,7 +203,8 @@ final class DirectoryScanner {
         return true;
     }
 
-    private Map<String, Path> listFiles() throws IOException {
+    /** A job cannot lose a slice, so {@code knownNames} stay selected after a resubmission with a narrower pattern. */
+    private Map<String, Path> listFiles(Set<String> knownNames) throws IOException {
         Map<String, Path> pathsByName = new TreeMap<>();
         List<String> unselectedNames = new ArrayList<>();
         try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory)) {
@@ -195,7 +213,7 @@ final class DirectoryScanner {
                 if (name.startsWith(".")) {
                     continue;
                 }
-                if (isSelected.test(name)) {
+                if (knownNames.contains(name) || isSelected.test(name)) {
                     pathsByName.put(name, path);
                 } else if (DATA_FILE_NAME.matcher(name).matches()) {
                     unselectedNames.add(name);

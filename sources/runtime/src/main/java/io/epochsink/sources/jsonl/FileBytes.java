@@ -1,8 +1,11 @@
 package io.epochsink.sources.jsonl;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 
 /** Positional reads that are short only at the end of the file. */
@@ -30,5 +33,11 @@ final class FileBytes {
         byte[] bytes = new byte[length];
         int count = readInto(file, position, bytes, length);
         return count == length ? bytes : Arrays.copyOf(bytes, count);
+    }
+
+    /** Opens the content of {@code path}, to which offsets refer: that of a gzip file is decompressed. */
+    static InputStream openContent(Path path) throws IOException {
+        InputStream stored = Files.newInputStream(path);
+        return GzipReader.isCompressed(path.toString()) ? new GzipMembers(stored) : stored;
     }
 }

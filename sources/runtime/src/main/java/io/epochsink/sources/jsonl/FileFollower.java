@@ -1,21 +1,25 @@
 package io.epochsink.sources.jsonl;
 
+import io.epochsink.protocol.v1.Slice;
 import io.epochsink.sources.spi.GracePeriod;
 import io.epochsink.sources.spi.PolledSlices;
 import io.epochsink.sources.spi.PolledSlices.ReadResult;
 import io.epochsink.sources.spi.SourceException;
 import io.epochsink.writer.SliceWriter;
+import io.epochsink.writer.Writer;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,14 +29,17 @@ import org.slf4j.LoggerFactory;
  * is opened by name for each batch, so a replacement is seen and an idle file holds no descriptor.
  */
 final class FileFollower implements PolledSlices.SliceReader {
-    private record FileVersion(
-            long size, FileTime modifiedTime, @Nullable Object key) {}
+    /** What the followers of one job share. */
+    record Context(
+            Duration gracePeriod, LinePayloads payloads, Semaphore gzipPermits, Supplier<List<Slice>> jobSlices) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(FileFollower.class);
 
     private final Path path;
+    private final Writer writer;
     private final SliceWriter slice;
     private final LinePayloads payloads;
+    private final IdentityUpdater identityUpdater;
     private final @Nullable GzipReader gzip;
 
     private final GracePeriod unreadablePeriod;
@@ -40,22 +47,29 @@ final class FileFollower implements PolledSlices.SliceReader {
 
     /** Null if the position must be loaded from the slice writer. */
     private @Nullable LineAppender appender;
-    /** The version that was read to its end. */
+    /** The version from which the current batch comes. A gzip file stays open between batches. */
+    private @Nullable FileVersion openedVersion;
+    /** The version that was read as far as possible. */
     private @Nullable FileVersion finishedVersion;
+    /** Why {@link #finishedVersion} was not read to its end. */
+    private @Nullable IOException finishedError;
 
     private @Nullable Object fileKey;
     private long warnedOffset = -1;
     private volatile Optional<String> lastError = Optional.empty();
 
-    FileFollower(Path path, SliceWriter slice, Duration gracePeriod, LinePayloads payloads, Semaphore gzipPermits) {
-        this.payloads = payloads;
-        this.gzip =
-                GzipReader.isCompressed(slice.getName()) ? new GzipReader(path, slice, payloads, gzipPermits) : null;
+    FileFollower(Path path, Writer writer, SliceWriter slice, Context context) {
+        this.writer = writer;
+        this.payloads = context.payloads;
+        this.identityUpdater = new IdentityUpdater(path, writer, slice, context.jobSlices);
+        this.gzip = GzipReader.isCompressed(slice.getName())
+                ? new GzipReader(path, slice, payloads, context.gzipPermits, identityUpdater)
+                : null;
         this.path = path;
         this.slice = slice;
 
-        this.unreadablePeriod = new GracePeriod(gracePeriod);
-        this.unfinishedLinePeriod = new GracePeriod(gracePeriod);
+        this.unreadablePeriod = new GracePeriod(context.gracePeriod);
+        this.unfinishedLinePeriod = new GracePeriod(context.gracePeriod);
     }
 
     @Override
@@ -65,6 +79,14 @@ final class FileFollower implements PolledSlices.SliceReader {
             unreadablePeriod.reset();
             lastError = Optional.empty();
             return result;
+        } catch (SourceException e) {
+            if (identityUpdater.hasVerifiedPosition() || slice.getNextOffset() == slice.getSavedOffset()) {
+                throw e;
+            }
+            // The writer's log is from before a repair of the file. Only a change of saved lines stops the job.
+            LOG.warn("{}; reading it again from the saved offset {}", e.getMessage(), slice.getSavedOffset());
+            writer.discardUnsavedRecords();
+            return ReadResult.UNAVAILABLE;
         } catch (IOException e) {
             appender = null;
             if (!(e instanceof NoSuchFileException) || !Files.isDirectory(path.resolveSibling("."))) {
@@ -76,7 +98,7 @@ final class FileFollower implements PolledSlices.SliceReader {
                 throw new SourceException(
                         "File " + path + " was deleted or renamed, or is not mounted on every writer's machine");
             }
-            lastError = Optional.of("Cannot read file " + path + ": " + e);
+            lastError = Optional.of("Cannot read file " + path + ": " + (e.equals(finishedError) ? e.getMessage() : e));
             return ReadResult.UNAVAILABLE;
         }
     }
@@ -94,23 +116,50 @@ final class FileFollower implements PolledSlices.SliceReader {
     }
 
     private ReadResult readIfChanged() throws IOException {
-        BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
-        FileVersion version = new FileVersion(attributes.size(), attributes.lastModifiedTime(), attributes.fileKey());
-        if (version.equals(finishedVersion)) {
-            warnOfUnfinishedLine(version.size);
-            return ReadResult.CAUGHT_UP;
+        Instant time = Instant.now();
+        FileVersion version = FileVersion.readVersion(path);
+        if (!version.equals(finishedVersion)) {
+            ReadResult result = appendBatch(version, time);
+            if (!version.equals(finishedVersion)) {
+                return result == ReadResult.CAUGHT_UP ? ReadResult.MORE_AVAILABLE : result;
+            }
         }
-        unfinishedLinePeriod.reset();
-        ReadResult result = gzip != null ? gzip.appendBatch() : appendPlainBatch(version);
-        finishedVersion = result == ReadResult.CAUGHT_UP ? version : null;
-        return result;
+        if (finishedError != null) {
+            identityUpdater.repeatRequest();
+            throw finishedError;
+        }
+        warnOfUnfinishedLine(gzip == null ? version.size() : gzip.getContentLength());
+        slice.markEndOffset(time, slice.getNextOffset());
+        return ReadResult.CAUGHT_UP;
     }
 
-    private ReadResult appendPlainBatch(FileVersion version) throws IOException {
+    private ReadResult appendBatch(FileVersion version, Instant time) throws IOException {
+        unfinishedLinePeriod.reset();
+        finishedVersion = null;
+        finishedError = null;
+        if (gzip == null || !gzip.isOpen()) {
+            openedVersion = version;
+        }
+        try {
+            ReadResult result = gzip != null ? gzip.appendBatch() : appendPlainBatch(version, time);
+            finishedVersion = result == ReadResult.CAUGHT_UP ? openedVersion : null;
+            return result;
+        } catch (EOFException | IdentityUpdater.PendingIdentityException e) {
+            finishedVersion = openedVersion;
+            finishedError = e;
+            throw e;
+        }
+    }
+
+    private ReadResult appendPlainBatch(FileVersion version, Instant time) throws IOException {
         try (FileChannel file = FileChannel.open(path)) {
-            if (appender == null || !Objects.equals(version.key, fileKey)) {
+            if (appender == null || !Objects.equals(version.key(), fileKey)) {
                 appender = new LineAppender(slice, FilePosition.loadPosition(path, file, slice), payloads);
-                fileKey = version.key;
+                fileKey = version.key();
+                identityUpdater.onPositionVerified(file);
+            }
+            if (version.size() > slice.getNextOffset()) {
+                slice.markEndOffset(time, version.size());
             }
             ReadResult result = appender.appendBatch(file);
             if (result == ReadResult.REFUSED) {
@@ -122,7 +171,7 @@ final class FileFollower implements PolledSlices.SliceReader {
 
     private void warnOfUnfinishedLine(long size) {
         long offset = slice.getNextOffset();
-        if (gzip == null && size > offset && warnedOffset != offset && unfinishedLinePeriod.recordFault()) {
+        if (size > offset && warnedOffset != offset && unfinishedLinePeriod.recordFault()) {
             warnedOffset = offset;
             LOG.warn(
                     "The last {} bytes of {} are not a complete JSON object; they are read when a newline follows",

@@ -32,9 +32,15 @@ final class FilePosition {
 
     /** Returns the position of {@code slice}, or throws {@link SourceException} if {@code file} has other content. */
     static FilePosition loadPosition(Path path, FileChannel file, SliceWriter slice) throws IOException {
-        FilePosition position = new FilePosition(path, slice.getIdentity(), file, slice.getNextOffset());
-        position.checkUnchanged(file);
+        long offset = slice.getNextOffset();
         long fingerprint = slice.getFingerprint();
+        String identity = slice.getIdentity();
+        boolean isWholePrefixChecked = offset == 0 || (fingerprint != 0 && offset < SAVED_BLOCK_BYTES);
+        if (isWholePrefixChecked && !FileIdentity.hasIdentity(file, identity)) {
+            identity = FileIdentity.computeIdentity(file).orElse(identity);
+        }
+        FilePosition position = new FilePosition(path, identity, file, offset);
+        position.checkUnchanged(file);
         if (fingerprint == 0 ? !position.isAtRecordBoundary(file) : fingerprint != position.getFingerprint()) {
             throw createReplacementError(path, position.offset);
         }

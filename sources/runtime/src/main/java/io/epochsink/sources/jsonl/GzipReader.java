@@ -9,22 +9,26 @@ import io.epochsink.writer.SliceWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Locale;
 import java.util.concurrent.Semaphore;
 import java.util.zip.CRC32C;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Appends the lines of a gzip file, at their offsets in the decompressed content. A stream cannot seek, so each opening
  * decompresses from the start, and the fingerprint is a CRC-32C of everything before the offset.
+ *
+ * <p>A member's checksum follows its content, so a first pass verifies the file, and a second appends the lines of the
+ * verified members.
  */
 final class GzipReader {
     private static final int BUFFER_BYTES = 64 << 10;
+    private static final int READS_PER_VERIFIED_BATCH = 8;
 
     private final Path path;
     private final SliceWriter slice;
@@ -32,20 +36,34 @@ final class GzipReader {
     /** Limits the open streams, each of which holds a descriptor, buffers and a line. */
     private final Semaphore permits;
 
+    private final IdentityUpdater identityUpdater;
     private @Nullable OpenStream stream;
+    private long contentLength;
 
-    GzipReader(Path path, SliceWriter slice, LinePayloads payloads, Semaphore permits) {
+    GzipReader(
+            Path path, SliceWriter slice, LinePayloads payloads, Semaphore permits, IdentityUpdater identityUpdater) {
         this.path = path;
         this.slice = slice;
         this.payloads = payloads;
         this.permits = permits;
+        this.identityUpdater = identityUpdater;
     }
 
     static boolean isCompressed(String fileName) {
         return fileName.toLowerCase(Locale.ROOT).endsWith(".gz");
     }
 
-    /** Throws {@link EOFException} at the end of a file that is still being written. */
+    /** While this is true, batches come from the file that the path named at the opening. */
+    boolean isOpen() {
+        return stream != null;
+    }
+
+    /** Returns the decompressed length when the file was last read to its end. */
+    long getContentLength() {
+        return contentLength;
+    }
+
+    /** Throws {@link EOFException} after the last complete member of a file that is still being written. */
     ReadResult appendBatch() throws IOException {
         if (stream == null && !permits.tryAcquire()) {
             return ReadResult.UNAVAILABLE;
@@ -55,10 +73,10 @@ final class GzipReader {
             if (stream == null) {
                 stream = new OpenStream();
             }
-            result = stream.appendBatch();
+            result = stream.isVerifying ? stream.verifyBatch() : stream.appendBatch();
             return result;
         } catch (ZipException e) {
-            throw new SourceException("File " + path + " is not valid gzip: " + e.getMessage());
+            throw new SourceException("File " + path + " is not valid gzip, " + e.getMessage());
         } finally {
             if (stream == null) {
                 permits.release();
@@ -70,14 +88,19 @@ final class GzipReader {
 
     void closeStream() {
         if (stream != null) {
+            Closeables.closeQuietly(stream.verifiedContent);
             Closeables.closeQuietly(stream.content);
+            Closeables.closeQuietly(Channels.newInputStream(stream.file));
             stream = null;
             permits.release();
         }
     }
 
     private final class OpenStream {
-        final InputStream content;
+        final Instant openTime = Instant.now();
+        final FileChannel file;
+        final GzipMembers verifiedContent;
+        final GzipMembers content;
         final byte[] buffer = new byte[BUFFER_BYTES];
         final CRC32C checksum = new CRC32C();
         /** The bytes from the slice's next offset to {@link #offset}, up to the size limit and without a terminator. */
@@ -86,17 +109,31 @@ final class GzipReader {
         int start;
         int end;
         long offset;
-        boolean isVerified;
+        boolean isVerifying = true;
+        /** Present if the file ends inside a member. */
+        @Nullable
+        EOFException incompleteMember;
+
+        boolean isPositioned;
         boolean isLineComplete;
 
         OpenStream() throws IOException {
-            InputStream file = Files.newInputStream(path);
+            file = FileChannel.open(path);
+            RepeatableFile passes = new RepeatableFile(file);
+            verifiedContent = new GzipMembers(passes.openFirstPass());
+            content = new GzipMembers(passes.openSecondPass());
+        }
+
+        ReadResult verifyBatch() throws IOException {
             try {
-                content = new GZIPInputStream(file, BUFFER_BYTES);
-            } catch (IOException e) {
-                file.close();
-                throw e;
+                for (int count = 0; isVerifying && count < READS_PER_VERIFIED_BATCH; count++) {
+                    isVerifying = verifiedContent.read(buffer) >= 0;
+                }
+            } catch (EOFException e) {
+                isVerifying = false;
+                incompleteMember = e;
             }
+            return ReadResult.MORE_AVAILABLE;
         }
 
         ReadResult appendBatch() throws IOException {
@@ -105,14 +142,20 @@ final class GzipReader {
             }
             if (start == end) {
                 start = 0;
-                end = Math.max(0, content.read(buffer));
+                end = content.readNBytes(
+                        buffer, 0, (int) Math.min(buffer.length, verifiedContent.getVerifiedLength() - offset));
             }
-            if (!isVerified) {
+            if (end == 0 && incompleteMember != null) {
+                throw incompleteMember;
+            }
+            if (!isPositioned) {
                 skipAppendedBytes();
             }
             if (end == 0) {
-                // The file's trailer ends its last line.
-                return appendLine() ? ReadResult.CAUGHT_UP : ReadResult.REFUSED;
+                contentLength = offset;
+                // As in a plain file, a later member can continue the last line unless it is a complete object.
+                boolean isRefused = Lines.isCompleteObject(line.toByteArray(), 0, line.size()) && !appendLine();
+                return isRefused ? ReadResult.REFUSED : ReadResult.CAUGHT_UP;
             }
             while (start < end) {
                 int terminator = Lines.findTerminator(buffer, start, end);
@@ -126,12 +169,18 @@ final class GzipReader {
             return ReadResult.MORE_AVAILABLE;
         }
 
-        private void skipAppendedBytes() {
+        private void skipAppendedBytes() throws IOException {
             long nextOffset = slice.getNextOffset();
             consumeBytes((int) Math.min(end - start, nextOffset - offset));
-            isVerified = offset == nextOffset;
-            if (isVerified ? offset > 0 && slice.getFingerprint() != checksum.getValue() + 1 : end == 0) {
+            isPositioned = offset == nextOffset;
+            if (isPositioned ? offset > 0 && slice.getFingerprint() != checksum.getValue() + 1 : end == 0) {
                 throw FilePosition.createReplacementError(path, nextOffset);
+            }
+            if (isPositioned) {
+                identityUpdater.onPositionVerified(file);
+                if (incompleteMember == null) {
+                    slice.markEndOffset(openTime, verifiedContent.getVerifiedLength());
+                }
             }
         }
 

@@ -1,5 +1,6 @@
 package io.epochsink.sources.jsonl;
 
+import io.epochsink.protocol.v1.Slice;
 import io.epochsink.sources.options.JsonlOptions;
 import io.epochsink.sources.spi.PollLoop;
 import io.epochsink.sources.spi.PollLoop.PollResult;
@@ -14,6 +15,7 @@ import io.epochsink.writer.Writer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,31 +33,33 @@ public final class JsonlSource implements Source {
     private static final int MAX_OPEN_GZIP_COUNT = 4;
 
     private final Path directory;
-    private final LinePayloads payloads;
-    private final Semaphore gzipPermits = new Semaphore(MAX_OPEN_GZIP_COUNT);
-    private final Duration gracePeriod;
+    private final FileFollower.Context followerContext;
     private final PolledSlices slices;
     private final DirectoryScanner scanner;
-    private final SliceDiscovery discovery = new SliceDiscovery();
+    private final SliceDiscovery discovery;
     private final Set<Writer> unverifiedWriters = ConcurrentHashMap.newKeySet();
+    private volatile List<Slice> jobSlices = List.of();
     private volatile long nextScanNanos = System.nanoTime();
     private volatile boolean isClosed;
 
     public JsonlSource(JsonlOptions options, PollLoop loop, Duration gracePeriod) {
         this.directory = options.directory();
-        this.gracePeriod = gracePeriod;
         this.slices = new PolledSlices(loop);
         this.scanner = new DirectoryScanner(options, gracePeriod);
-        this.payloads = options.format().isPlainJson() ? Payload::ofJson : Payload::ofSourceDefined;
+        this.discovery = new SliceDiscovery(List.of(scanner));
+        LinePayloads payloads = options.format().isPlainJson() ? Payload::ofJson : Payload::ofSourceDefined;
+        this.followerContext =
+                new FileFollower.Context(gracePeriod, payloads, new Semaphore(MAX_OPEN_GZIP_COUNT), () -> jobSlices);
         loop.addTask(this::scanIfDue);
     }
 
     @Override
     public void onAssigned(Writer writer, Assignment assignment) {
+        jobSlices = assignment.jobSlices();
         slices.startReaders(
                 writer,
                 assignment.slices(),
-                slice -> new FileFollower(resolveFile(slice), slice, gracePeriod, payloads, gzipPermits));
+                slice -> new FileFollower(resolveFile(slice), writer, slice, followerContext));
         unverifiedWriters.add(writer);
         discovery.onAssigned(writer, assignment);
         nextScanNanos = System.nanoTime();
@@ -99,7 +103,7 @@ public final class JsonlSource implements Source {
         }
         if (System.nanoTime() - nextScanNanos >= 0) {
             nextScanNanos = System.nanoTime() + SCAN_INTERVAL.toNanos();
-            discovery.discoverSlices(scanner::findNewSlices);
+            discovery.discoverSlices();
         }
         return PollResult.IDLE;
     }

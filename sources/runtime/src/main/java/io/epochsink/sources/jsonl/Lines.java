@@ -9,9 +9,7 @@ import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.zip.GZIPInputStream;
 
 /** The line syntax of a JSON Lines file. LF, CRLF and CR each end a line; ranges are half-open. */
 final class Lines {
@@ -80,8 +78,7 @@ final class Lines {
         long lineNumber = 1;
         byte previous = 0;
         byte[] buffer = new byte[64 << 10];
-        try (InputStream stored = Files.newInputStream(file);
-                InputStream input = GzipReader.isCompressed(file.toString()) ? new GZIPInputStream(stored) : stored) {
+        try (InputStream input = FileBytes.openContent(file)) {
             for (long remaining = offset; remaining > 0; remaining -= buffer.length) {
                 int count = input.readNBytes(buffer, 0, (int) Math.min(remaining, buffer.length));
                 for (int index = 0; index < count; index++) {

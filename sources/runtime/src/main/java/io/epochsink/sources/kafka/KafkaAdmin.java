@@ -63,9 +63,13 @@ final class KafkaAdmin {
      * one, at which a {@code read_committed} consumer stops.
      */
     Map<TopicPartition, Long> fetchOffsets(Collection<TopicPartition> partitions, OffsetSpec spec) {
+        return fetchOffsets(partitions, spec, IsolationLevel.READ_COMMITTED);
+    }
+
+    Map<TopicPartition, Long> fetchOffsets(
+            Collection<TopicPartition> partitions, OffsetSpec spec, IsolationLevel isolation) {
         Map<TopicPartition, Long> offsets = new HashMap<>();
-        awaitResult(requestOffsets(partitions, spec, IsolationLevel.READ_COMMITTED)
-                        .all())
+        awaitResult(requestOffsets(partitions, spec, isolation).all())
                 .forEach((partition, result) -> offsets.put(partition, result.offset()));
         return offsets;
     }

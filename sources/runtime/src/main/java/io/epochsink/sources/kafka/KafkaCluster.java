@@ -1,6 +1,7 @@
 package io.epochsink.sources.kafka;
 
 import io.epochsink.runtime.DaemonThreads;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,6 +12,9 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.LongSupplier;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +22,7 @@ import org.slf4j.LoggerFactory;
 final class KafkaCluster implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(KafkaCluster.class);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
+    private static final int SEARCH_FETCH_BYTES = 64 << 10;
 
     private final String bootstrapServers;
     private final ClientProperties properties;
@@ -42,6 +47,14 @@ final class KafkaCluster implements AutoCloseable {
 
     KafkaAdmin getAdmin() {
         return admin;
+    }
+
+    /** Returns a consumer for a short read of one record per poll. The caller closes it. */
+    KafkaConsumer<ByteBuffer, ByteBuffer> createSearchConsumer() {
+        Map<String, Object> config = properties.createConsumerConfig(bootstrapServers);
+        config.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 1);
+        config.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, SEARCH_FETCH_BYTES);
+        return new KafkaConsumer<>(config, new ByteBufferDeserializer(), new ByteBufferDeserializer());
     }
 
     ScheduledExecutorService getScheduler() {

@@ -12,6 +12,7 @@ import io.epochsink.writer.SavedEpoch;
 import io.epochsink.writer.SliceWriter;
 import io.epochsink.writer.Writer;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,7 +39,7 @@ final class KafkaSource implements Source {
     private final PositionLoader positionLoader;
     private final LeaderEpochFingerprints fingerprints;
     private final LatestRound latestRound = new LatestRound();
-    private final SliceDiscovery discovery = new SliceDiscovery();
+    private final SliceDiscovery discovery;
     private final Map<Integer, PartitionSlice> slicesByIndex = new ConcurrentHashMap<>();
     private final AtomicBoolean isMonitorRequested = new AtomicBoolean();
     private final Future<?> monitorTask;
@@ -49,8 +50,9 @@ final class KafkaSource implements Source {
         this.formats = formats;
         this.fetchersByTopic = Maps.toMap(options.topics(), topic -> cluster.selectFetcher(jobName, topic));
         this.scanners = options.topics().stream()
-                .map(topic -> new PartitionScanner(topic, options.startPosition(), cluster.getAdmin()))
+                .map(topic -> new PartitionScanner(topic, new StartOffsets(options, cluster), cluster.getAdmin()))
                 .toList();
+        this.discovery = new SliceDiscovery(scanners);
         this.mirror = new OffsetMirror(options.groupId().orElse("epochsink-" + jobName), jobUuid, cluster.getAdmin());
         this.positionLoader = new PositionLoader(mirror, this::startFetching);
         this.fingerprints = new LeaderEpochFingerprints(mirror.getGroupId());
@@ -132,14 +134,12 @@ final class KafkaSource implements Source {
         positionLoader.requestPositions();
         try {
 
-            markCaughtUpSlices();
+            sampleEndOffsets();
             mirror.sendOffsetsIfIdle();
         } catch (RuntimeException e) {
             LOG.warn("Cannot request the offsets of Kafka topics {}: {}", options.topics(), e.toString());
         }
-        discovery.discoverSlices(jobSlices -> scanners.stream()
-                .flatMap(scanner -> scanner.findNewSlices(jobSlices).stream())
-                .toList());
+        discovery.discoverSlices();
     }
 
     /**
@@ -147,18 +147,22 @@ final class KafkaSource implements Source {
      * become idle for the source-time watermark, so this asks the brokers. A partition whose records wait behind an open
      * transaction is not idle either.
      */
-    private void markCaughtUpSlices() {
+    private void sampleEndOffsets() {
         List<PartitionSlice> slices =
                 slicesByIndex.values().stream().filter(PartitionSlice::isActive).toList();
         if (slices.isEmpty()) {
             return;
         }
+        Instant time = Instant.now();
         ListOffsetsResult endOffsets = cluster.getAdmin()
                 .requestHighWatermarks(
                         slices.stream().map(PartitionSlice::getPartition).toList());
         for (PartitionSlice slice : slices) {
             var unused = endOffsets.partitionResult(slice.getPartition()).whenComplete((end, error) -> {
                 slice.setRequestError(error);
+                if (error == null) {
+                    slice.getSlice().markEndOffset(time, end.offset());
+                }
                 if (error == null && slice.getSlice().getNextOffset() >= end.offset()) {
                     slice.getSlice().markCaughtUp();
                 }

@@ -1,8 +1,8 @@
 package io.epochsink.sources.kafka;
 
 import io.epochsink.protocol.v1.Slice;
-import io.epochsink.sources.options.StartPosition;
 import io.epochsink.sources.spi.GracePeriod;
+import io.epochsink.sources.spi.SliceDiscovery;
 import io.epochsink.sources.spi.SourceException;
 import java.time.Duration;
 import java.util.List;
@@ -18,20 +18,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Finds the partitions of a topic that are not slices yet, and detects that the topic was deleted or recreated. */
-final class PartitionScanner {
+final class PartitionScanner implements SliceDiscovery.Scanner {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionScanner.class);
 
     private final String topicName;
-    private final StartPosition startPosition;
+    private final StartOffsets startOffsets;
     private final KafkaAdmin admin;
     /** A broker whose metadata lags may not know a topic that exists. */
     private final GracePeriod missingPeriod = new GracePeriod(Duration.ofSeconds(10));
 
     private volatile Optional<String> lastError = Optional.empty();
+    private boolean isListingComplete;
 
-    PartitionScanner(String topicName, StartPosition startPosition, KafkaAdmin admin) {
+    PartitionScanner(String topicName, StartOffsets startOffsets, KafkaAdmin admin) {
         this.topicName = topicName;
-        this.startPosition = startPosition;
+        this.startOffsets = startOffsets;
         this.admin = admin;
     }
 
@@ -40,7 +41,14 @@ final class PartitionScanner {
         return lastError;
     }
 
-    List<Slice> findNewSlices(List<Slice> jobSlices) {
+    @Override
+    public boolean isListingComplete() {
+        return isListingComplete;
+    }
+
+    @Override
+    public List<Slice> findNewSlices(List<Slice> jobSlices) {
+        isListingComplete = false;
         List<Slice> topicSlices = jobSlices.stream()
                 .filter(slice ->
                         slice.getName().startsWith(topicName) && slice.getName().lastIndexOf('-') == topicName.length())
@@ -48,8 +56,12 @@ final class PartitionScanner {
         try {
             TopicDescription topic = admin.describeTopic(topicName);
             missingPeriod.reset();
+            List<Slice> newSlices = createNewSlices(topic, topicSlices);
             lastError = Optional.empty();
-            return createNewSlices(topic, topicSlices);
+            isListingComplete = true;
+            return newSlices;
+        } catch (TimestampSearch.UnfinishedException e) {
+            lastError = Optional.ofNullable(e.getMessage());
         } catch (UnknownTopicOrPartitionException e) {
             if (missingPeriod.recordFault()) {
                 throw new SourceException(
@@ -78,13 +90,13 @@ final class PartitionScanner {
                 .filter(partition -> !knownNames.contains(PartitionSlice.formatSliceName(partition)))
                 .toList();
         // A partition that is added to a running job starts at 0, so that records already deleted from it are noticed.
-        Map<TopicPartition, Long> startOffsets =
-                topicSlices.isEmpty() ? StartOffsets.resolveOffsets(startPosition, newPartitions, admin) : Map.of();
+        Map<TopicPartition, Long> offsets =
+                topicSlices.isEmpty() ? startOffsets.resolveOffsets(newPartitions) : Map.of();
         return newPartitions.stream()
                 .map(partition -> Slice.newBuilder()
                         .setName(PartitionSlice.formatSliceName(partition))
                         .setIdentity(topicId)
-                        .setStartOffset(startOffsets.getOrDefault(partition, 0L))
+                        .setStartOffset(offsets.getOrDefault(partition, 0L))
                         .build())
                 .toList();
     }

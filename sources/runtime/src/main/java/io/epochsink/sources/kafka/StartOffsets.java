@@ -1,59 +1,79 @@
 package io.epochsink.sources.kafka;
 
+import io.epochsink.sources.options.KafkaOptions;
 import io.epochsink.sources.options.StartPosition;
 import io.epochsink.sources.spi.SourceException;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves {@code source.start_from} for the partitions of one topic. */
 final class StartOffsets {
-    private StartOffsets() {}
+    private final KafkaOptions options;
+    private final KafkaCluster cluster;
+    private final KafkaAdmin admin;
+    private @Nullable TimestampSearch search;
 
-    /** Blocks. Throws {@link SourceException} if a partition with records has no offset, since a guess could repeat them. */
-    static Map<TopicPartition, Long> resolveOffsets(
-            StartPosition position, List<TopicPartition> partitions, KafkaAdmin admin) {
-        Map<TopicPartition, Long> earliest = admin.fetchOffsets(partitions, OffsetSpec.earliest());
-        if (position instanceof StartPosition.Earliest) {
-            return earliest;
-        }
-        // The end is read before the timestamp's offset, so that a record that arrives between the two is not skipped.
-        Map<TopicPartition, Long> offsets = admin.fetchOffsets(partitions, OffsetSpec.latest());
+    StartOffsets(KafkaOptions options, KafkaCluster cluster) {
+        this.options = options;
+        this.cluster = cluster;
+        this.admin = cluster.getAdmin();
+    }
+
+    /**
+     * Blocks. Throws {@link SourceException} if an offset is missing or out of range. A slice's start offset never changes,
+     * so only a position that has not become one can be corrected.
+     */
+    Map<TopicPartition, Long> resolveOffsets(List<TopicPartition> partitions) {
+        StartPosition position = options.startPosition();
         if (position instanceof StartPosition.AtTimestamp timestamp) {
-            admin.fetchOffsets(
-                            partitions,
-                            OffsetSpec.forTimestamp(Math.max(0, timestamp.time().toEpochMilli())))
-                    .forEach((partition, offset) -> {
-                        if (offset >= 0) {
-                            offsets.put(partition, offset);
-                        }
-                    });
-        } else if (position instanceof StartPosition.GroupOffsets group) {
+            timestamp.findValidationError(Instant.now()).ifPresent(error -> {
+                throw new SourceException(error);
+            });
+            if (search == null) {
+                search = new TimestampSearch(timestamp.time(), cluster);
+            }
+            return search.findOffsets(partitions);
+        }
+        if (position instanceof StartPosition.GroupOffsets group) {
             Map<String, Long> committed = new HashMap<>();
             admin.fetchGroupOffsets(group.groupId(), partitions)
                     .forEach((partition, offset) ->
                             committed.put(PartitionSlice.formatSliceName(partition), offset.offset()));
-            replaceEndOffsets(offsets, earliest, committed, "consumer group " + group.groupId());
-        } else if (position instanceof StartPosition.ExplicitOffsets explicit) {
-            replaceEndOffsets(offsets, earliest, explicit.offsets(), "source.start_from.offsets");
+            return checkOffsets(partitions, committed, "consumer group " + group.groupId());
         }
-        return offsets;
+        if (position instanceof StartPosition.ExplicitOffsets explicit) {
+            return checkOffsets(partitions, explicit.offsets(), "source.start_from.offsets");
+        }
+        return admin.fetchOffsets(
+                partitions, position instanceof StartPosition.Earliest ? OffsetSpec.earliest() : OffsetSpec.latest());
     }
 
-    private static void replaceEndOffsets(
-            Map<TopicPartition, Long> offsets,
-            Map<TopicPartition, Long> earliest,
-            Map<String, Long> givenOffsets,
-            String origin) {
+    private Map<TopicPartition, Long> checkOffsets(
+            List<TopicPartition> partitions, Map<String, Long> givenOffsets, String origin) {
+        Map<TopicPartition, Long> firstOffsets = admin.fetchOffsets(partitions, OffsetSpec.earliest());
+        Map<TopicPartition, Long> offsets =
+                admin.fetchOffsets(partitions, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
         offsets.replaceAll((partition, endOffset) -> {
+            long firstOffset = Objects.requireNonNull(firstOffsets.get(partition));
             Long given = givenOffsets.get(PartitionSlice.formatSliceName(partition));
-            if (given == null && !endOffset.equals(earliest.get(partition))) {
+            if (given == null && endOffset != firstOffset) {
                 throw new SourceException(
                         "Kafka partition " + partition + " has records, but " + origin + " has no offset for it");
             }
+            if (given != null && (given > endOffset || (given < firstOffset && !options.skipsLostOffsets()))) {
+                throw new SourceException(
+                        "Kafka partition %s starts at offset %d and ends at offset %d, but %s has offset %d. Correct it, and resume the job"
+                                .formatted(partition, firstOffset, endOffset, origin, given));
+            }
             return given == null ? endOffset : given;
         });
+        return offsets;
     }
 }

@@ -1,21 +1,48 @@
 package io.epochsink.sources.spi;
 
-import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import io.epochsink.protocol.SliceLists;
-import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.writer.Assignment;
 import io.epochsink.writer.Writer;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
-import java.util.function.UnaryOperator;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds a source's new slices to its job. Only the process of a round's first member looks for them. */
 public final class SliceDiscovery {
-    private record Member(Writer writer, RoundId round, List<Slice> jobSlices) {}
+    /** Lists one topic or directory. It is never called concurrently. */
+    public interface Scanner {
+        /** Returns the slices that {@code jobSlices} lack. An exception stops the job. */
+        List<Slice> findNewSlices(List<Slice> jobSlices);
 
+        /** Returns false if the latest scan failed, or left out input that may become a slice. */
+        boolean isListingComplete();
+    }
+
+    private static final int MAX_PENDING_LISTING_COUNT = 8;
+
+    private record Member(Writer writer, Assignment assignment) {}
+
+    /** The source had only {@code slices} at {@code time}. */
+    private record Listing(Instant time, List<Slice> slices) {}
+
+    private final List<? extends Scanner> scanners;
     private final LatestRound latestRound = new LatestRound();
+    /** Those with slices that the job lacks, oldest first. Without them, a source that always has a new slice never advances. */
+    private final Deque<Listing> pendingListings = new ArrayDeque<>();
+
     private volatile @Nullable Member firstMember;
+
+    public SliceDiscovery(List<? extends Scanner> scanners) {
+        this.scanners = scanners;
+    }
 
     public void onAssigned(Writer writer, Assignment assignment) {
         if (!latestRound.tryAdvance(assignment.round())) {
@@ -23,8 +50,9 @@ public final class SliceDiscovery {
         }
         Member previous = firstMember;
         if (assignment.memberIndex() == 0) {
-            firstMember = new Member(writer, assignment.round(), assignment.jobSlices());
-        } else if (previous != null && !previous.round.equals(assignment.round())) {
+            takeListingTime(assignment.jobSlices()).ifPresent(time -> writer.markSlicesListed(assignment, time));
+            firstMember = new Member(writer, assignment);
+        } else if (previous != null && !previous.assignment.round().equals(assignment.round())) {
             firstMember = null;
         }
     }
@@ -35,24 +63,60 @@ public final class SliceDiscovery {
         return member != null && member.writer.equals(writer);
     }
 
-    /** Calls {@code finder} with the job's slices, and adds those that it returns. An exception stops the job. */
-    public void discoverSlices(UnaryOperator<List<Slice>> finder) {
+    /** Adds the slices that the scanners find, or else tells the writer that the job has them all. */
+    public void discoverSlices() {
         Member member = firstMember;
         if (member == null || !member.writer.getStatistics().isMember()) {
             return;
         }
         try {
-            List<Slice> newSlices = finder.apply(member.jobSlices);
-            SliceLists.findExceededLimit(Iterables.concat(member.jobSlices, newSlices))
-                    .ifPresent(reason -> {
-                        throw new SourceException(reason);
-                    });
-            // A later round may have slices with which the finder has not compared its results.
-            if (!newSlices.isEmpty() && member.equals(firstMember)) {
-                member.writer.addSlices(newSlices);
-            }
+            scanSource(member);
         } catch (RuntimeException e) {
             JobFailures.failJob(member.writer, e);
         }
+    }
+
+    private void scanSource(Member member) {
+        Instant time = Instant.now();
+        List<Slice> jobSlices = member.assignment.jobSlices();
+        List<Slice> newSlices = scanners.stream()
+                .flatMap(scanner -> scanner.findNewSlices(jobSlices).stream())
+                .toList();
+        boolean isComplete = scanners.stream().allMatch(Scanner::isListingComplete);
+        if (newSlices.isEmpty()) {
+            if (isComplete) {
+                member.writer.markSlicesListed(member.assignment, time);
+            }
+            return;
+        }
+        List<Slice> allSlices =
+                Stream.concat(jobSlices.stream(), newSlices.stream()).toList();
+        SliceLists.findExceededLimit(allSlices).ifPresent(reason -> {
+            throw new SourceException(reason);
+        });
+        if (isComplete) {
+            addPendingListing(new Listing(time, allSlices));
+        }
+        // A later round may have slices with which the scanners have not compared their results.
+        if (member.equals(firstMember)) {
+            member.writer.addSlices(newSlices);
+        }
+    }
+
+    private synchronized void addPendingListing(Listing listing) {
+        if (pendingListings.size() == MAX_PENDING_LISTING_COUNT) {
+            pendingListings.removeLast();
+        }
+        pendingListings.addLast(listing);
+    }
+
+    /** Removes the pending listings that {@code jobSlices} cover, and returns the time of the latest. */
+    private synchronized Optional<Instant> takeListingTime(List<Slice> jobSlices) {
+        Set<Slice> knownSlices = new HashSet<>(jobSlices);
+        Optional<Instant> latest = Streams.findLast(pendingListings.stream()
+                .filter(listing -> knownSlices.containsAll(listing.slices))
+                .map(Listing::time));
+        latest.ifPresent(time -> pendingListings.removeIf(listing -> !listing.time.isAfter(time)));
+        return latest;
     }
 }

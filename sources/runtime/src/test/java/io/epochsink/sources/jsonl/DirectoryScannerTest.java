@@ -1,8 +1,10 @@
 package io.epochsink.sources.jsonl;
 
 import static io.epochsink.sources.jsonl.JsonlSourceTest.compressText;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsink.protocol.v1.Slice;
 import io.epochsink.sources.options.FormatOptions;
 import io.epochsink.sources.options.JsonlOptions;
 import java.io.IOException;
@@ -12,6 +14,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DirectoryScannerTest {
     @TempDir
@@ -36,6 +40,38 @@ class DirectoryScannerTest {
 
         assertThat(scanner.findNewSlices(slices)).isEmpty();
         assertThat(scanner.findError().orElseThrow()).contains("a.json is not read while it is a copy of a.json.gz");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a.json, backup.json.gz", "a.json.gz, backup.json", "a.json.gz, backup.json.gz"})
+    void comparesFilesByTheirDecompressedContent(String originalName, String copyName) throws IOException {
+        String text = "{\"id\": 1}\n".repeat(20_000);
+        writeText(originalName, text + "{\"id\": 2}\n");
+        DirectoryScanner scanner = createJsonScanner();
+        var slices = scanner.findNewSlices(List.of());
+
+        writeText(copyName, text);
+        assertThat(scanner.findNewSlices(slices)).isEmpty();
+        assertThat(scanner.findError().orElseThrow()).contains("is a copy of " + originalName);
+
+        writeText(copyName, text + "{\"id\": 3}\n");
+        assertThat(scanner.findNewSlices(slices)).extracting(Slice::getName).containsExactly(copyName);
+    }
+
+    @Test
+    void findsNewFilesAlthoughThePatternNoLongerSelectsASlice() throws IOException {
+        writeText("old.json", "{\"id\": 1}\n");
+        var slices = createJsonScanner().findNewSlices(List.of());
+        writeText("new.json", "{\"id\": 2}\n");
+
+        JsonlOptions narrower = new JsonlOptions(directory, "new*.json", FormatOptions.PLAIN_JSON);
+        assertThat(new DirectoryScanner(narrower, Duration.ZERO).findNewSlices(slices))
+                .extracting(Slice::getName)
+                .containsExactly("new.json");
+    }
+
+    private void writeText(String name, String text) throws IOException {
+        Files.write(directory.resolve(name), name.endsWith(".gz") ? compressText(text) : text.getBytes(UTF_8));
     }
 
     private DirectoryScanner createJsonScanner() {

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.sources.options.FormatOptions;
 import io.epochsink.sources.options.JsonlOptions;
@@ -343,14 +344,16 @@ class JsonlSourceTest {
         source = new JsonlSource(new JsonlOptions(directory, "*.json*", FormatOptions.PLAIN_JSON), loop, Duration.ZERO);
         List<String> lines =
                 IntStream.range(20, 3_020).mapToObj(JsonlSourceTest::createLine).toList();
-        byte[] content = compressText(String.join("\r\n\n", lines));
+        byte[] content = Bytes.concat(
+                compressText(String.join("\r\n\n", lines.subList(0, 500)) + "\n"),
+                compressText(String.join("\r\n\n", lines.subList(500, lines.size()))));
         Path compressed = Files.write(directory.resolve("A.JSON.GZ"), Arrays.copyOf(content, content.length / 2));
         FakeSliceWriter first = writer.discoverSlices(source, 1).get(0);
         first.setCapacity(100);
         writer.assignSlices(source, List.of(first));
         waitUntil(() -> first.getRefusalCount() > 0);
         first.setCapacity(3_000);
-        waitUntil(() -> source.findError(writer).orElse("").contains("EOFException"));
+        waitUntil(() -> source.findError(writer).orElse("").contains("its last gzip member is incomplete"));
 
         FakeSliceWriter second = first.createSuccessor();
         writer.assignSlices(source, List.of(second));

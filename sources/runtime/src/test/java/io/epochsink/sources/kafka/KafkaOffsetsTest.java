@@ -183,7 +183,7 @@ class KafkaOffsetsTest extends SingleBrokerTest {
     @Test
     void startsAtAGroupsOffsetsExplicitOffsetsOrATimestamp() throws Exception {
         kafka.createTopic(2);
-        Instant start = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+        Instant start = Instant.now().minusSeconds(100).truncatedTo(ChronoUnit.SECONDS);
         try (Producer<String, String> producer = kafka.openProducer(Map.of())) {
             for (int index = 0; index < 10; index++) {
                 producer.send(new ProducerRecord<>(

@@ -1,0 +1,116 @@
+package io.epochsink.sources.kafka;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Finds each partition's first committed data record whose timestamp is not before a time, or else its end.
+ *
+ * <p>A broker's own search can return a transaction marker or an aborted record, which earlier records may follow. So a
+ * {@code read_committed} consumer continues from that offset.
+ */
+final class TimestampSearch {
+    /** Limits one call, whose thread also serves other jobs. */
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
+
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+
+    /** The next call continues the search. */
+    static final class UnfinishedException extends RuntimeException {
+        private static final long serialVersionUID = 1L;
+
+        UnfinishedException(TopicPartition partition, long offset) {
+            super(
+                    "The search for source.start_from.timestamp is at offset %d of Kafka partition %s, and may be waiting for an open transaction"
+                            .formatted(offset, partition));
+        }
+    }
+
+    private final long timestampMillis;
+    private final KafkaCluster cluster;
+    /** No matching record is before these offsets. */
+    private final Map<TopicPartition, Long> offsets = new HashMap<>();
+    /** The high watermarks of the partitions whose search is unfinished. */
+    private final Map<TopicPartition, Long> searchEnds = new HashMap<>();
+
+    TimestampSearch(Instant time, KafkaCluster cluster) {
+        this.timestampMillis = Math.max(0, time.plusNanos(999_999).toEpochMilli());
+        this.cluster = cluster;
+    }
+
+    /** Blocks, and throws {@link UnfinishedException} after the read timeout. */
+    Map<TopicPartition, Long> findOffsets(List<TopicPartition> partitions) {
+        if (!offsets.keySet().containsAll(partitions)) {
+            startSearch(partitions);
+        }
+        if (!searchEnds.isEmpty()) {
+            KafkaConsumer<ByteBuffer, ByteBuffer> consumer = cluster.createSearchConsumer();
+            try {
+                readRecords(consumer);
+            } finally {
+                consumer.close(CloseOptions.timeout(Duration.ZERO));
+            }
+        }
+        searchEnds.keySet().stream().findAny().ifPresent(partition -> {
+            throw new UnfinishedException(partition, getOffset(partition));
+        });
+        return offsets;
+    }
+
+    private void startSearch(List<TopicPartition> partitions) {
+        KafkaAdmin admin = cluster.getAdmin();
+        // The end is read first, so that a record that arrives between the two requests is not skipped.
+        Map<TopicPartition, Long> ends =
+                admin.fetchOffsets(partitions, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
+        Map<TopicPartition, Long> candidates = admin.fetchOffsets(
+                partitions, OffsetSpec.forTimestamp(timestampMillis), IsolationLevel.READ_UNCOMMITTED);
+        searchEnds.putAll(ends);
+        ends.forEach((partition, end) -> {
+            long candidate = candidates.getOrDefault(partition, -1L);
+            advanceSearch(partition, candidate < 0 ? end : candidate, false);
+        });
+    }
+
+    private void readRecords(KafkaConsumer<ByteBuffer, ByteBuffer> consumer) {
+        consumer.assign(Set.copyOf(searchEnds.keySet()));
+        searchEnds.keySet().forEach(partition -> consumer.seek(partition, getOffset(partition)));
+        long deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
+        while (!searchEnds.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+            int unfinishedCount = searchEnds.size();
+            ConsumerRecords<ByteBuffer, ByteBuffer> records = consumer.poll(POLL_TIMEOUT);
+            records.nextOffsets().forEach((partition, next) -> {
+                Optional<Long> match = records.records(partition).stream()
+                        .filter(record -> record.timestamp() >= timestampMillis)
+                        .map(ConsumerRecord::offset)
+                        .findFirst();
+                advanceSearch(partition, match.orElse(next.offset()), match.isPresent());
+            });
+            if (searchEnds.size() < unfinishedCount) {
+                consumer.assign(Set.copyOf(searchEnds.keySet()));
+            }
+        }
+    }
+
+    private void advanceSearch(TopicPartition partition, long offset, boolean isMatch) {
+        offsets.put(partition, offset);
+        searchEnds.computeIfPresent(partition, (unused, end) -> isMatch || offset >= end ? null : end);
+    }
+
+    private long getOffset(TopicPartition partition) {
+        return Objects.requireNonNull(offsets.get(partition));
+    }
+}

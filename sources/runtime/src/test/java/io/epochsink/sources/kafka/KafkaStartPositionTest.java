@@ -1,0 +1,117 @@
+package io.epochsink.sources.kafka;
+
+import static io.epochsink.writer.FakeWriter.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.sources.spi.Source;
+import io.epochsink.writer.FakeSliceWriter;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class KafkaStartPositionTest extends SingleBrokerTest {
+    private final Instant startTime =
+            Instant.now().minus(Duration.ofMinutes(10)).truncatedTo(ChronoUnit.SECONDS);
+
+    @BeforeEach
+    void createTopic() throws Exception {
+        kafka.createTopic(1);
+    }
+
+    @Test
+    void refusesATimeInTheFuture() {
+        writer.assignSlices(openSourceAt(Instant.now().plus(Duration.ofHours(1))), List.of());
+
+        assertThat(waitForRefusal()).contains("source.start_from.timestamp", "is in the future");
+    }
+
+    @Test
+    void startsAtTheFirstCommittedRecordThatIsNotBeforeTheTime() throws Exception {
+        try (Producer<String, String> producer = openTransactionalProducer()) {
+            // The marker of each transaction has the broker's time, which is after startTime.
+            sendInTransaction(producer, -20);
+            producer.commitTransaction();
+            sendInTransaction(producer, 5);
+            producer.abortTransaction();
+            sendInTransaction(producer, -10, 0, -5, 10);
+            producer.commitTransaction();
+        }
+
+        waitForValues(readTopic(openSourceAt(startTime), 1).get(0), List.of("0", "-5", "10"));
+    }
+
+    @Test
+    void waitsForAnOpenTransactionThatMayHoldTheFirstRecord() throws Exception {
+        Source source = openSourceAt(startTime);
+        try (Producer<String, String> producer = openTransactionalProducer()) {
+            sendInTransaction(producer, -20, 20);
+            writer.assignSlices(source, List.of());
+            waitUntil(() -> source.findError(writer).isPresent()
+                    || !writer.getAddedSlices().isEmpty());
+            assertThat(source.findError(writer).orElse("")).contains("open transaction");
+            producer.commitTransaction();
+        }
+
+        waitForValues(readTopic(source, 1).get(0), List.of("20"));
+    }
+
+    @Test
+    void startsAtTheEndIfOnlyATransactionMarkerIsAfterTheTime() throws Exception {
+        try (Producer<String, String> producer = openTransactionalProducer()) {
+            for (int seconds : List.of(-20, -10)) {
+                sendInTransaction(producer, seconds);
+                producer.commitTransaction();
+            }
+            FakeSliceWriter slice = readTopic(openSourceAt(startTime), 1).get(0);
+            sendInTransaction(producer, 30);
+            producer.commitTransaction();
+            waitForValues(slice, List.of("30"));
+        }
+    }
+
+    @Test
+    void addsNoSliceWithAStartOffsetPastTheEndSoThatItCanBeCorrected() throws Exception {
+        kafka.produceValues(0, KafkaFixture.createValues(0, 5));
+        writer.assignSlices(openSource("'offsets': {'" + kafka.topic + "-0': 6}"), List.of());
+
+        assertThat(waitForRefusal()).contains("has offset 6", "ends at offset 5");
+    }
+
+    private String waitForRefusal() {
+        waitUntil(() ->
+                !writer.getFailures().isEmpty() || !writer.getAddedSlices().isEmpty());
+        assertThat(writer.getAddedSlices()).isEmpty();
+        return writer.waitForFailure();
+    }
+
+    private Source openSourceAt(Instant time) {
+        return openSource("'timestamp': '" + time + "'");
+    }
+
+    private Source openSource(String position) {
+        return kafka.openSource(
+                "parcels", KafkaFixture.parseOptions(kafka.topic, ", 'start_from': {" + position + "}"));
+    }
+
+    private Producer<String, String> openTransactionalProducer() {
+        Producer<String, String> producer = kafka.openProducer(Map.of("transactional.id", kafka.topic));
+        producer.initTransactions();
+        return producer;
+    }
+
+    /** Each record's value is its time, in seconds after {@link #startTime}. */
+    private void sendInTransaction(Producer<String, String> producer, int... secondsAfterStart) throws Exception {
+        producer.beginTransaction();
+        for (int seconds : secondsAfterStart) {
+            long timestamp = startTime.plusSeconds(seconds).toEpochMilli();
+            producer.send(new ProducerRecord<>(kafka.topic, 0, timestamp, "key", Integer.toString(seconds)))
+                    .get();
+        }
+    }
+}

@@ -1,5 +1,6 @@
 package io.epochsink.storage;
 
+import io.epochsink.runtime.TokenBucket;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.OptionalLong;
@@ -21,7 +22,7 @@ final class HedgePolicy {
     private final long[] latencyNanos = new long[WINDOW_SIZE];
     private long sampleCount;
     private OptionalLong delayNanos = OptionalLong.empty();
-    private double tokens;
+    private final TokenBucket bucket = new TokenBucket(MAX_TOKENS, 0);
 
     HedgePolicy(double quantile, double maxExtraRatio) {
         this.quantile = quantile;
@@ -34,16 +35,12 @@ final class HedgePolicy {
 
     /** Counts an upload toward the budget, and returns its hedge delay unless there are too few samples yet. */
     synchronized OptionalLong registerUpload() {
-        tokens = Math.min(MAX_TOKENS, tokens + maxExtraRatio);
+        bucket.addTokens(maxExtraRatio);
         return delayNanos;
     }
 
     synchronized boolean tryAcquireHedge() {
-        if (tokens < 1) {
-            return false;
-        }
-        tokens--;
-        return true;
+        return bucket.tryAcquireTokens(1);
     }
 
     /** Takes the latency of every request, also of one that lost its race, so that hedging does not bias the window. */
@@ -58,6 +55,6 @@ final class HedgePolicy {
 
     /** A store that fails or throttles gets no extra requests until successful uploads have refilled the budget. */
     synchronized void recordFailure() {
-        tokens = 0;
+        bucket.clearTokens();
     }
 }

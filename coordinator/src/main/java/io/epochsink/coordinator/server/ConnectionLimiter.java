@@ -16,10 +16,10 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     private final RejectionLog rejections;
     private final AtomicInteger connectionCount = new AtomicInteger();
     /** An entry that has been idle for the burst duration is full again, and so equal to a new one. */
-    private final Map<InetAddress, TokenBucket> buckets = CacheBuilder.newBuilder()
+    private final Map<InetAddress, RateLimit> rateLimits = CacheBuilder.newBuilder()
             .maximumSize(MAX_TRACKED_ADDRESSES)
             .expireAfterAccess(ServerLimits.BURST_DURATION)
-            .<InetAddress, TokenBucket>build()
+            .<InetAddress, RateLimit>build()
             .asMap();
 
     ConnectionLimiter(ServerLimits limits, RejectionLog rejections) {
@@ -50,9 +50,9 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
             return false;
         }
         long nowNanos = System.nanoTime();
-        TokenBucket bucket = buckets.computeIfAbsent(
-                client, key -> new TokenBucket(limits.maxConnectionRate(), ServerLimits.BURST_DURATION, nowNanos));
-        if (!bucket.tryAcquire(1, nowNanos)) {
+        RateLimit rateLimit = rateLimits.computeIfAbsent(
+                client, key -> new RateLimit(limits.maxConnectionRate(), ServerLimits.BURST_DURATION, nowNanos));
+        if (!rateLimit.tryAcquire(1, nowNanos)) {
             rejections.recordRejection(
                     RejectionLog.Reason.CONNECTION_RATE,
                     client,

@@ -31,7 +31,7 @@ final class InboundStream extends ServerCall.Listener<byte[]> {
     private final NodeHost host;
     private final OutboundStream outbound;
     private final int maxJoinRate;
-    private final TokenBucket joinBucket;
+    private final RateLimit joinRateLimit;
     private final Executor largeBatchExecutor;
     private final Semaphore largeBatchBytes;
     private final Runnable requestNextBatch;
@@ -51,7 +51,7 @@ final class InboundStream extends ServerCall.Listener<byte[]> {
         this.largeBatchExecutor = largeBatchExecutor;
         this.requestNextBatch = requestNextBatch;
         maxJoinRate = limits.maxJoinRate();
-        joinBucket = new TokenBucket(maxJoinRate, ServerLimits.BURST_DURATION, System.nanoTime());
+        joinRateLimit = new RateLimit(maxJoinRate, ServerLimits.BURST_DURATION, System.nanoTime());
     }
 
     /** A node that is catching up holds the stream, so that the writer is not in its backoff when the node is ready. */
@@ -156,7 +156,7 @@ final class InboundStream extends ServerCall.Listener<byte[]> {
     private void deliverBatch(WriterBatch batch) {
         long joinCount =
                 batch.getMessagesList().stream().filter(WriterMessage::hasJoin).count();
-        if (!joinBucket.tryAcquire(joinCount, System.nanoTime())) {
+        if (!joinRateLimit.tryAcquire(joinCount, System.nanoTime())) {
             outbound.rejectStream(
                     RejectionLog.Reason.JOIN_RATE,
                     Status.RESOURCE_EXHAUSTED.withDescription(

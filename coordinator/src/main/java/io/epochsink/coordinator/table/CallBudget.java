@@ -1,6 +1,7 @@
 package io.epochsink.coordinator.table;
 
 import io.epochsink.runtime.EventLoop;
+import io.epochsink.runtime.TokenBucket;
 import java.time.Duration;
 import java.util.function.Supplier;
 
@@ -26,7 +27,7 @@ final class CallBudget {
     private final EventLoop loop;
     private final Supplier<Duration> callLatency;
     private final Settings settings;
-    private int tokenCount;
+    private final TokenBucket bucket;
     private int probeInterval;
     private int maxProbeInterval;
     private long lastCallNanos;
@@ -35,7 +36,7 @@ final class CallBudget {
         this.loop = loop;
         this.callLatency = callLatency;
         this.settings = settings;
-        tokenCount = settings.initialTokens();
+        bucket = new TokenBucket(settings.maxTokens(), settings.initialTokens());
         probeInterval = settings.initialProbeInterval();
         maxProbeInterval = settings.maxProbeInterval();
         lastCallNanos = loop.getNanoTime();
@@ -43,7 +44,7 @@ final class CallBudget {
 
     /** Returns whether a call may be made that leaves {@code reservedTokens}. Only a call that reserves none can probe. */
     boolean isAvailable(int reservedTokens) {
-        return tokenCount > reservedTokens
+        return bucket.getTokenCount() > reservedTokens
                 || (reservedTokens == 0
                         && loop.getElapsed(lastCallNanos)
                                         .compareTo(callLatency.get().multipliedBy(probeInterval))
@@ -51,27 +52,25 @@ final class CallBudget {
     }
 
     boolean isExhausted() {
-        return tokenCount == 0;
+        return bucket.getTokenCount() == 0;
     }
 
     void acquireToken() {
         lastCallNanos = loop.getNanoTime();
-        if (tokenCount > 0) {
-            tokenCount--;
-        } else {
+        if (!bucket.tryAcquireTokens(1)) {
             probeInterval = Math.min(2 * probeInterval, maxProbeInterval);
         }
     }
 
     void addTokens() {
-        tokenCount = Math.min(settings.maxTokens(), tokenCount + settings.tokensPerSuccess());
+        bucket.addTokens(settings.tokensPerSuccess());
         probeInterval = MIN_PROBE_INTERVAL;
         maxProbeInterval = MAX_PROBE_INTERVAL;
     }
 
     /** Empties the bucket and defers the next probe, because the catalog throttles. */
     void clearTokens() {
-        tokenCount = 0;
+        bucket.clearTokens();
         probeInterval = Math.max(probeInterval, MAX_PROBE_INTERVAL);
         lastCallNanos = loop.getNanoTime();
     }

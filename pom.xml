@@ -37,6 +37,9 @@
     <module>tools/harness</module>
     <module>tools/simulation</module>
     <module>cli</module>
+    <module>dist/parent</module>
+    <module>dist/writer</module>
+    <module>dist/server</module>
     <module>dist</module>
     <module>examples/parcel-scans</module>
     <module>testing/system-tests</module>
@@ -272,6 +275,22 @@
         <groupId>org.slf4j</groupId>
         <artifactId>slf4j-simple</artifactId>
         <version>${slf4j.version}</version>
+      </dependency>
+      <!-- Libraries ask for several versions of these, and every class path must have the same. -->
+      <dependency>
+        <groupId>com.github.luben</groupId>
+        <artifactId>zstd-jni</artifactId>
+        <version>1.5.7-17</version>
+      </dependency>
+      <dependency>
+        <groupId>io.airlift</groupId>
+        <artifactId>aircompressor</artifactId>
+        <version>2.0.3</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.hadoop.thirdparty</groupId>
+        <artifactId>hadoop-shaded-guava</artifactId>
+        <version>1.4.0</version>
       </dependency>
     </dependencies>
   </dependencyManagement>

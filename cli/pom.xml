@@ -13,27 +13,38 @@
   <dependencies>
     <dependency>
       <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-monitoring</artifactId>
+    </dependency>
+    <!-- Commands are loaded by name. The modules in dist/ select those of each class path. -->
+    <dependency>
+      <groupId>io.epochsink</groupId>
       <artifactId>epochsink-simulation</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.epochsink</groupId>
       <artifactId>epochsink-coordinator</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.epochsink</groupId>
       <artifactId>epochsink-admin</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.epochsink</groupId>
       <artifactId>epochsink-sources</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.epochsink</groupId>
       <artifactId>epochsink-replay</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.epochsink</groupId>
       <artifactId>epochsink-harness</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

@@ -5,7 +5,7 @@ COPY . .
 RUN ./epochsink --version
 
 FROM eclipse-temurin:17-jre
-COPY --from=build /source/dist/target/epochsink /opt/epochsink
+COPY --from=build /source/dist/target/server/epochsink /opt/epochsink
 RUN install -d -o 10001 -g 10001 /var/lib/epochsink
 ENV PATH=/opt/epochsink/bin:$PATH \
     EPOCHSINK_CACHE_DIRECTORY=/var/lib/epochsink/cache \

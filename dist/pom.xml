@@ -4,141 +4,53 @@
   <modelVersion>4.0.0</modelVersion>
   <parent>
     <groupId>io.epochsink</groupId>
-    <artifactId>epochsink-parent</artifactId>
+    <artifactId>epochsink-dist-parent</artifactId>
     <version>0.3.0</version>
+    <relativePath>parent</relativePath>
   </parent>
   <artifactId>epochsink-dist</artifactId>
   <packaging>pom</packaging>
-  <description>The package: target/epochsink/ and its tar.gz archive</description>
+  <description>The full package: target/epochsink/ and its tar.gz archive</description>
 
   <properties>
-    <package.directory>${project.build.directory}/epochsink</package.directory>
+    <dist.directory>${project.basedir}</dist.directory>
+    <archive.directory>${project.build.directory}</archive.directory>
+    <class.path.name>all</class.path.name>
   </properties>
 
   <dependencies>
     <dependency>
       <groupId>io.epochsink</groupId>
-      <artifactId>epochsink-cli</artifactId>
-    </dependency>
-    <!-- Drivers for Iceberg's JDBC catalog. -->
-    <dependency>
-      <groupId>org.postgresql</groupId>
-      <artifactId>postgresql</artifactId>
-      <version>42.7.13</version>
-      <scope>runtime</scope>
+      <artifactId>epochsink-dist-server</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
     </dependency>
     <dependency>
-      <groupId>org.xerial</groupId>
-      <artifactId>sqlite-jdbc</artifactId>
-      <version>3.53.4.0</version>
-      <scope>runtime</scope>
+      <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-simulation</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-harness</artifactId>
     </dependency>
   </dependencies>
 
   <build>
     <plugins>
       <plugin>
-        <artifactId>maven-resources-plugin</artifactId>
-        <version>3.3.1</version>
-        <executions>
-          <execution>
-            <id>copy-launcher</id>
-            <phase>package</phase>
-            <goals>
-              <goal>copy-resources</goal>
-            </goals>
-            <configuration>
-              <outputDirectory>${package.directory}/bin</outputDirectory>
-              <resources>
-                <resource>
-                  <directory>src/main/bin</directory>
-                </resource>
-              </resources>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
-      <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.8.1</version>
-        <configuration>
-          <includeScope>runtime</includeScope>
-          <prependGroupId>true</prependGroupId>
-          <!-- The launcher replaces this with the absolute path of lib/. -->
-          <prefix>@LIB@</prefix>
-          <fileSeparator>/</fileSeparator>
-          <pathSeparator>:</pathSeparator>
-        </configuration>
         <executions>
           <execution>
             <id>copy-libraries</id>
-            <phase>package</phase>
-            <goals>
-              <goal>copy-dependencies</goal>
-            </goals>
-            <configuration>
-              <outputDirectory>${package.directory}/lib</outputDirectory>
-            </configuration>
-          </execution>
-          <execution>
-            <id>list-all-libraries</id>
-            <phase>package</phase>
-            <goals>
-              <goal>build-classpath</goal>
-            </goals>
-            <configuration>
-              <outputFile>${package.directory}/lib/all.classpath</outputFile>
-            </configuration>
-          </execution>
-          <!-- The JVM keeps the index of every jar on its class path in memory, and writer processes are many. -->
-          <execution>
-            <id>list-writer-libraries</id>
-            <phase>package</phase>
-            <goals>
-              <goal>build-classpath</goal>
-            </goals>
-            <configuration>
-              <outputFile>${package.directory}/lib/writer.classpath</outputFile>
-              <!-- What epochsink-sources does not depend on. Group ids are prefixes. -->
-              <excludeGroupIds>
-                org.apache.ratis,org.bouncycastle,org.postgresql,org.snakeyaml,org.yaml,org.apache.hadoop,
-                org.scala-lang,com.typesafe,org.apache.logging,com.fasterxml.woodstox,org.codehaus.woodstox,
-                commons-validator,commons-beanutils,commons-digester,commons-collections,io.netty,net.sourceforge,
-                net.sf,com.yammer,com.dynatrace,org.pcollections,com.google.re2j
-              </excludeGroupIds>
-              <excludeArtifactIds>
-                epochsink-coordinator,epochsink-table,epochsink-admin,epochsink-compaction,epochsink-harness,
-                epochsink-table-sim,epochsink-simulation,epochsink-kafka-broker,sqlite-jdbc,commons-collections4,
-                epochsink-replay,iceberg-data,iceberg-parquet,parquet-avro,parquet-variant,jackson-dataformat-yaml,kafka_2.13,
-                kafka-server,kafka-server-common,kafka-storage,kafka-storage-api,kafka-metadata,kafka-raft,
-                kafka-tools-api,kafka-coordinator-common,kafka-group-coordinator,kafka-group-coordinator-api,
-                kafka-share-coordinator,kafka-transaction-coordinator
-              </excludeArtifactIds>
-            </configuration>
+            <phase>prepare-package</phase>
           </execution>
         </executions>
       </plugin>
       <plugin>
+        <artifactId>maven-resources-plugin</artifactId>
+      </plugin>
+      <plugin>
         <artifactId>maven-assembly-plugin</artifactId>
-        <version>3.7.1</version>
-        <executions>
-          <execution>
-            <id>create-archive</id>
-            <phase>package</phase>
-            <goals>
-              <goal>single</goal>
-            </goals>
-            <configuration>
-              <finalName>epochsink-${project.version}</finalName>
-              <appendAssemblyId>false</appendAssemblyId>
-              <attach>false</attach>
-              <tarLongFileMode>posix</tarLongFileMode>
-              <descriptors>
-                <descriptor>src/assembly/archive.xml</descriptor>
-              </descriptors>
-            </configuration>
-          </execution>
-        </executions>
       </plugin>
     </plugins>
   </build>

@@ -91,7 +91,6 @@
     <dependency>
       <groupId>org.apache.hadoop.thirdparty</groupId>
       <artifactId>hadoop-shaded-guava</artifactId>
-      <version>1.3.0</version>
       <scope>runtime</scope>
     </dependency>
     <dependency>

@@ -96,7 +96,6 @@
     <dependency>
       <groupId>org.apache.hadoop.thirdparty</groupId>
       <artifactId>hadoop-shaded-guava</artifactId>
-      <version>1.4.0</version>
       <scope>runtime</scope>
     </dependency>
     <dependency>

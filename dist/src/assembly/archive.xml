@@ -7,19 +7,19 @@
   </formats>
   <fileSets>
     <fileSet>
-      <directory>${project.build.directory}/epochsink</directory>
+      <directory>${package.directory}</directory>
       <outputDirectory/>
       <excludes>
         <exclude>bin/**</exclude>
       </excludes>
     </fileSet>
     <fileSet>
-      <directory>src/main/bin</directory>
+      <directory>${dist.directory}/src/main/bin</directory>
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>
     </fileSet>
     <fileSet>
-      <directory>${project.basedir}/..</directory>
+      <directory>${dist.directory}/..</directory>
       <outputDirectory/>
       <includes>
         <include>LICENSE</include>

@@ -12,7 +12,7 @@ add_class_data_sharing_flags() {
   local installation_hash content_hash
   installation_hash=$(cksum <<<"$home $java")
   # shellcheck disable=SC2012 # The listing is hashed, not parsed.
-  content_hash=$(ls -lnL "$home/lib" "$java" | cksum)
+  content_hash=$(ls -lnLR "$home/lib" "$java" | cksum)
   local prefix=$cache/$archive_name-${installation_hash%% *}
   local archive=$prefix-${content_hash%% *}.jsa
 
@@ -29,7 +29,7 @@ add_class_data_sharing_flags() {
 is_archive_current() {
   local archive=$1 jar
   [[ -r $archive ]] || return 1
-  for jar in "$home"/lib/io.epochsink.*.jar; do
+  for jar in "$home"/lib/io.epochsink.*.jar "$home"/lib/ext/*.jar; do
     [[ ! $jar -nt $archive ]] || return 1
   done
 }

@@ -62,6 +62,11 @@ record CommandEntry(String name, String className, String summary) {
         return List.of(name.split(" "));
     }
 
+    /** Returns false for a test tool in the server package. */
+    boolean isInstalled() {
+        return CommandEntry.class.getResource("/" + className.replace('.', '/') + ".class") != null;
+    }
+
     boolean matches(List<String> arguments) {
         List<String> words = getWords();
         return arguments.size() >= words.size()

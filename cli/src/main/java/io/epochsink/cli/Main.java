@@ -34,6 +34,12 @@ public final class Main {
         if (entry.isEmpty()) {
             return printOverview(arguments, out, err);
         }
+        if (!entry.get().isInstalled()) {
+            err.printf(
+                    "epochsink: the server package lacks the test tool '%s'; use the full package%n",
+                    entry.get().name());
+            return ExitCode.USAGE;
+        }
         CommandLine command = new CommandLine(loadClass(entry.get()))
                 .setCommandName("epochsink " + entry.get().name())
                 .setOut(out)
@@ -92,7 +98,7 @@ public final class Main {
         }
         target.printf("Usage: epochsink COMMAND [--help] ...%n%n");
         CommandEntry.ALL.stream()
-                .filter(entry -> !entry.summary().isEmpty())
+                .filter(entry -> !entry.summary().isEmpty() && entry.isInstalled())
                 .forEach(entry -> target.printf("  %-25s%s%n", entry.name(), entry.summary()));
         return isHelpRequested ? ExitCode.OK : ExitCode.USAGE;
     }

@@ -11,12 +11,17 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The script bin/epochsink. */
 class LauncherIT {
     private static final Path LAUNCHER = Path.of(createLauncherCommand().get(0));
+
+    private static final Path SERVER_HOME =
+            LAUNCHER.resolve("../../../server/epochsink").normalize();
 
     private record Result(int exitCode, String output) {}
 
@@ -96,6 +101,53 @@ class LauncherIT {
         assertThat(missing.output()).contains("no java found");
         assertThat(old.output()).contains("older than JDK 17");
         assertThat(List.of(missing, old)).extracting(Result::exitCode).containsOnly(1);
+    }
+
+    @Test
+    void serverPackageHasEveryCommandButTheTestTools() throws Exception {
+        Path launcher = SERVER_HOME.resolve("bin/epochsink");
+
+        assertThat(runLauncher(launcher, Map.of(), "--help").output())
+                .contains("coordinator", "writer", "compactor", "audit", "job replay-dead-letters")
+                .doesNotContain("demo", "table-sim", "simulate");
+        assertThat(runLauncher(launcher, Map.of(), "demo"))
+                .isEqualTo(new Result(
+                        2, "epochsink: the server package lacks the test tool 'demo'; use the full package\n"));
+        assertThat(SERVER_HOME.resolve("lib").toFile().list())
+                .noneMatch(name -> name.matches(".*(harness|simulation|table-sim|kafka-broker|kafka_2|scala).*"));
+    }
+
+    /** Tests use the full package, so the other class paths must not have another version of any library. */
+    @Test
+    void eachClassPathIsASubsetOfTheNext() throws Exception {
+        assertThat(readClassPath("writer")).isSubsetOf(readClassPath("server")).noneMatch(jar -> jar.contains("ratis"));
+        assertThat(readClassPath("server")).isSubsetOf(readClassPath("all"));
+    }
+
+    @Test
+    void extensionJarIsOnEveryClassPath() throws Exception {
+        Path home = directory.resolve("home");
+        assertThat(new ProcessBuilder("cp", "-a", SERVER_HOME.toString(), home.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
+        Path jar = home.resolve("lib/ext/my plugin.jar");
+        new JarOutputStream(Files.newOutputStream(jar), new Manifest()).close();
+
+        for (String command : List.of("writer", "coordinator", "compactor", "audit")) {
+            Result result = runLauncher(
+                    home.resolve("bin/epochsink"),
+                    Map.of("EPOCHSINK_JAVA_OPTS", "-XshowSettings:properties"),
+                    command,
+                    "--help");
+            assertThat(result.output()).contains(jar.toString(), "Usage: epochsink " + command);
+        }
+    }
+
+    private static List<String> readClassPath(String name) throws IOException {
+        return List.of(Files.readString(
+                        LAUNCHER.resolve("../../lib/" + name + ".classpath").normalize())
+                .split(":"));
     }
 
     private Result runLauncher(Path launcher, Map<String, String> environment, String... arguments)

@@ -135,6 +135,13 @@ final class ColumnWriter {
         }
     }
 
+    /** Frees the buffers of an empty page. */
+    void releaseBuffers() {
+        repetitionLevels = new ByteSink(0);
+        definitionLevels = new ByteSink(0);
+        values = new ByteSink(0);
+    }
+
     /** Exchanges the buffers of two empty pages, so that columns that are written in turn share one set. */
     void swapBuffers(ColumnWriter other) {
         ByteSink ownRepetitionLevels = repetitionLevels;

@@ -27,6 +27,9 @@ public final class ParquetFileWriter {
 
     private static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
     private static final double MAX_ROW_GROUP_OVERSHOOT = 1.25;
+    /** A merge ends the pages of all columns after this many bytes, which bounds its memory and that of the file's readers. */
+    private static final long MAX_OPEN_PAGE_BYTES = 16 << 20;
+
     private static final ColumnOrder TYPE_ORDER = ColumnOrder.TYPE_ORDER(new TypeDefinedOrder());
 
     private final ParquetLayout layout;
@@ -38,6 +41,7 @@ public final class ParquetFileWriter {
     private long drainedBytes;
     private long rowGroupBytes;
     private long rowGroupRowCount;
+    private long bytesSinceCommonPageEnd;
 
     public ParquetFileWriter(ParquetLayout layout) {
         this.layout = layout;
@@ -131,6 +135,7 @@ public final class ParquetFileWriter {
     void appendPage(int columnIndex, byte[] page, int entryCount) {
         ColumnWriter column = columns[columnIndex];
         column.appendPage(page, entryCount);
+        bytesSinceCommonPageEnd += (long) page.length + entryCount;
         if (column.isPageFull(layout)) {
             flushPage(column, false);
         }
@@ -138,10 +143,17 @@ public final class ParquetFileWriter {
 
     void finishRows(long rowCount) {
         rowGroupRowCount += rowCount;
+        boolean endsAllPages = bytesSinceCommonPageEnd >= MAX_OPEN_PAGE_BYTES;
         for (ColumnWriter column : columns) {
-            if (column.isPageFull(layout)) {
+            if (endsAllPages) {
+                flushPage(column, false);
+                column.releaseBuffers();
+            } else if (column.isPageFull(layout)) {
                 flushPage(column, false);
             }
+        }
+        if (endsAllPages) {
+            bytesSinceCommonPageEnd = 0;
         }
         if (rowGroupBytes >= layout.getRowGroupBytes()) {
             finishRowGroup();

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutorService;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
@@ -50,12 +51,26 @@ public final class ParquetMerger implements AutoCloseable {
             Schema currentSchema,
             Map<String, String> tableProperties,
             Supplier<String> outputLocations) {
+        return mergeFiles(storage, inputs, currentSchema, tableProperties, outputLocations, byteCount -> {});
+    }
+
+    /** {@code onDecodedBytes} receives the uncompressed size of each row group before it is read, and may throw to end the merge. */
+    public List<MergedFile> mergeFiles(
+            ObjectStorage storage,
+            List<Input> inputs,
+            Schema currentSchema,
+            Map<String, String> tableProperties,
+            Supplier<String> outputLocations,
+            LongConsumer onDecodedBytes) {
         Map<String, MergeOutput> outputsBySchema = new LinkedHashMap<>();
         Prefetcher<Input, ParquetInput> prefetcher =
                 new Prefetcher<>(inputs, Input::sizeBytes, input -> openFile(storage, input), READ_WINDOW, readThreads);
         try {
             for (Input input : inputs) {
                 ParquetInput file = prefetcher.takeNext();
+                file.getFooter()
+                        .getRow_groups()
+                        .forEach(rowGroup -> onDecodedBytes.accept(rowGroup.getTotal_byte_size()));
                 try {
                     outputsBySchema
                             .computeIfAbsent(

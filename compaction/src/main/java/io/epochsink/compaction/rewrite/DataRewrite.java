@@ -1,7 +1,6 @@
 package io.epochsink.compaction.rewrite;
 
 import com.google.common.primitives.Longs;
-import io.epochsink.compaction.rewrite.GroupCompactor.Replacement;
 import io.epochsink.table.api.Rewrite;
 import io.epochsink.table.rows.DeletedRows;
 import io.epochsink.table.v1.RewriteResult;
@@ -30,11 +29,13 @@ final class DataRewrite {
     private final RewriteTask task;
     private final FileGrouper grouper;
     private final DeletedRows deletes;
+    private final List<InputManifest> inputs;
     private final List<LiveFile> files;
 
-    DataRewrite(TaskContext context, List<LiveFile> files) {
+    DataRewrite(TaskContext context, List<InputManifest> inputs) {
         this.context = context;
-        this.files = files;
+        this.inputs = inputs;
+        files = inputs.stream().flatMap(input -> input.getFiles().stream()).toList();
         task = context.task();
         grouper = new FileGrouper(task);
         deletes = context.readDeletes(task.getDeleteManifestsList().stream()
@@ -50,11 +51,9 @@ final class DataRewrite {
         if (parts.size() > 1) {
             parts.forEach(outputs::deferFiles);
         } else {
-            for (Replacement replacement : compactor.compactGroups(context, groups, deletes)) {
-                outputs.replaceFiles(replacement);
-            }
+            compactor.compactGroups(context, groups, deletes, outputs::replaceFiles);
         }
-        RewriteResult.Builder result = outputs.writeManifests(files);
+        RewriteResult.Builder result = outputs.writeManifests(inputs);
         if (task.getPurgesDeletedRows()) {
             files.stream()
                     .filter(live -> !isRewritable(live))

@@ -37,7 +37,7 @@ record DeleteFileRemoval(TaskContext context, GroupCompactor compactor) {
         files.removeIf(file -> deletes.findCandidates(file).isEmpty());
         return !files.stream()
                         .allMatch(file -> context.locations().isOwnFile(file.location()) && deletes.canResolve(file))
-                || compactor.hasDeletedRows(files, deletes);
+                || compactor.hasDeletedRows(context, files, deletes);
     }
 
     private RewriteResult writeRemovedEntries() throws IOException {

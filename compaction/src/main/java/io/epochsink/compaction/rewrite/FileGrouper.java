@@ -1,6 +1,8 @@
 package io.epochsink.compaction.rewrite;
 
+import com.google.common.primitives.Longs;
 import io.epochsink.table.api.ManifestLevels;
+import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.v1.RewriteTask;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,9 +38,16 @@ final class FileGrouper {
         this.task = task;
     }
 
-    /** Returns the file's size, or more if it is nearer to the limit on rows than to the target size. */
-    static long computeWeightBytes(DataFile file, RewriteTask task) {
-        return Math.max(file.fileSizeInBytes(), (long) (file.recordCount() * getMinBytesPerRow(task)));
+    /** Returns the file's size, or more if it is nearer to the limit on rows or on row groups than to the target size. */
+    static long computeWeightBytes(DataFile file, RewriteTask task, int maxRowGroupCount) {
+        // A row group of a plain file does not become one of a final file.
+        int rowGroupCount = TableLocations.isFinalFileLocation(file.location()) && file.splitOffsets() != null
+                ? file.splitOffsets().size()
+                : 0;
+        return Longs.max(
+                file.fileSizeInBytes(),
+                (long) (file.recordCount() * getMinBytesPerRow(task)),
+                task.getTargetFileBytes() / maxRowGroupCount * rowGroupCount);
     }
 
     static boolean isFinalSize(long sizeBytes, RewriteTask task) {

@@ -8,27 +8,40 @@ import io.epochsink.storage.Prefetcher;
 import io.epochsink.table.api.ManifestLevels;
 import io.epochsink.table.metadata.StagedFiles;
 import io.epochsink.table.rows.DeletedRows;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
-import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.SortOrderParser;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Writes the output of each group of a task. Thread-safe. */
 final class GroupCompactor implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupCompactor.class);
+
     /** Small groups, such as the late events of many partitions, wait mostly for storage. */
     private static final Prefetcher.Window GROUP_WINDOW = new Prefetcher.Window(8, 8 << 20);
 
     private static final Prefetcher.Window DELETE_WINDOW = new Prefetcher.Window(16, 8 << 20);
 
-    private static final long BYTES_PER_KEY = 200;
+    /** A manifest has no uncompressed sizes. A group that exceeds this ratio starts again, with a larger reservation. */
+    private static final long ASSUMED_COMPRESSION_RATIO = 24;
+
+    /** A group that nearly needs the larger reservation anyway is large, so a second start would be costly. */
+    private static final double MAX_SPECULATIVE_SHARE = 0.7;
 
     private final ParquetMerger merger = new ParquetMerger();
     private final RowRewriter rewriter = new RowRewriter();
     private final ExecutorService threads;
+    private final MemoryBudget memory;
 
     /** {@code added} has the rows of {@code removed}, except {@code purgedRowCount} deleted ones. */
     record Replacement(List<LiveFile> removed, List<DataFile> added, long purgedRowCount) {
@@ -42,27 +55,26 @@ final class GroupCompactor implements AutoCloseable {
     }
 
     /** Calls on {@code threads} wait for other calls on them, so they must have no queue. */
-    GroupCompactor(ExecutorService threads) {
+    GroupCompactor(ExecutorService threads, MemoryBudget memory) {
+        this.memory = memory;
         this.threads = threads;
     }
 
     /** Omits a group of one file that has the final encoding and turns out to have no deleted row. */
-    List<Replacement> compactGroups(TaskContext context, List<List<LiveFile>> groups, DeletedRows deletes) {
-        return new Prefetcher<>(
-                        groups,
-                        LiveFile::sumBytes,
-                        group -> compactGroup(context, group, deletes),
-                        GROUP_WINDOW,
-                        threads)
-                .takeAll().stream().flatMap(Optional::stream).toList();
+    void compactGroups(
+            TaskContext context, List<List<LiveFile>> groups, DeletedRows deletes, Consumer<Replacement> consumer) {
+        try (Prefetcher<List<LiveFile>, Optional<Replacement>> results = new Prefetcher<>(
+                groups, LiveFile::sumBytes, group -> compactGroup(context, group, deletes), GROUP_WINDOW, threads)) {
+            groups.forEach(group -> results.takeNext().ifPresent(consumer));
+        }
     }
 
     /** Requires {@link DeletedRows#canResolve} for each of {@code files}. */
-    boolean hasDeletedRows(List<DataFile> files, DeletedRows deletes) {
+    boolean hasDeletedRows(TaskContext context, List<DataFile> files, DeletedRows deletes) {
         return new Prefetcher<>(
                         files,
                         file -> estimateResolutionBytes(file, deletes),
-                        file -> deletes.findPositions(file).isEmpty(),
+                        file -> findDeletedPositions(context, file, deletes).isEmpty(),
                         DELETE_WINDOW,
                         threads)
                 .takeAll()
@@ -77,7 +89,7 @@ final class GroupCompactor implements AutoCloseable {
 
     private Optional<Replacement> compactGroup(TaskContext context, List<LiveFile> group, DeletedRows deletes) {
         List<DataFile> files = Lists.transform(group, LiveFile::file);
-        List<RowRewriter.Input> inputs = resolveDeletes(files, deletes);
+        List<RowRewriter.Input> inputs = resolveDeletes(context, files, deletes);
         long purgedRowCount = inputs.stream()
                 .mapToLong(input -> input.deletedPositions().cardinality())
                 .sum();
@@ -88,16 +100,71 @@ final class GroupCompactor implements AutoCloseable {
         if (context.getInputSpec().isPartitioned()) {
             partition.withPartition(files.get(0).partition());
         }
-        List<DataFile> added = purgedRowCount == 0 && context.task().getLevel() == ManifestLevels.MERGED
-                ? concatenateFiles(context, files, partition)
-                : rewriter.rewriteFiles(
-                        context.storage(), inputs, createFormat(context), createOutput(context, group, partition));
+        List<DataFile> added;
+        if (purgedRowCount == 0 && context.task().getLevel() == ManifestLevels.MERGED) {
+            added = writeWithinBudget(
+                    context,
+                    group,
+                    MemoryEstimate::estimateMergeBytes,
+                    onDecodedBytes -> concatenateFiles(context, files, partition, onDecodedBytes));
+        } else {
+            OutputFormat format = createFormat(context);
+            added = writeWithinBudget(
+                    context,
+                    group,
+                    estimate -> estimate.estimateRowRewriteBytes(format),
+                    onDecodedBytes -> rewriter.rewriteFiles(
+                            context.storage(),
+                            inputs,
+                            format,
+                            createOutput(context, group, partition),
+                            onDecodedBytes));
+        }
         return Optional.of(new Replacement(group, added, purgedRowCount));
     }
 
-    private List<RowRewriter.Input> resolveDeletes(List<DataFile> files, DeletedRows deletes) {
+    /** {@code writer} passes the size of all data to its argument before it holds that data in memory. */
+    private List<DataFile> writeWithinBudget(
+            TaskContext context,
+            List<LiveFile> group,
+            ToLongFunction<MemoryEstimate> estimator,
+            Function<LongConsumer, List<DataFile>> writer) {
+        long storedBytes = LiveFile.sumBytes(group);
+        long assumedBytes = storedBytes * ASSUMED_COMPRESSION_RATIO;
+        long reservedBytes = estimator.applyAsLong(new MemoryEstimate(context.columnCount(), group, assumedBytes));
+        long maxBytes = estimator.applyAsLong(new MemoryEstimate(context.columnCount(), group, Long.MAX_VALUE));
+        if (reservedBytes < maxBytes * MAX_SPECULATIVE_SHARE) {
+            AtomicLong decodedBytes = new AtomicLong();
+            try {
+                return memory.runReserved(
+                        context.task(),
+                        reservedBytes,
+                        () -> writer.apply(byteCount -> {
+                            if (decodedBytes.addAndGet(byteCount) > assumedBytes) {
+                                throw new ReservationExceededException();
+                            }
+                        }));
+            } catch (ReservationExceededException e) {
+                LOG.debug(
+                        "Table {}: {} stored bytes exceed {} when decoded",
+                        context.task().getTable(),
+                        storedBytes,
+                        assumedBytes);
+            }
+        }
+        return memory.runReserved(context.task(), maxBytes, () -> writer.apply(byteCount -> {}));
+    }
+
+    private BitSet findDeletedPositions(TaskContext context, DataFile file, DeletedRows deletes) {
+        return deletes.findCandidates(file).isEmpty()
+                ? new BitSet()
+                : memory.runReserved(
+                        context.task(), estimateResolutionBytes(file, deletes), () -> deletes.findPositions(file));
+    }
+
+    private List<RowRewriter.Input> resolveDeletes(TaskContext context, List<DataFile> files, DeletedRows deletes) {
         Function<DataFile, RowRewriter.Input> resolver =
-                file -> new RowRewriter.Input(file, deletes.findPositions(file));
+                file -> new RowRewriter.Input(file, findDeletedPositions(context, file, deletes));
         return files.stream().allMatch(file -> deletes.findCandidates(file).isEmpty())
                 ? files.stream().map(resolver).toList()
                 : new Prefetcher<>(
@@ -105,16 +172,12 @@ final class GroupCompactor implements AutoCloseable {
                         .takeAll();
     }
 
-    /** Counts the delete files, so that only one large set of keys is in memory at a time. */
     private static long estimateResolutionBytes(DataFile file, DeletedRows deletes) {
-        return file.fileSizeInBytes()
-                + deletes.findCandidates(file).stream()
-                                .mapToLong(DeleteFile::recordCount)
-                                .sum()
-                        * BYTES_PER_KEY;
+        return MemoryEstimate.estimateResolutionBytes(file, deletes.findCandidates(file));
     }
 
-    private List<DataFile> concatenateFiles(TaskContext context, List<DataFile> files, DataFiles.Builder partition) {
+    private List<DataFile> concatenateFiles(
+            TaskContext context, List<DataFile> files, DataFiles.Builder partition, LongConsumer onDecodedBytes) {
         return merger
                 .mergeFiles(
                         context.storage(),
@@ -125,7 +188,8 @@ final class GroupCompactor implements AutoCloseable {
                         context.schema(),
                         context.task().getWritePropertiesMap(),
                         () -> context.locations()
-                                .createCompactedFileLocation(context.task().getMaxBaseSequenceNumber()))
+                                .createCompactedFileLocation(context.task().getMaxBaseSequenceNumber()),
+                        onDecodedBytes)
                 .stream()
                 .map(output -> StagedFiles.toDataFile(partition, output.location(), output.description()))
                 .toList();
@@ -146,5 +210,9 @@ final class GroupCompactor implements AutoCloseable {
                 partition,
                 () -> context.locations().createFinalFileLocation(context.task().getMaxBaseSequenceNumber()),
                 LiveFile.sumBytes(group) > targetBytes ? targetBytes : Long.MAX_VALUE);
+    }
+
+    private static final class ReservationExceededException extends RuntimeException {
+        private static final long serialVersionUID = 1L;
     }
 }

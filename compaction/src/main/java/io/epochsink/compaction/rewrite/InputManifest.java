@@ -7,33 +7,76 @@ import io.epochsink.table.v1.ManifestInfo;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import org.apache.avro.SchemaBuilder;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.ManifestWriter;
 
-/** Reads the live entries of a manifest that is being rewritten. */
+/** The live entries of a manifest that is being rewritten. */
 final class InputManifest {
     private static final org.apache.avro.Schema SNAPSHOT_ID_PROJECTION = SchemaBuilder.record("manifest_entry")
             .fields()
             .optionalLong("snapshot_id")
             .endRecord();
+    private static final List<String> PLANNING_COLUMNS = List.of(
+            DataFile.FILE_PATH.name(),
+            DataFile.FILE_FORMAT.name(),
+            DataFile.PARTITION_NAME,
+            DataFile.RECORD_COUNT.name(),
+            DataFile.FILE_SIZE.name(),
+            DataFile.SPLIT_OFFSETS.name(),
+            DataFile.SORT_ORDER_ID.name());
 
-    private InputManifest() {}
+    private final TaskContext context;
+    private final ManifestInfo info;
+    private final VerifiedManifest content;
+    private final List<LiveFile> files = new ArrayList<>();
 
-    static List<LiveFile> readFiles(TaskContext context, ManifestInfo info) {
-        VerifiedManifest content = VerifiedManifest.download(info, context.io());
+    /** Blocks until the manifest is read and verified. */
+    InputManifest(TaskContext context, ManifestInfo info) {
+        this.context = context;
+        this.info = info;
+        content = VerifiedManifest.download(info, context.io());
         int level = TableLocations.getManifestLevel(info.getLocation());
-        List<Long> snapshotIds = info.getExistingFileCount() == 0 ? List.of() : readSnapshotIds(content, info);
-        return content.readDataFiles(context.specs(), List.of("*")).stream()
-                .map(file -> new LiveFile(
-                        file,
-                        detectEncoding(context, file, level),
-                        FileGrouper.computeWeightBytes(file, context.task()),
-                        snapshotIds.isEmpty() ? info.getSnapshotId() : snapshotIds.get(Math.toIntExact(file.pos()))))
-                .toList();
+        content.forEachDataFile(
+                context.specs(),
+                PLANNING_COLUMNS,
+                file -> files.add(
+                        new LiveFile(file, detectEncoding(context, file, level), context.computeWeightBytes(file))));
+    }
+
+    /** Returns the files without their column statistics, which take up to a megabyte for each file of a wide table. */
+    List<LiveFile> getFiles() {
+        return files;
+    }
+
+    /** Copies each complete entry to the writer that {@code findWriter} returns for it, if any. */
+    void copyEntries(Function<LiveFile, Optional<ManifestWriter<DataFile>>> findWriter) {
+        List<Optional<ManifestWriter<DataFile>>> writers =
+                files.stream().map(findWriter).toList();
+        if (writers.stream().allMatch(Optional::isEmpty)) {
+            return;
+        }
+        List<Long> snapshotIds = info.getExistingFileCount() == 0 ? List.of() : readSnapshotIds();
+        Iterator<Optional<ManifestWriter<DataFile>>> remaining = writers.iterator();
+        content.forEachDataFile(
+                context.specs(),
+                List.of("*"),
+                file -> remaining
+                        .next()
+                        .ifPresent(writer -> writer.existing(
+                                file,
+                                snapshotIds.isEmpty()
+                                        ? info.getSnapshotId()
+                                        : snapshotIds.get(Math.toIntExact(file.pos())),
+                                file.dataSequenceNumber(),
+                                file.fileSequenceNumber())));
     }
 
     private static LiveFile.Encoding detectEncoding(TaskContext context, DataFile file, int manifestLevel) {
@@ -50,7 +93,7 @@ final class InputManifest {
     }
 
     /** Returns the id of the snapshot that added each entry. Iceberg's public reader does not give it. */
-    private static List<Long> readSnapshotIds(VerifiedManifest content, ManifestInfo info) {
+    private List<Long> readSnapshotIds() {
         List<Long> ids = new ArrayList<>();
         try (DataFileStream<GenericRecord> entries = new DataFileStream<>(
                 content.openStream(), new GenericDatumReader<GenericRecord>(null, SNAPSHOT_ID_PROJECTION))) {

@@ -6,9 +6,10 @@ import org.apache.iceberg.DataFile;
 /**
  * A data file of a task's input.
  *
+ * @param file without column statistics
  * @param weightBytes see {@link FileGrouper#computeWeightBytes}
  */
-record LiveFile(DataFile file, Encoding encoding, long weightBytes, long addingSnapshotId) {
+record LiveFile(DataFile file, Encoding encoding, long weightBytes) {
     enum Encoding {
         /** A staged file, or a concatenation of staged files. */
         PLAIN,

@@ -18,6 +18,8 @@ import java.util.concurrent.TimeUnit;
 public final class LocalRewriteExecutor implements RewriteExecutor {
     private static final int MAX_QUEUED_TASKS = 4_096;
     private static final int MAX_DEFAULT_THREAD_COUNT = 8;
+    /** The rest of the heap is for commits, for the entries of input manifests, and for garbage. */
+    private static final double HEAP_SHARE = 0.6;
     /** For one task of each kind, with a margin. */
     private static final long HEAP_BYTES_PER_THREAD = 320 << 20;
 
@@ -36,7 +38,7 @@ public final class LocalRewriteExecutor implements RewriteExecutor {
     /** {@code threadCount} is for the first level. Higher levels get as many threads in addition. */
     public LocalRewriteExecutor(ObjectStorage storage, int threadCount) {
         this.threadCount = threadCount;
-        rewriter = new ManifestRewriter(storage);
+        rewriter = new ManifestRewriter(storage, (long) (Runtime.getRuntime().maxMemory() * HEAP_SHARE));
         firstLevelThreads = createPool("rewrite-small", threadCount);
         higherLevelThreads = createPool("rewrite-large", threadCount);
     }

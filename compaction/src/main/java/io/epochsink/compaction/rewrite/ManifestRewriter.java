@@ -23,10 +23,12 @@ public final class ManifestRewriter implements AutoCloseable {
     /** The windows of its users limit the number of threads. */
     private final ExecutorService threads = Executors.newCachedThreadPool(DaemonThreads.createFactory("rewrite-step"));
 
-    private final GroupCompactor compactor = new GroupCompactor(threads);
+    private final GroupCompactor compactor;
     private final ObjectStorage storage;
 
-    public ManifestRewriter(ObjectStorage storage) {
+    /** The buffers of all running tasks share {@code memoryBytes} of heap. */
+    public ManifestRewriter(ObjectStorage storage, long memoryBytes) {
+        compactor = new GroupCompactor(threads, new MemoryBudget(memoryBytes));
         this.storage = storage;
     }
 
@@ -58,13 +60,13 @@ public final class ManifestRewriter implements AutoCloseable {
         compactor.close();
     }
 
-    private List<LiveFile> readInputs(TaskContext context) {
+    private List<InputManifest> readInputs(TaskContext context) {
         return new Prefetcher<>(
                         context.task().getInputsList(),
                         ManifestInfo::getSizeBytes,
-                        input -> InputManifest.readFiles(context, input),
+                        input -> new InputManifest(context, input),
                         MANIFEST_WINDOW,
                         threads)
-                .takeAll().stream().flatMap(List::stream).toList();
+                .takeAll();
     }
 }

@@ -1,6 +1,6 @@
 package io.epochsink.compaction.rewrite;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.Iterables;
 import io.epochsink.compaction.rewrite.GroupCompactor.Replacement;
 import io.epochsink.table.api.ManifestLevels;
 import io.epochsink.table.metadata.Manifests;
@@ -9,28 +9,28 @@ import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestWriter;
 
-/** Distributes the live files of a task over manifests by level, and writes those. */
+/**
+ * Distributes the live files of a task over manifests by level. Each entry is encoded when it is added, and nothing is stored
+ * before {@link #writeManifests}.
+ */
 final class OutputManifests {
-    private interface Entry {
-        void writeTo(ManifestWriter<DataFile> writer);
-    }
-
     private final TaskContext context;
     private final RewriteTask task;
     private final RewriteResult.Builder result = RewriteResult.newBuilder();
-    private final Map<Integer, List<Entry>> entriesByLevel = new TreeMap<>();
-    private final List<List<Entry>> pendingManifests = new ArrayList<>();
-    private final List<Entry> removedEntries = new ArrayList<>();
-    private final Set<LiveFile> assignedFiles = new HashSet<>();
+    private final Map<Integer, ManifestWriter<DataFile>> writersByLevel = new TreeMap<>();
+    private final Map<LiveFile, ManifestWriter<DataFile>> pendingWriters = new LinkedHashMap<>();
+    private final Set<LiveFile> removedFiles = new LinkedHashSet<>();
 
     OutputManifests(TaskContext context) {
         this.context = context;
@@ -39,75 +39,74 @@ final class OutputManifests {
 
     /** Puts {@code files} into a pending manifest of their own. */
     void deferFiles(List<LiveFile> files) {
-        assignedFiles.addAll(files);
-        pendingManifests.add(Lists.transform(files, OutputManifests::createExistingEntry));
+        ManifestWriter<DataFile> writer = createWriter(ManifestLevels.PENDING);
+        files.forEach(file -> pendingWriters.put(file, writer));
     }
 
     void replaceFiles(Replacement replacement) {
-        assignedFiles.addAll(replacement.removed());
-        long dataSequenceNumber = replacement.getDataSequenceNumber();
+        removedFiles.addAll(replacement.removed());
         for (DataFile file : replacement.added()) {
-            addEntry(
-                    FileGrouper.isFinalSize(FileGrouper.computeWeightBytes(file, task), task),
-                    writer -> writer.add(file, dataSequenceNumber));
+            getWriter(selectLevel(FileGrouper.isFinalSize(context.computeWeightBytes(file), task)))
+                    .add(file, replacement.getDataSequenceNumber());
             result.setAddedBytes(result.getAddedBytes() + file.fileSizeInBytes());
-        }
-        for (LiveFile live : replacement.removed()) {
-            DataFile file = live.file();
-            removedEntries.add(writer ->
-                    writer.delete(file.copyWithoutStats(), file.dataSequenceNumber(), file.fileSequenceNumber()));
         }
         result.setRemovedBytes(result.getRemovedBytes() + LiveFile.sumBytes(replacement.removed()))
                 .setPurgedRowCount(result.getPurgedRowCount() + replacement.purgedRowCount());
     }
 
-    /** Keeps those of {@code inputFiles} that were neither replaced nor deferred. Writes nothing if nothing would change. */
-    RewriteResult.Builder writeManifests(List<LiveFile> inputFiles) throws IOException {
-        for (LiveFile live : inputFiles) {
-            if (!assignedFiles.contains(live)) {
-                addEntry(
-                        live.encoding() == LiveFile.Encoding.FOREIGN
-                                || FileGrouper.isFinalSize(live.weightBytes(), task),
-                        createExistingEntry(live));
-            }
-        }
-        int inputLevel = TableLocations.getManifestLevel(task.getInputs(0).getLocation());
-        if (task.getInputsCount() == 1
-                && task.getInputs(0).getAddedFileCount() == 0
-                && assignedFiles.isEmpty()
-                && entriesByLevel.keySet().equals(Set.of(inputLevel))) {
+    /** Keeps the files of {@code inputs} that were not replaced. Writes nothing if nothing would change. */
+    RewriteResult.Builder writeManifests(List<InputManifest> inputs) throws IOException {
+        if (inputs.size() == 1 && isUnchanged(task.getInputs(0), inputs.get(0).getFiles())) {
             return result;
         }
-        for (Map.Entry<Integer, List<Entry>> level : entriesByLevel.entrySet()) {
-            result.addLiveFiles(writeManifest(level.getKey(), level.getValue()));
+        inputs.forEach(input -> input.copyEntries(this::findWriter));
+        for (ManifestWriter<DataFile> writer :
+                Iterables.concat(writersByLevel.values(), new LinkedHashSet<>(pendingWriters.values()))) {
+            result.addLiveFiles(storeManifest(writer));
         }
-        for (List<Entry> entries : pendingManifests) {
-            result.addLiveFiles(writeManifest(ManifestLevels.PENDING, entries));
+        if (!removedFiles.isEmpty()) {
+            ManifestWriter<DataFile> writer = createWriter(task.getLevel());
+            removedFiles.forEach(live -> writer.delete(
+                    live.file(), live.getDataSequenceNumber(), live.file().fileSequenceNumber()));
+            result.setRemovedFiles(storeManifest(writer));
         }
-        return removedEntries.isEmpty()
-                ? result
-                : result.setRemovedFiles(writeManifest(task.getLevel(), removedEntries));
+        return result;
     }
 
-    private void addEntry(boolean isFinal, Entry entry) {
-        int level = isFinal || task.getLevel() == ManifestLevels.MERGED ? task.getLevel() : ManifestLevels.OPEN;
-        entriesByLevel.computeIfAbsent(level, unused -> new ArrayList<>()).add(entry);
+    private boolean isUnchanged(ManifestInfo input, List<LiveFile> files) {
+        int inputLevel = TableLocations.getManifestLevel(input.getLocation());
+        return input.getAddedFileCount() == 0
+                && removedFiles.isEmpty()
+                && pendingWriters.isEmpty()
+                && files.stream().allMatch(live -> selectLevel(live) == inputLevel);
     }
 
-    private static Entry createExistingEntry(LiveFile live) {
-        return writer -> writer.existing(
-                live.file(),
-                live.addingSnapshotId(),
-                live.getDataSequenceNumber(),
-                live.file().fileSequenceNumber());
+    private Optional<ManifestWriter<DataFile>> findWriter(LiveFile live) {
+        return removedFiles.contains(live)
+                ? Optional.empty()
+                : Optional.of(
+                        Objects.requireNonNullElseGet(pendingWriters.get(live), () -> getWriter(selectLevel(live))));
     }
 
-    private ManifestInfo writeManifest(int level, List<Entry> entries) throws IOException {
-        ManifestWriter<DataFile> writer =
-                Manifests.createWriter(context.getInputSpec(), context.createManifestFile(level));
-        try (writer) {
-            entries.forEach(entry -> entry.writeTo(writer));
-        }
+    private int selectLevel(LiveFile live) {
+        return selectLevel(
+                live.encoding() == LiveFile.Encoding.FOREIGN || FileGrouper.isFinalSize(live.weightBytes(), task));
+    }
+
+    private int selectLevel(boolean isFinal) {
+        return isFinal || task.getLevel() == ManifestLevels.MERGED ? task.getLevel() : ManifestLevels.OPEN;
+    }
+
+    private ManifestWriter<DataFile> getWriter(int level) {
+        return writersByLevel.computeIfAbsent(level, this::createWriter);
+    }
+
+    private ManifestWriter<DataFile> createWriter(int level) {
+        return Manifests.createWriter(context.getInputSpec(), context.createManifestFile(level));
+    }
+
+    private static ManifestInfo storeManifest(ManifestWriter<DataFile> writer) throws IOException {
+        writer.close();
         return Manifests.toInfo(writer.toManifestFile());
     }
 }

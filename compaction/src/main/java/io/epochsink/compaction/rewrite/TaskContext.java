@@ -2,6 +2,7 @@ package io.epochsink.compaction.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochsink.compaction.rewrite.rows.OutputFormat;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.table.metadata.TableLocations;
@@ -12,6 +13,7 @@ import io.epochsink.table.v1.RewriteTask;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
@@ -26,6 +28,7 @@ record TaskContext(
         FileIO io,
         TableLocations locations,
         Schema schema,
+        int columnCount,
         Map<Integer, PartitionSpec> specs) {
     static TaskContext create(RewriteTask task, ObjectStorage processStorage) {
         ObjectStorage storage = processStorage.withProperties(task.getStoragePropertiesList());
@@ -36,6 +39,7 @@ record TaskContext(
                 new ObjectStorageFileIO(storage),
                 TableLocations.parseJson(TableLocations.LAYOUT_KEY, task.getLocationsJson()),
                 schema,
+                OutputFormat.countColumns(schema),
                 task.getPartitionSpecsJsonList().stream()
                         .map(json -> PartitionSpecParser.fromJson(schema, json))
                         .collect(Collectors.toMap(PartitionSpec::specId, spec -> spec)));
@@ -53,5 +57,9 @@ record TaskContext(
     DeletedRows readDeletes(List<ManifestInfo> deleteManifests) {
         return new DeletedRows(
                 storage, schema, new DeleteFiles(DeleteFiles.readManifests(deleteManifests, io, specs), specs));
+    }
+
+    long computeWeightBytes(DataFile file) {
+        return FileGrouper.computeWeightBytes(file, task, OutputFormat.getMaxRowGroupCount(columnCount));
     }
 }

@@ -87,7 +87,7 @@ class EqualityDeleteTest {
         String root = "file:" + directory;
         TableLocations locations = new TableLocations(UUID.randomUUID().toString(), root, root, root);
         try (ObjectStorage storage = ObjectStorage.create(Map.of());
-                ManifestRewriter rewriter = new ManifestRewriter(storage)) {
+                ManifestRewriter rewriter = new ManifestRewriter(storage, 256 << 20)) {
             FileIO io = new ObjectStorageFileIO(storage);
             DataWriter<Record> data = Parquet.writeData(io.newOutputFile(locations.createFinalFileLocation(1)))
                     .schema(schema)

@@ -75,7 +75,7 @@ class FileGrouperTest {
 
     private static List<List<Long>> groupSizes(RewriteTask task, LiveFile.Encoding encoding, long... sizes) {
         List<LiveFile> files = storeFiles(sizes).stream()
-                .map(file -> new LiveFile(file, encoding, file.fileSizeInBytes(), 1))
+                .map(file -> new LiveFile(file, encoding, file.fileSizeInBytes()))
                 .toList();
         return new FileGrouper(task)
                 .groupFiles(files, SPEC).stream()

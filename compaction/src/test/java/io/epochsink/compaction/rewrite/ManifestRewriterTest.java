@@ -3,6 +3,7 @@ package io.epochsink.compaction.rewrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import io.epochsink.compaction.rewrite.rows.OutputFormat;
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
@@ -18,6 +19,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -44,7 +46,7 @@ class ManifestRewriterTest {
 
     @Test
     void workBeyondOneTargetSizeIsSplitIntoPendingManifests() throws IOException {
-        RewriteResult result = rewriteThreeFiles(() -> locations.createCompactedFileLocation(1), TARGET_BYTES, 10);
+        RewriteResult result = rewriteThreeFiles(() -> locations.createCompactedFileLocation(1), TARGET_BYTES, 10, 1);
 
         assertThat(result.hasRemovedFiles()).isFalse();
         assertThat(result.getLiveFilesList()).hasSize(3).allSatisfy(manifest -> {
@@ -55,17 +57,28 @@ class ManifestRewriterTest {
 
     @Test
     void smallFilesWithVeryManyRowsAreFinal() throws IOException {
-        RewriteResult result = rewriteThreeFiles(() -> locations.createFinalFileLocation(1), 1_000, 90_000_000);
+        RewriteResult result = rewriteThreeFiles(() -> locations.createFinalFileLocation(1), 1_000, 90_000_000, 1);
 
         ManifestInfo manifest = Iterables.getOnlyElement(result.getLiveFilesList());
         assertThat(TableLocations.getManifestLevel(manifest.getLocation())).isEqualTo(ManifestLevels.FINAL);
         assertThat(manifest.getExistingFileCount()).isEqualTo(3);
     }
 
-    private RewriteResult rewriteThreeFiles(Supplier<String> fileLocations, long sizeBytes, long rowCount)
-            throws IOException {
+    @Test
+    void smallFilesWithVeryManyRowGroupsAreFinal() throws IOException {
+        int limit = OutputFormat.getMaxRowGroupCount(OutputFormat.countColumns(DeadLetterTable.SCHEMA));
+
+        RewriteResult result = rewriteThreeFiles(() -> locations.createFinalFileLocation(1), 1 << 20, limit, limit);
+
+        assertThat(TableLocations.getManifestLevel(
+                        Iterables.getOnlyElement(result.getLiveFilesList()).getLocation()))
+                .isEqualTo(ManifestLevels.FINAL);
+    }
+
+    private RewriteResult rewriteThreeFiles(
+            Supplier<String> fileLocations, long sizeBytes, long rowCount, int rowGroupCount) throws IOException {
         try (ObjectStorage storage = ObjectStorage.create(Map.of());
-                ManifestRewriter rewriter = new ManifestRewriter(storage)) {
+                ManifestRewriter rewriter = new ManifestRewriter(storage, 256 << 20)) {
             ManifestWriter<DataFile> writer = Manifests.createWriter(
                     SPEC,
                     new ObjectStorageFileIO(storage)
@@ -77,6 +90,9 @@ class ManifestRewriterTest {
                                 .withPath(location)
                                 .withFileSizeInBytes(sizeBytes)
                                 .withRecordCount(rowCount)
+                                .withSplitOffsets(LongStream.range(0, rowGroupCount)
+                                        .boxed()
+                                        .toList())
                                 .build()));
             }
             return rewriter.rewrite(RewriteTask.newBuilder()

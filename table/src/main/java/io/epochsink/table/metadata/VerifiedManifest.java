@@ -1,14 +1,15 @@
 package io.epochsink.table.metadata;
 
-import com.google.common.collect.ImmutableList;
 import io.epochsink.table.api.ManifestCounts;
 import io.epochsink.table.v1.ManifestInfo;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
@@ -52,38 +53,53 @@ public final class VerifiedManifest {
 
     /** Returns the live data files. {@code columns} includes {@code record_count}, or is {@code *} for all. */
     public List<DataFile> readDataFiles(Map<Integer, PartitionSpec> specs, List<String> columns) {
-        return readFiles(io ->
-                ManifestFiles.read(Manifests.toManifestFile(info), io, specs).select(columns));
+        List<DataFile> files = new ArrayList<>();
+        forEachDataFile(specs, columns, files::add);
+        return files;
+    }
+
+    /** Holds one file in memory at a time, so the counts are verified only after the last call of {@code action}. */
+    public void forEachDataFile(Map<Integer, PartitionSpec> specs, List<String> columns, Consumer<DataFile> action) {
+        readFiles(
+                io -> ManifestFiles.read(Manifests.toManifestFile(info), io, specs)
+                        .select(columns),
+                action);
     }
 
     public List<DeleteFile> readDeleteFiles(Map<Integer, PartitionSpec> specs) {
-        return readFiles(io -> ManifestFiles.readDeleteManifest(Manifests.toManifestFile(info), io, specs));
+        List<DeleteFile> files = new ArrayList<>();
+        readFiles(io -> ManifestFiles.readDeleteManifest(Manifests.toManifestFile(info), io, specs), files::add);
+        return files;
     }
 
     public InputStream openStream() {
         return new ByteArrayInputStream(content);
     }
 
-    private <F extends ContentFile<F>> List<F> readFiles(Function<FileIO, ManifestReader<F>> openReader) {
-        List<F> files;
+    private <F extends ContentFile<F>> void readFiles(
+            Function<FileIO, ManifestReader<F>> openReader, Consumer<F> action) {
+        long fileCount = 0;
+        long rowCount = 0;
         try (ManifestReader<F> reader =
                 openReader.apply(new SingleFileIO(new InMemoryInputFile(info.getLocation(), content)))) {
-            files = ImmutableList.copyOf(reader);
+            for (F file : reader) {
+                fileCount++;
+                rowCount += file.recordCount();
+                action.accept(file);
+            }
         } catch (IOException | RuntimeException e) {
             throw new DamagedFileException(info.getLocation(), e);
         }
-        long rowCount = files.stream().mapToLong(ContentFile::recordCount).sum();
-        if (files.size() != ManifestCounts.countLiveFiles(info) || rowCount != ManifestCounts.countLiveRows(info)) {
+        if (fileCount != ManifestCounts.countLiveFiles(info) || rowCount != ManifestCounts.countLiveRows(info)) {
             throw new DamagedFileException(
                     info.getLocation(),
                     "it has %d live files with %d rows, expected %d with %d"
                             .formatted(
-                                    files.size(),
+                                    fileCount,
                                     rowCount,
                                     ManifestCounts.countLiveFiles(info),
                                     ManifestCounts.countLiveRows(info)));
         }
-        return files;
     }
 
     /** Iceberg's manifest readers take only a FileIO, and its InMemoryFileIO keeps files in a static map. */

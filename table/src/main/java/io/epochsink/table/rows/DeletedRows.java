@@ -42,7 +42,9 @@ public final class DeletedRows {
     /** The most keys in memory, unless one file has more. Further keys take further passes over the data file. */
     private static final long MAX_KEYS_PER_PASS = 100_000;
 
-    private static final long MAX_KEYS_PER_FILE = 500_000;
+    /** A larger equality delete file is not supported. */
+    public static final long MAX_KEYS_PER_FILE = 500_000;
+
     private static final Schema POSITION_SCHEMA =
             new Schema(MetadataColumns.DELETE_FILE_PATH, MetadataColumns.DELETE_FILE_POS);
 
@@ -53,9 +55,9 @@ public final class DeletedRows {
     /** By the locations of the delete file and of the data file. A position takes about one byte. */
     private final Map<String, CharSequenceMap<PositionDeleteIndex>> positionIndexes = new ConcurrentHashMap<>();
 
-    /** Consecutive data files mostly have the same equality deletes. */
+    /** Consecutive data files mostly have the same equality deletes. No memory is reserved for a set between two uses. */
     private final Cache<List<DeleteFile>, StructLikeSet> keySets =
-            CacheBuilder.newBuilder().maximumSize(1).build();
+            CacheBuilder.newBuilder().maximumSize(1).softValues().build();
 
     /** {@code schema} is the table's current one. */
     public DeletedRows(ObjectStorage storage, Schema schema, DeleteFiles deletes) {

@@ -17,6 +17,7 @@ import org.apache.parquet.ParquetRuntimeException;
 import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.conf.HadoopParquetConfiguration;
 import org.apache.parquet.hadoop.ParquetFileReader;
+import org.apache.parquet.hadoop.metadata.BlockMetaData;
 import org.apache.parquet.schema.MessageType;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,12 @@ public final class RowReader extends AbstractIterator<StructLike> implements Clo
         }
         reader.setRequestedSchema(ParquetSchemaUtil.pruneColumns(fileSchema, projection));
         values = InternalReader.create(projection, fileSchema);
+    }
+
+    public long getUncompressedBytes() {
+        return reader.getRowGroups().stream()
+                .mapToLong(BlockMetaData::getTotalByteSize)
+                .sum();
     }
 
     @Override

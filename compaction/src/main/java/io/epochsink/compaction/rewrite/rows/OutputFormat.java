@@ -20,6 +20,13 @@ import org.apache.iceberg.util.PropertyUtil;
 
 /** How a table's final files are written: by Iceberg's Parquet writer, with the table's properties. Thread-safe. */
 public final class OutputFormat {
+    /** For the dictionaries of all columns together. */
+    public static final long MAX_DICTIONARY_BYTES = 16 << 20;
+
+    /** A writer holds the footer, the page indexes and the Bloom filters of every row group until its file ends. */
+    private static final int MAX_COLUMN_CHUNKS_PER_FILE = 32_000;
+
+    private static final int MIN_ROW_GROUP_LIMIT = 4;
     private static final long DEFAULT_ROW_GROUP_BYTES = 32 << 20;
 
     /** A lookup reads one row group of each sorted file; see journal/final-files.md. */
@@ -52,6 +59,11 @@ public final class OutputFormat {
         properties.put(
                 TableProperties.PARQUET_ROW_GROUP_SIZE_BYTES,
                 Long.toString(Math.min(rowGroupBytes, MAX_ROW_GROUP_BYTES)));
+        long dictionaryBytes = PropertyUtil.propertyAsLong(
+                properties, TableProperties.PARQUET_DICT_SIZE_BYTES, TableProperties.PARQUET_DICT_SIZE_BYTES_DEFAULT);
+        properties.put(
+                TableProperties.PARQUET_DICT_SIZE_BYTES,
+                Long.toString(Math.min(dictionaryBytes, MAX_DICTIONARY_BYTES / countColumns(schema))));
         // Iceberg's Java library compares UUIDs as signed and other readers as unsigned, so no bound is safe for both.
         MetricsConfig metrics = MetricsConfig.from(tableProperties, schema, this.order);
         TypeUtil.indexById(schema.asStruct()).forEach((id, field) -> {
@@ -65,11 +77,40 @@ public final class OutputFormat {
         });
     }
 
+    /** Returns the number of Parquet columns. */
+    public static int countColumns(Schema schema) {
+        return (int) TypeUtil.indexById(schema.asStruct()).values().stream()
+                .filter(field -> field.type().isPrimitiveType())
+                .count();
+    }
+
+    /** Returns after how many row groups a final file is full. */
+    public static int getMaxRowGroupCount(int columnCount) {
+        return Math.max(MIN_ROW_GROUP_LIMIT, MAX_COLUMN_CHUNKS_PER_FILE / columnCount);
+    }
+
+    public long getRowGroupBytes() {
+        return PropertyUtil.propertyAsLong(properties, TableProperties.PARQUET_ROW_GROUP_SIZE_BYTES, 0);
+    }
+
+    /** Returns the largest size of the Bloom filters of one row group. */
+    public long getBloomFilterBytes() {
+        return PropertyUtil.propertiesWithPrefix(properties, TableProperties.PARQUET_BLOOM_FILTER_COLUMN_ENABLED_PREFIX)
+                        .values()
+                        .stream()
+                        .filter(Boolean::parseBoolean)
+                        .count()
+                * PropertyUtil.propertyAsLong(
+                        properties,
+                        TableProperties.PARQUET_BLOOM_FILTER_MAX_BYTES,
+                        TableProperties.PARQUET_BLOOM_FILTER_MAX_BYTES_DEFAULT);
+    }
+
     Schema getSchema() {
         return schema;
     }
 
-    SortOrder getOrder() {
+    public SortOrder getOrder() {
         return order;
     }
 

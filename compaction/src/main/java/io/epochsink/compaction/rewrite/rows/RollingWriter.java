@@ -10,7 +10,7 @@ import org.apache.iceberg.StructLike;
 import org.apache.iceberg.io.FileAppender;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the rows of one partition, and starts a new file whenever one has reached a size. */
+/** Writes the rows of one partition, and starts a new file whenever one has reached a size or a number of row groups. */
 final class RollingWriter implements AutoCloseable {
     /** The size of an open file is a sum over its columns. */
     private static final int ROWS_PER_SIZE_CHECK = 1_000;
@@ -18,9 +18,11 @@ final class RollingWriter implements AutoCloseable {
     private final ObjectStorage storage;
     private final OutputFormat format;
     private final RowRewriter.Output output;
+    private final int maxRowGroupCount;
     private final List<DataFile> files = new ArrayList<>();
     private @Nullable OpenFile current;
     private long rowCount;
+    private int rowGroupCount;
 
     private record OpenFile(UploadOutputFile upload, FileAppender<StructLike> appender) {}
 
@@ -28,6 +30,7 @@ final class RollingWriter implements AutoCloseable {
         this.storage = storage;
         this.format = format;
         this.output = output;
+        maxRowGroupCount = OutputFormat.getMaxRowGroupCount(OutputFormat.countColumns(format.getSchema()));
     }
 
     void writeRow(StructLike row) throws IOException {
@@ -35,9 +38,14 @@ final class RollingWriter implements AutoCloseable {
             UploadOutputFile upload =
                     new UploadOutputFile(storage, output.locations().get());
             current = new OpenFile(upload, format.createAppender(upload));
+            rowGroupCount = 0;
         }
+        long writtenBytes = current.upload().getWrittenBytes();
         current.appender().add(row);
-        if (++rowCount % ROWS_PER_SIZE_CHECK == 0 && current.appender().length() >= output.maxFileBytes()) {
+        // The appender writes only whole row groups.
+        rowGroupCount += current.upload().getWrittenBytes() > writtenBytes ? 1 : 0;
+        if (rowGroupCount >= maxRowGroupCount
+                || (++rowCount % ROWS_PER_SIZE_CHECK == 0 && current.appender().length() >= output.maxFileBytes())) {
             finishFile(current);
         }
     }

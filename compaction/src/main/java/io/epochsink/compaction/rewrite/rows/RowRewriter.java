@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -20,7 +21,7 @@ import org.apache.iceberg.StructLike;
 
 /** Rewrites data files row by row: without their deleted rows, in the current schema, and sorted. Thread-safe. */
 public final class RowRewriter implements AutoCloseable {
-    private static final long DEFAULT_SORT_BUFFER_BYTES = 48 << 20;
+    public static final long SORT_BUFFER_BYTES = 48 << 20;
     private static final int MAX_CONCURRENT_READS = 128;
     private static final Prefetcher.Window READ_WINDOW = new Prefetcher.Window(64, 16 << 20);
 
@@ -42,23 +43,37 @@ public final class RowRewriter implements AutoCloseable {
     }
 
     public RowRewriter() {
-        this(DEFAULT_SORT_BUFFER_BYTES);
+        this(SORT_BUFFER_BYTES);
     }
 
     RowRewriter(long sortBufferBytes) {
         this.sortBufferBytes = sortBufferBytes;
     }
 
-    /** Blocks until the outputs are stored. Rows with equal sort keys keep the order of {@code inputs}. */
-    public List<DataFile> rewriteFiles(ObjectStorage storage, List<Input> inputs, OutputFormat format, Output output) {
+    /**
+     * Blocks until the outputs are stored. Rows with equal sort keys keep the order of {@code inputs}.
+     *
+     * @param onDecodedBytes receives the uncompressed size of each input and of each sorted row, and may throw to end the rewrite
+     */
+    public List<DataFile> rewriteFiles(
+            ObjectStorage storage,
+            List<Input> inputs,
+            OutputFormat format,
+            Output output,
+            LongConsumer onDecodedBytes) {
         try (RollingWriter writer = new RollingWriter(storage, format, output)) {
             if (format.getOrder().isSorted()) {
                 try (RowSorter sorter = new RowSorter(format.getSchema(), format.getOrder(), sortBufferBytes)) {
-                    readLiveRows(storage, inputs, format.getSchema(), sorter::addRow);
+                    readLiveRows(
+                            storage,
+                            inputs,
+                            format.getSchema(),
+                            onDecodedBytes,
+                            row -> onDecodedBytes.accept(sorter.addRow(row)));
                     sorter.writeSortedRows(writer);
                 }
             } else {
-                readLiveRows(storage, inputs, format.getSchema(), writer::writeRow);
+                readLiveRows(storage, inputs, format.getSchema(), onDecodedBytes, writer::writeRow);
             }
             return writer.finishFiles();
         } catch (IOException e) {
@@ -71,7 +86,8 @@ public final class RowRewriter implements AutoCloseable {
         readThreads.shutdown();
     }
 
-    private void readLiveRows(ObjectStorage storage, List<Input> inputs, Schema schema, RowConsumer consumer)
+    private void readLiveRows(
+            ObjectStorage storage, List<Input> inputs, Schema schema, LongConsumer onDecodedBytes, RowConsumer consumer)
             throws IOException {
         try (Prefetcher<Input, StoredParquetFile> files = new Prefetcher<>(
                 inputs,
@@ -81,6 +97,7 @@ public final class RowRewriter implements AutoCloseable {
                 readThreads)) {
             for (Input input : inputs) {
                 try (RowReader rows = new RowReader(files.takeNext(), schema)) {
+                    onDecodedBytes.accept(rows.getUncompressedBytes());
                     for (int position = 0; rows.hasNext(); position++) {
                         StructLike row = requireNonNull(rows.next());
                         if (!input.deletedPositions().get(position)) {

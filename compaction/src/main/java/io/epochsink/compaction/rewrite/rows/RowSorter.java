@@ -2,14 +2,19 @@ package io.epochsink.compaction.rewrite.rows;
 
 import com.google.common.collect.Iterators;
 import com.google.common.io.Closer;
+import com.google.common.primitives.Longs;
 import io.epochsink.storage.ByteSink;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.BinaryEncoder;
 import org.apache.avro.io.DecoderFactory;
@@ -29,6 +34,8 @@ final class RowSorter implements Closeable {
     /** An array's header and padding, and the references to it during a sort. */
     private static final int ENTRY_OVERHEAD_BYTES = 32;
 
+    private static final int MAX_MERGED_RUN_COUNT = 256;
+
     private final long maxBufferedBytes;
     private final SortKeyEncoder keyEncoder;
     private final InternalWriter<StructLike> rowEncoder;
@@ -36,9 +43,10 @@ final class RowSorter implements Closeable {
     private final ByteSink scratch = new ByteSink(0);
     private final BinaryEncoder encoder = EncoderFactory.get().directBinaryEncoder(scratch, null);
     private final List<byte[]> entries = new ArrayList<>();
-    private final List<SpillFile> spillFiles = new ArrayList<>();
+    private final Deque<SpillFile> spillFiles = new ArrayDeque<>();
     private final Closer closer = Closer.create();
     private long bufferedBytes;
+    private long maxEntryBytes;
     private long rowCount;
 
     RowSorter(Schema schema, SortOrder order, long maxBufferedBytes) {
@@ -50,7 +58,8 @@ final class RowSorter implements Closeable {
         rowDecoder.setSchema(avroSchema);
     }
 
-    void addRow(StructLike row) throws IOException {
+    /** Returns the size of the row's entry in bytes. */
+    int addRow(StructLike row) throws IOException {
         scratch.truncate(0);
         keyEncoder.encodeKey(row, scratch);
         scratch.writeLong(Long.reverseBytes(rowCount++));
@@ -58,20 +67,34 @@ final class RowSorter implements Closeable {
         rowEncoder.write(row, encoder);
         scratch.writeInt(Integer.reverseBytes(rowOffset));
         entries.add(scratch.toByteArray());
-        bufferedBytes += scratch.getSize() + ENTRY_OVERHEAD_BYTES;
+        int entryBytes = scratch.getSize() + ENTRY_OVERHEAD_BYTES;
+        maxEntryBytes = Math.max(maxEntryBytes, entryBytes);
+        bufferedBytes += entryBytes;
         if (bufferedBytes >= maxBufferedBytes) {
             spillEntries();
         }
+        return entryBytes;
     }
 
     /** Call it once, after the last row was added. */
     void writeSortedRows(RollingWriter writer) throws IOException {
-        entries.sort(Arrays::compareUnsigned);
-        List<Iterator<byte[]>> runs = new ArrayList<>(List.of(entries.iterator()));
-        for (SpillFile file : spillFiles) {
-            runs.add(file.readEntries());
+        // A merge holds one entry of each run, so large rows take several passes.
+        int maxRunCount =
+                (int) Longs.constrainToRange(maxBufferedBytes / Math.max(1, maxEntryBytes), 2, MAX_MERGED_RUN_COUNT);
+        if (bufferedBytes + spillFiles.size() * maxEntryBytes > maxBufferedBytes) {
+            spillEntries();
         }
-        Iterator<byte[]> sorted = Iterators.mergeSorted(runs, Arrays::compareUnsigned);
+        while (spillFiles.size() > maxRunCount) {
+            List<SpillFile> merged = Stream.generate(spillFiles::remove)
+                    .limit(Math.min(maxRunCount, spillFiles.size() - maxRunCount + 1))
+                    .toList();
+            writeRun(mergeRuns(merged, List.of()));
+            for (SpillFile file : merged) {
+                file.close();
+            }
+        }
+        entries.sort(Arrays::compareUnsigned);
+        Iterator<byte[]> sorted = mergeRuns(spillFiles, entries);
         BinaryDecoder decoder = null;
         while (sorted.hasNext()) {
             byte[] entry = sorted.next();
@@ -89,10 +112,23 @@ final class RowSorter implements Closeable {
 
     private void spillEntries() throws IOException {
         entries.sort(Arrays::compareUnsigned);
-        SpillFile file = closer.register(new SpillFile());
-        spillFiles.add(file);
-        file.writeEntries(entries);
+        writeRun(entries.iterator());
         entries.clear();
         bufferedBytes = 0;
+    }
+
+    private void writeRun(Iterator<byte[]> sorted) throws IOException {
+        SpillFile file = closer.register(new SpillFile());
+        spillFiles.add(file);
+        file.writeEntries(sorted);
+    }
+
+    private static Iterator<byte[]> mergeRuns(Collection<SpillFile> files, List<byte[]> sortedEntries)
+            throws IOException {
+        List<Iterator<byte[]>> runs = new ArrayList<>(List.of(sortedEntries.iterator()));
+        for (SpillFile file : files) {
+            runs.add(file.readEntries());
+        }
+        return Iterators.mergeSorted(runs, Arrays::compareUnsigned);
     }
 }

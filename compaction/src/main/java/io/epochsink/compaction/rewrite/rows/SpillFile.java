@@ -17,7 +17,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.util.Iterator;
-import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +40,7 @@ final class SpillFile implements Closeable {
     }
 
     /** Call it once, before {@link #readEntries}. */
-    void writeEntries(List<byte[]> entries) throws IOException {
+    void writeEntries(Iterator<byte[]> entries) throws IOException {
         OutputStream unclosed = new FilterOutputStream(Channels.newOutputStream(channel)) {
             @Override
             public void write(byte[] bytes, int offset, int length) throws IOException {
@@ -56,12 +55,12 @@ final class SpillFile implements Closeable {
                         .setWindowLog(WINDOW_LOG)
                         .setChecksum(true),
                 BUFFER_BYTES)) {
-            for (byte[] entry : entries) {
+            for (; entries.hasNext(); entryCount++) {
+                byte[] entry = entries.next();
                 output.write(Ints.toByteArray(entry.length));
                 output.write(entry);
             }
         }
-        entryCount = entries.size();
     }
 
     Iterator<byte[]> readEntries() throws IOException {
@@ -78,6 +77,7 @@ final class SpillFile implements Closeable {
         try (channel) {
             if (input != null) {
                 input.close();
+                input = null;
             }
         }
     }

@@ -34,6 +34,10 @@ final class UploadOutputFile implements OutputFile, AutoCloseable {
         }
     }
 
+    long getWrittenBytes() {
+        return uploadedBytes + buffer.size();
+    }
+
     /** Discards the parts, unless the upload was completed. */
     @Override
     public void close() {
@@ -47,7 +51,7 @@ final class UploadOutputFile implements OutputFile, AutoCloseable {
         return new PositionOutputStream() {
             @Override
             public long getPos() {
-                return uploadedBytes + buffer.size();
+                return getWrittenBytes();
             }
 
             @Override

@@ -156,7 +156,8 @@ class RowRewriterTest {
                 storage,
                 List.of(new RowRewriter.Input(writeFile(rows), BitSet.valueOf(new long[] {0b010}))),
                 new OutputFormat(evolved, SortOrder.unsorted(), Map.of()),
-                createOutput());
+                createOutput(),
+                byteCount -> {});
 
         assertThat(readFile(outputs.get(0), evolved))
                 .containsExactly(
@@ -189,6 +190,29 @@ class RowRewriterTest {
     }
 
     @Test
+    void fileEndsAtTheLimitOnRowGroups() throws IOException {
+        int limit = OutputFormat.getMaxRowGroupCount(OutputFormat.countColumns(SCHEMA));
+        List<StructLike> rows = createRows(limit + 10);
+
+        List<DataFile> outputs = rewriter.rewriteFiles(
+                storage,
+                List.of(new RowRewriter.Input(writeFile(rows), new BitSet())),
+                new OutputFormat(
+                        SCHEMA,
+                        SortOrder.unsorted(),
+                        Map.of(
+                                "write.parquet.row-group-size-bytes",
+                                "1",
+                                "write.parquet.compression-codec",
+                                "uncompressed")),
+                createOutput(),
+                byteCount -> {});
+
+        assertThat(outputs).map(file -> file.splitOffsets().size()).containsExactly(limit, 10);
+        assertThat(readFile(outputs.get(1), SCHEMA)).isEqualTo(rows.subList(limit, limit + 10));
+    }
+
+    @Test
     void damagedPageFailsTheRewriteAndLeavesNoOutput() throws IOException {
         DataFile input = writeFile(createRows(2_000));
         byte[] content = storage.getObject(input.location());
@@ -205,8 +229,8 @@ class RowRewriterTest {
         List<RowRewriter.Input> inputs = Stream.of(files)
                 .map(file -> new RowRewriter.Input(file, new BitSet()))
                 .toList();
-        return Iterables.getOnlyElement(
-                rewriter.rewriteFiles(storage, inputs, new OutputFormat(SCHEMA, order, properties), createOutput()));
+        return Iterables.getOnlyElement(rewriter.rewriteFiles(
+                storage, inputs, new OutputFormat(SCHEMA, order, properties), createOutput(), byteCount -> {}));
     }
 
     private DataFile writeFile(List<StructLike> rows) throws IOException {

@@ -1,0 +1,87 @@
+package io.epochsink.compaction.rewrite;
+
+import com.google.common.primitives.Longs;
+import io.epochsink.compaction.rewrite.rows.OutputFormat;
+import io.epochsink.compaction.rewrite.rows.RowRewriter;
+import io.epochsink.table.rows.DeletedRows;
+import java.util.List;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+
+/**
+ * The heap that one step of a rewrite needs. Every buffer has a limit, and holds no more than the step's input.
+ * journal/compaction-memory.md has the measurements.
+ *
+ * @param columnCount the number of Parquet columns
+ * @param storedBytes the size of the input files
+ * @param decodedBytes at least their uncompressed size
+ */
+record MemoryEstimate(int columnCount, int fileCount, long rowCount, long storedBytes, long decodedBytes) {
+    private static final long MIB = 1 << 20;
+
+    /** The prefetched files and one compressed row group. */
+    private static final long MAX_INPUT_BYTES = 40 * MIB;
+
+    private static final long MAX_PAGE_BYTES = 32 * MIB;
+    private static final long MAX_UPLOAD_BYTES = 16 * MIB;
+    private static final long MAX_MERGED_ROW_GROUP_BYTES = 40 * MIB;
+    private static final long FOOTER_BYTES_PER_COLUMN = 600;
+    private static final long MAX_PREFETCHED_FOOTER_BYTES = 128 * MIB;
+    private static final long MAX_PREFETCHED_FILE_COUNT = 384;
+
+    /** The empty buffers of parquet-java's reader and writer, and the footer. */
+    private static final long ROW_CODEC_BYTES_PER_COLUMN = 64 << 10;
+    /** The hash table of a dictionary takes this many times the bytes of its values. */
+    private static final long DICTIONARY_EXPANSION = 8;
+    /** A dictionary is abandoned after the first page, of at most 20,000 values, unless values repeat. */
+    private static final long TYPICAL_DICTIONARY_BYTES = 128 << 10;
+
+    private static final long MAX_ROW_BYTES = 4 * MIB;
+    private static final long HIGH_COMPRESSION_RATIO = 1_000;
+
+    private static final long BYTES_PER_DELETE_KEY = 200;
+
+    MemoryEstimate(int columnCount, List<LiveFile> group, long decodedBytes) {
+        this(
+                columnCount,
+                group.size(),
+                group.stream().mapToLong(live -> live.file().recordCount()).sum(),
+                LiveFile.sumBytes(group),
+                decodedBytes);
+    }
+
+    long estimateMergeBytes() {
+        return estimateTransferBytes()
+                + Math.min(storedBytes, MAX_MERGED_ROW_GROUP_BYTES)
+                + Math.min(
+                        Math.min(fileCount, MAX_PREFETCHED_FILE_COUNT) * columnCount * FOOTER_BYTES_PER_COLUMN,
+                        MAX_PREFETCHED_FOOTER_BYTES);
+    }
+
+    long estimateRowRewriteBytes(OutputFormat format) {
+        // The writer holds the Bloom filters and the whole minimum and maximum of each row group until the file ends.
+        long rowBytes = Math.min(
+                MAX_ROW_BYTES, Math.min(decodedBytes, storedBytes * HIGH_COMPRESSION_RATIO) / Math.max(1, rowCount));
+        return estimateTransferBytes()
+                + columnCount * ROW_CODEC_BYTES_PER_COLUMN
+                + (format.getBloomFilterBytes() + 2 * rowBytes) * (1 + storedBytes / format.getRowGroupBytes())
+                + Math.min(decodedBytes, format.getRowGroupBytes())
+                + DICTIONARY_EXPANSION
+                        * Longs.min(
+                                decodedBytes, columnCount * TYPICAL_DICTIONARY_BYTES, OutputFormat.MAX_DICTIONARY_BYTES)
+                + (format.getOrder().isSorted() ? Math.min(decodedBytes, RowRewriter.SORT_BUFFER_BYTES) : 0);
+    }
+
+    /** Returns the heap that is needed to find the rows that {@code deletes} name in {@code file}. */
+    static long estimateResolutionBytes(DataFile file, List<DeleteFile> deletes) {
+        long keyCount = deletes.stream().mapToLong(DeleteFile::recordCount).sum();
+        return Math.min(file.fileSizeInBytes(), MAX_INPUT_BYTES)
+                + Math.min(keyCount, DeletedRows.MAX_KEYS_PER_FILE) * BYTES_PER_DELETE_KEY;
+    }
+
+    private long estimateTransferBytes() {
+        return Math.min(storedBytes, MAX_INPUT_BYTES)
+                + Math.min(decodedBytes, MAX_PAGE_BYTES)
+                + Math.min(2 * storedBytes, MAX_UPLOAD_BYTES);
+    }
+}

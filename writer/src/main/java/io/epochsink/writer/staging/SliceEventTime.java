@@ -6,13 +6,15 @@ import java.util.concurrent.TimeUnit;
  * The highest event time that counts among consecutive records of one slice.
  *
  * <p>A <em>jump</em> is a time over {@link #MAX_STEP_MICROS} after the confirmed one. It counts once one of the next two
- * records confirms it by being at most that much earlier. Otherwise it is a spike, and never counts. See
- * journal/source-time.md.
+ * records confirms it by being at most that much earlier. Otherwise it is a spike, and never counts. A time must
+ * also be supported by {@link RecentTimes}. See journal/source-time.md.
  */
 public final class SliceEventTime {
     private static final long MAX_STEP_MICROS = TimeUnit.HOURS.toMicros(1);
     private static final int REFUTING_RECORD_COUNT = 2;
-    private static final long NO_TIME = Long.MIN_VALUE;
+    private static final long NO_TIME = RecentTimes.NO_TIME;
+    /** With this many unknown times before them, the first three records of a resumed slice are needed for a time. */
+    private static final int RESUMED_UNKNOWN_COUNT = 7;
 
     /** The times of the first records, which confirm or refute a jump of an earlier epoch. */
     private final long[] leadingMicros = new long[REFUTING_RECORD_COUNT];
@@ -23,22 +25,36 @@ public final class SliceEventTime {
     private long jumpMicros = NO_TIME;
 
     private int refutingCount;
+    private RecentTimes recentTimes = new RecentTimes();
+
+    /** Returns the state of a slice whose earlier records were saved by another writer or process. */
+    public static SliceEventTime createResumed() {
+        SliceEventTime resumed = new SliceEventTime();
+        for (int count = 0; count < RESUMED_UNKNOWN_COUNT; count++) {
+            resumed.recentTimes.addTime(NO_TIME);
+        }
+        return resumed;
+    }
 
     /**
      * Returns the state after a slice's records so far, {@code earlier}, and those of its next {@code epoch}. It modifies
      * neither argument, and the result is valid only as {@code earlier} of the next call.
      */
     public static SliceEventTime appendEpoch(SliceEventTime earlier, SliceEventTime epoch) {
-        if (Math.max(epoch.confirmedMicros, epoch.jumpMicros) + MAX_STEP_MICROS < earlier.confirmedMicros) {
-            // The whole epoch contradicts the confirmed time, which can come from consecutive wrong records.
-            return epoch;
-        }
+        // The whole epoch can contradict the confirmed time, if that came from consecutive wrong records.
+        boolean isReplaced = earlier.getConfirmedMicros() == NO_TIME
+                || Math.max(epoch.confirmedMicros, epoch.jumpMicros) + MAX_STEP_MICROS < earlier.confirmedMicros;
+        SliceEventTime base = isReplaced ? epoch : earlier;
         SliceEventTime result = new SliceEventTime();
-        result.confirmedMicros = earlier.confirmedMicros;
-        result.jumpMicros = earlier.jumpMicros;
-        result.refutingCount = earlier.refutingCount;
+        result.recentTimes = earlier.recentTimes.concatenateTimes(epoch.recentTimes);
+        result.confirmedMicros = base.confirmedMicros;
+        result.jumpMicros = base.jumpMicros;
+        result.refutingCount = base.refutingCount;
+        if (isReplaced) {
+            return result;
+        }
         for (int index = 0; index < epoch.leadingCount; index++) {
-            result.addTime(epoch.leadingMicros[index]);
+            result.resolveJump(epoch.leadingMicros[index]);
         }
         if (epoch.leadingCount == REFUTING_RECORD_COUNT) {
             // The earlier jump is resolved, so only the epoch's own last jump can be unconfirmed.
@@ -55,6 +71,16 @@ public final class SliceEventTime {
         if (leadingCount < REFUTING_RECORD_COUNT) {
             leadingMicros[leadingCount++] = micros;
         }
+        recentTimes.addTime(micros);
+        resolveJump(micros);
+    }
+
+    /** Returns the minimum long if no time counts yet. */
+    public long getMicros() {
+        return Math.min(getConfirmedMicros(), recentTimes.getSupportedMicros());
+    }
+
+    private void resolveJump(long micros) {
         if (jumpMicros > confirmedMicros) {
             if (micros + MAX_STEP_MICROS >= jumpMicros) {
                 confirmedMicros = jumpMicros;
@@ -66,7 +92,7 @@ public final class SliceEventTime {
     }
 
     /** Returns the confirmed time, or the time of the only record, which has no earlier time to jump from. */
-    public long getMicros() {
+    private long getConfirmedMicros() {
         return confirmedMicros == NO_TIME ? jumpMicros : confirmedMicros;
     }
 

@@ -41,7 +41,7 @@ class ArchitectureTest {
             table.api           | table.v1
             compaction          | table storage parquet
             coordinator.state   | ''
-            coordinator.job     | coordinator.state table.api
+            coordinator.job     | coordinator.state table.api sources.options
             coordinator.table   | coordinator.state table.api table.v1
             coordinator.pool    | coordinator.state
             coordinator.node    | coordinator.pool coordinator.job coordinator.table coordinator.state table.api

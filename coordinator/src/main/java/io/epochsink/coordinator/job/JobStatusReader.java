@@ -36,11 +36,13 @@ public final class JobStatusReader {
                 .setSavedEpoch(committed.getEpoch())
                 .setSavedRowCount(committed.getTotalRowCount())
                 .setDeadLetterCount(committed.getTotalDeadLetterCount());
+        CompletenessStatus.populateStatus(job, status);
         return committed.hasSourceTimeMicros() ? status.setSourceTimeMicros(committed.getSourceTimeMicros()) : status;
     }
 
     static JobStatus readStatus(JobContext context, JobMembership membership, Phase phase) {
         JobStatus.Builder status = readReplicatedStatus(context.getJob());
+        CompletenessStatus.populateLag(context.getJob(), status, context.loop.getUnixMillis());
         int standbyCount = 0;
         for (RegisteredWriter session : membership.sessions.getAll()) {
             boolean standby = session.getRole() == Role.STANDBY;

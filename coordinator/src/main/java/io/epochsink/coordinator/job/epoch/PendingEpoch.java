@@ -26,14 +26,10 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** An epoch from its close until it is saved. */
 public final class PendingEpoch {
-    /** Exceeds every time zone offset, because an event time column may hold local times. */
-    private static final Duration MAX_SOURCE_TIME_LEAD = Duration.ofHours(15);
-
     public final long number;
     public final long closedNanos;
     public final ReportMemory.Reservation reservation;
@@ -161,30 +157,8 @@ public final class PendingEpoch {
         if (Arrays.stream(endFingerprints).anyMatch(fingerprint -> fingerprint != 0)) {
             Arrays.stream(endFingerprints).forEach(checkpoint::addEndFingerprints);
         }
-        long sourceTimeMicros = computeSourceTime(previous, reports);
-        if (sourceTimeMicros != Long.MIN_VALUE) {
-            checkpoint.setSourceTimeMicros(sourceTimeMicros);
-        }
+        new EpochTimes(job, previous, reports, closedUnixMillis).setTimes(checkpoint);
         return new CompletedEpoch(job, previous, checkpoint.build(), closedUnixMillis, List.copyOf(reports));
-    }
-
-    /**
-     * Returns the minimum long if there is no watermark. It stays where it is while every slice is idle, and moves back only
-     * from a time in the future, which version 0.1.0 could report and store.
-     */
-    private long computeSourceTime(Checkpoint previous, Collection<Report> reports) {
-        long limitMicros = TimeUnit.MILLISECONDS.toMicros(closedUnixMillis + MAX_SOURCE_TIME_LEAD.toMillis());
-        long reportedMicros = reports.stream()
-                .filter(Report::hasSourceTimeMicros)
-                .mapToLong(Report::getSourceTimeMicros)
-                .min()
-                .orElse(Long.MIN_VALUE);
-        return LongStream.of(
-                        previous.hasSourceTimeMicros() ? previous.getSourceTimeMicros() : Long.MIN_VALUE,
-                        reportedMicros)
-                .filter(micros -> micros <= limitMicros)
-                .max()
-                .orElse(Long.MIN_VALUE);
     }
 
     /** Returns the epoch's PREPARED record; null until its manifest and ledger entry are stored. */

@@ -1,15 +1,20 @@
 package io.epochsink.sources.options;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.hash.Hashing;
 import io.epochsink.protocol.v1.SourceSpec;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /**
  * Converts a job file's source section to a {@link SourceSpec}, and that to typed options. Invalid input causes an
@@ -53,9 +58,41 @@ public final class SourceSpecs {
 
     /** Parses a spec that {@link #resolveSpec} returned. */
     public static SourceOptions parseOptions(SourceSpec spec) {
+        return parseOptions(spec.getType(), parseJson(spec));
+    }
+
+    /**
+     * Returns a digest of the options that select a source's input. It is stored with each epoch, so the result for a
+     * spec must never change.
+     */
+    public static long computeInputDigest(SourceSpec spec) {
+        JsonNode options = parseJson(spec);
+        List<String> selection = switch (spec.getType()) {
+            case "kafka" -> {
+                JsonNode topics = options.path(options.has("topics") ? "topics" : "topic");
+                yield (topics.isArray() ? topics.valueStream() : Stream.of(topics))
+                        .map(JsonNode::asText)
+                        .distinct()
+                        .sorted()
+                        .toList();
+            }
+            case "jsonl" ->
+                List.of(
+                        options.path("path").asText(),
+                        options.path("pattern")
+                                .asText(JsonlOptions.DEFAULT_PATTERN)
+                                .toLowerCase(Locale.ROOT));
+            default -> List.of();
+        };
+        return Hashing.murmur3_128()
+                .hashString(String.join("\0", selection), UTF_8)
+                .asLong();
+    }
+
+    private static JsonNode parseJson(SourceSpec spec) {
         try {
             String json = spec.getOptionsJson();
-            return parseOptions(spec.getType(), MAPPER.readTree(json.isEmpty() ? "{}" : json));
+            return MAPPER.readTree(json.isEmpty() ? "{}" : json);
         } catch (JsonProcessingException e) {
             throw new IllegalArgumentException("source: options_json is not valid JSON: " + e.getOriginalMessage(), e);
         }

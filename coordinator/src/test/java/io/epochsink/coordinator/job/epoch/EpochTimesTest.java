@@ -1,0 +1,139 @@
+package io.epochsink.coordinator.job.epoch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.Completeness;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.Report;
+import io.epochsink.protocol.v1.Slice;
+import io.epochsink.protocol.v1.SliceRange;
+import io.epochsink.protocol.v1.SourceCoverage;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A job of two writers with one slice each. All times are in seconds, and epochs close at second 1,000. */
+class EpochTimesTest {
+    private static final long NONE = -1;
+
+    private final JobState.Builder job = JobState.newBuilder()
+            .addSlices(Slice.newBuilder().setName("a-0"))
+            .addSlices(Slice.newBuilder().setName("a-1"));
+    private Checkpoint checkpoint = Checkpoint.getDefaultInstance();
+
+    @BeforeEach
+    void setSpec() {
+        job.getSpecBuilder().setEventTimeColumn("time").setIdleSliceTimeoutMs(60_000);
+        setOptions("{'topic': 'a'}");
+    }
+
+    @Test
+    void savedThroughTimeIsTheEarliestOfTheSlicesTheListingAndTheClose() {
+        assertThat(closeEpoch(createReport(10, 500, 600), createReport(20, 400, NONE)))
+                .isEqualTo("through 400, source 10");
+        assertThat(closeEpoch(createReport(10, 700, 600), createReport(20, 800, NONE)))
+                .isEqualTo("through 600, source 10");
+        assertThat(closeEpoch(createReport(10, 5_000, 5_000), createReport(20, 5_000, NONE)))
+                .isEqualTo("through 1000, source 10");
+    }
+
+    @Test
+    void neitherTimeExistsBeforeEverySliceIsCoveredAndTheListingIsComplete() {
+        assertThat(closeEpoch(createReport(10, 500, 500), createReport(20, NONE, NONE)))
+                .isEqualTo("through -1, source -1");
+        assertThat(closeEpoch(createReport(10, 500, NONE), createReport(20, 500, NONE)))
+                .isEqualTo("through -1, source -1");
+    }
+
+    @Test
+    void sourceTimeStopsAtTheSavedThroughTimeWhichANewRoundDoesNotLower() {
+        closeCoveredEpoch(10, 500);
+
+        assertThat(closeCoveredEpoch(900, NONE)).isEqualTo("through 500, source 500");
+    }
+
+    @Test
+    void onlyAnUpdateOfTheInputResetsBothTimes() {
+        closeCoveredEpoch(400, 500);
+        setOptions("{'topics': ['a'], 'group_id': 'other'}");
+        assertThat(closeCoveredEpoch(400, NONE)).isEqualTo("through 500, source 400");
+
+        setOptions("{'topics': ['a', 'b']}");
+        assertThat(closeCoveredEpoch(400, NONE)).isEqualTo("through -1, source -1");
+        assertThat(closeCoveredEpoch(30, 600)).isEqualTo("through 600, source 30");
+    }
+
+    @Test
+    void idleJobAdvancesOnlyWithAdvanceWhenIdleAndOnlyIfEverySliceIsIdle() {
+        closeCoveredEpoch(10, 100);
+        assertThat(closeCoveredEpoch(NONE, 500)).isEqualTo("through 500, source 10");
+
+        job.getSpecBuilder().setAdvanceWhenIdle(true);
+        assertThat(closeEpoch(createReport(NONE, 600, 600), createReport(10, 600, NONE)))
+                .isEqualTo("through 600, source 10");
+        assertThat(closeCoveredEpoch(NONE, 700)).isEqualTo("through 700, source 640");
+    }
+
+    @Test
+    void writersWithoutEndOffsetsKeepTheRuleOfEventTimesOnlyAmongThemselves() {
+        assertThat(closeEpoch(createUncoveredReport(10), createUncoveredReport(20)))
+                .isEqualTo("through -1, source 10");
+        assertThat(closeEpoch(createReport(30, 500, 500), createUncoveredReport(30)))
+                .isEqualTo("through -1, source 10");
+        assertThat(closeCoveredEpoch(40, 500)).isEqualTo("through 500, source 40");
+        assertThat(closeEpoch(createUncoveredReport(50), createUncoveredReport(50)))
+                .isEqualTo("through 500, source 50");
+        assertThat(closeEpoch(createUncoveredReport(600), createUncoveredReport(600)))
+                .isEqualTo("through -1, source 600");
+    }
+
+    @Test
+    void inputDigestIsStable() {
+        closeCoveredEpoch(10, 100);
+
+        assertThat(checkpoint.getCompleteness().getInputDigest()).isEqualTo(0x85555565f6597889L);
+    }
+
+    private void setOptions(String json) {
+        job.getSpecBuilder().getSourceBuilder().setType("kafka").setOptionsJson(json.replace('\'', '"'));
+    }
+
+    private String closeCoveredEpoch(long eventSeconds, long coveredSeconds) {
+        return closeEpoch(
+                createReport(eventSeconds, coveredSeconds, coveredSeconds),
+                createReport(eventSeconds, coveredSeconds, NONE));
+    }
+
+    private String closeEpoch(Report first, Report second) {
+        Checkpoint.Builder next = Checkpoint.newBuilder().addEndOffsets(0).addEndOffsets(0);
+        new EpochTimes(job.build(), checkpoint, List.of(first, second), 1_000_000).setTimes(next);
+        checkpoint = next.build();
+        Completeness completeness = checkpoint.getCompleteness();
+        return "through %d, source %d"
+                .formatted(
+                        completeness.hasSavedThroughUnixMs() ? completeness.getSavedThroughUnixMs() / 1_000 : NONE,
+                        checkpoint.hasSourceTimeMicros() ? checkpoint.getSourceTimeMicros() / 1_000_000 : NONE);
+    }
+
+    private static Report createUncoveredReport(long eventSeconds) {
+        return createReport(eventSeconds, NONE, NONE).toBuilder()
+                .clearCoverage()
+                .build();
+    }
+
+    private static Report createReport(long eventSeconds, long coveredSeconds, long listedSeconds) {
+        Report.Builder report = Report.newBuilder().addRanges(SliceRange.getDefaultInstance());
+        SourceCoverage.Builder coverage = report.getCoverageBuilder();
+        if (eventSeconds != NONE) {
+            report.setSourceTimeMicros(eventSeconds * 1_000_000);
+        }
+        if (coveredSeconds != NONE) {
+            coverage.setCoveredUnixMs(coveredSeconds * 1_000);
+        }
+        if (listedSeconds != NONE) {
+            coverage.setListedUnixMs(listedSeconds * 1_000);
+        }
+        return report.build();
+    }
+}

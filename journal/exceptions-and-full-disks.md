@@ -34,3 +34,21 @@ node's `raft-meta` with 0 bytes, presumably by renaming its temporary file after
 that file, and the other two nodes' vote gates waited for the node. The member now fills an empty file before Ratis starts. Deleting
 it or storing term 0 would not do: if every voter's file is empty, nothing else raises the term above the log's. It therefore stores the
 last entry's term and no vote, which is a state that the vote gate already handles as an old disk.
+
+## Every write in turn
+
+Repairing that one file was not enough: a later run left an empty `raft-meta.conf` and an empty digest of a snapshot, and closing Ratis
+hung. So `WriteFaultTest` records a node's writes through the JDK, and repeats its scenario with a kill or a full disk at each. On release
+0.2.0, 4 of 33 runs of a single node failed, and at least 5 of a node that was being added. With Ratis's source, that gave these causes:
+
+| Cause | Repair |
+|---|---|
+| `AtomicFileOutputStream.close` renames the temporary file after a failed write. Four kinds of file use it. | `RaftDirectory` validates each before a start. |
+| The configuration of a received snapshot is stored after the log is dropped, and the old snapshot is moved away before the new one is in place. | The member stores its own copy first, and moves the old snapshot back. |
+| A short write into a preallocated segment reads as corruption, which a single node refuses. | An entry that ends in the preallocated zeros is removed. |
+| A server that is not in its own configuration refuses the request to pause elections. | The flag is set by reflection before the start, which also ends the race with the first election. |
+| If applying an entry fails while the server closes, the close waits for that thread without limit. | The thread is stopped by reflection. After 30 s the process exits. |
+| A failed write of the first entry used up `--bootstrap`. | It lasts until the cluster has a UUID. |
+
+Moving an unreadable directory aside and catching up from the peers was rejected. A full disk tends to hit all nodes at once, and all
+would then discard their state.

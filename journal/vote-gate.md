@@ -73,3 +73,5 @@ fails if a candidate is paused in mid-round and another vote is delayed across t
   forgetting the floor when the gate opens, brought it to 2 to 6 million states.
 - Two losses among five voters is still too large to finish. Confining the losses to after the first commit gave 10.5 million
   states, but hid the counterexample of `COUNT_GATED_REPLIES` as well, so that bound was dropped.
+- The voters were taken from the current replies. A node whose old disk listed it as the only voter therefore lowered its floor to its
+  own log once its peers fell silent. It now keeps the configuration of the most recent log that it has heard of.

@@ -114,6 +114,11 @@ public final class ClusterMember implements ReplicatedLog, AutoCloseable {
         return !closed && controller.isInContact();
     }
 
+    /** Returns false if this node has failed or is blocked, so that only a restart of the process can help. */
+    public boolean isHealthy() {
+        return !local.getFailure().isDone() && !controller.isBlocked();
+    }
+
     public ClusterStatus getStatus() {
         PeerStatus status = local.readLatestStatus();
         ClusterState state = getState();

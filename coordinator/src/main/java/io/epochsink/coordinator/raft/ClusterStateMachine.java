@@ -33,7 +33,6 @@ import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
-import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 import org.slf4j.Logger;
@@ -137,15 +136,7 @@ final class ClusterStateMachine extends BaseStateMachine {
     private long writeSnapshot() throws IOException {
         TermIndex applied = getLastAppliedTermIndex();
         File file = storage.getSnapshotFile(applied.getTerm(), applied.getIndex());
-        byte[] bytes = StoredFormats.encodeSnapshot(state);
-        AtomicFileOutputStream output = new AtomicFileOutputStream(file);
-        try {
-            output.write(bytes);
-        } catch (IOException error) {
-            output.abort();
-            throw error;
-        }
-        output.close();
+        RaftDirectory.writeAtomically(file.toPath(), StoredFormats.encodeSnapshot(state));
         FileInfo fileInfo = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
         storage.updateLatestSnapshot(new SingleFileSnapshotInfo(fileInfo, applied));
         return applied.getIndex();

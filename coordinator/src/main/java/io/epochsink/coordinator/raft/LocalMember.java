@@ -53,7 +53,9 @@ final class LocalMember implements AutoCloseable {
     synchronized void start(ServerServiceDefinition peerService) throws IOException {
         Files.createDirectories(config.getRaftDirectory());
         parameters = RatisSettings.createParameters(
-                config.security(), new VoteGateInterceptor(gate, verifiedIds::contains), peerService);
+                config.security(),
+                new VoteGateInterceptor(gate, verifiedIds::contains, new RaftDirectory(config)),
+                peerService);
         startRatis();
     }
 
@@ -142,7 +144,7 @@ final class LocalMember implements AutoCloseable {
 
     /** Closes the Ratis server and the gate. It may be repeated. */
     synchronized void stopRatis() throws IOException {
-        gate.reset();
+        gate.reset(!appliedState.getState().getClusterUuid().isEmpty());
         getRatis().close();
     }
 

@@ -1,23 +1,30 @@
 package io.epochsink.coordinator.raft;
 
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.exceptions.ChecksumException;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.FileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Works around two faults of Ratis 3.3 when a snapshot overtakes the log; see {@code journal/raft-member.md}. */
+/** Works around faults of the log of Ratis 3.3; see {@code journal/raft-member.md}. */
 final class LogSegments {
     private static final Logger LOG = LoggerFactory.getLogger(LogSegments.class);
     private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(10);
@@ -44,6 +51,39 @@ final class LogSegments {
             LOG.debug("Deleting {}, which ends before the snapshot at index {}", segment.getPath(), snapshotIndex);
             Files.delete(segment.getPath());
         }
+    }
+
+    /**
+     * Removes the last entry of an open segment if the preallocated zeros begin inside it. Its write was interrupted, so it
+     * was never acknowledged, but Ratis would report it as corruption.
+     */
+    static void truncateIncompleteEntry(LogSegmentPath segment) throws IOException {
+        if (!segment.getPath().toFile().getName().startsWith("log_inprogress_")) {
+            return;
+        }
+        AtomicInteger validBytes = new AtomicInteger(SegmentedRaftLogFormat.getHeaderLength());
+        try {
+            readEntries(
+                    segment,
+                    CorruptionPolicy.EXCEPTION,
+                    entry -> validBytes.addAndGet(getChecksumOffset(entry.getSerializedSize()) + Integer.BYTES));
+        } catch (ChecksumException mismatch) {
+            byte[] content = Files.readAllBytes(segment.getPath());
+            int start = validBytes.get();
+            int entryBytes = CodedInputStream.newInstance(content, start, content.length - start)
+                    .readRawVarint32();
+            int lastByteIndex = start + getChecksumOffset(entryBytes) + Integer.BYTES - 1;
+            if (IntStream.range(lastByteIndex, content.length).allMatch(index -> content[index] == 0)) {
+                LOG.warn("Removing the incomplete entry at byte {} of {}", start, segment.getPath());
+                FileUtils.truncateFile(segment.getPath().toFile(), start);
+            }
+        } catch (IOException corruption) {
+            LOG.debug("Leaving {} to the corruption policy", segment.getPath(), corruption);
+        }
+    }
+
+    private static int getChecksumOffset(int entryBytes) {
+        return CodedOutputStream.computeUInt32SizeNoTag(entryBytes) + entryBytes;
     }
 
     static void readEntries(LogSegmentPath segment, CorruptionPolicy policy, Consumer<LogEntryProto> consumer)

@@ -27,7 +27,7 @@ final class MemberController {
     private final LivenessPolicy policy;
     private final PeerProber prober;
     private final RatisRestarter restarter;
-    private long lastTickNanos;
+    private volatile long lastTickNanos;
     private boolean registering;
     private boolean appendingAsLeader;
     private String loggedLeaderId = "";
@@ -69,13 +69,20 @@ final class MemberController {
         return status;
     }
 
+    /** Returns whether a call into Ratis or the disk has blocked the loop for longer than a restart of Ratis takes. */
+    boolean isBlocked() {
+        return loop.getElapsed(lastTickNanos)
+                        .compareTo(timeouts.getStallTimeout().multipliedBy(2))
+                > 0;
+    }
+
     boolean isInContact() {
-        return inContact;
+        return inContact && !isBlocked();
     }
 
     /** Returns why the node was not serving at the last tick, or an empty string. */
     String getBlockedBy() {
-        return blockedBy;
+        return isBlocked() ? "the Raft server or its disk does not respond" : blockedBy;
     }
 
     /** Makes every later registration of this incarnation a draining one. */

@@ -1,18 +1,21 @@
 package io.epochsink.coordinator.raft;
 
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.MessageLite;
 import io.epochsink.protocol.v1.cluster.LogBatch;
 import io.epochsink.protocol.v1.cluster.LogPosition;
 import io.epochsink.protocol.v1.cluster.Membership;
 import io.epochsink.protocol.v1.cluster.PeerStatus;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
@@ -21,7 +24,6 @@ import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
@@ -40,20 +42,26 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.ExitUtils;
+import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 
 /** One run of the Ratis server, and every call into it. It starts with elections paused. */
 final class RatisMember implements AutoCloseable {
     /** The same in every cluster, so that a node with an empty disk knows it. Probes compare the cluster UUID. */
-    private static final RaftGroupId GROUP_ID =
-            RaftGroupId.valueOf(UUID.fromString("65706f63-6873-696e-6b00-000000000001"));
+    static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(UUID.fromString("65706f63-6873-696e-6b00-000000000001"));
+
+    private static final Duration CLOSE_POLL_INTERVAL = Duration.ofSeconds(1);
+    private static final int MAX_CLOSE_POLL_COUNT = 30;
 
     private final RaftServer server;
     private final RaftServer.Division division;
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong callIds = new AtomicLong();
-    private boolean electionsEnabled = true;
+    private final CountDownLatch closed = new CountDownLatch(1);
+    private final Thread closingThread = new Thread(this::closeServer, "raft-close");
+    private int closePollCount;
+    private boolean electionsEnabled;
     private boolean electionTimerStale;
 
     private RatisMember(RaftServer server) throws IOException {
@@ -72,10 +80,6 @@ final class RatisMember implements AutoCloseable {
         Thread.UncaughtExceptionHandler handler = Thread.getDefaultUncaughtExceptionHandler();
         ExitUtils.disableSystemExit();
         Thread.setDefaultUncaughtExceptionHandler(handler);
-        // Elections can be paused only after the server has started, so the first one must not come before that.
-        ClusterTimeouts timeouts = config.timeouts();
-        RatisSettings.setFirstElectionTimeout(
-                properties, timeouts.getLeaderlessTimeout(), timeouts.getLeaderlessTimeout());
         RaftServer server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(config.nodeId()))
                 .setGroup(RaftGroup.valueOf(GROUP_ID, toPeers(config.peers(), RaftPeerRole.FOLLOWER)))
@@ -85,17 +89,10 @@ final class RatisMember implements AutoCloseable {
                 .setStateMachine(stateMachine)
                 .build();
         try {
-            RaftMetadataFile.repairIfEmpty(
-                    config.getRaftDirectory().resolve(GROUP_ID.getUuid().toString()), properties);
-            server.start();
             RatisMember member = new RatisMember(server);
-            member.setElectionsEnabled(false);
-            if (!member.division.getInfo().isFollower()
-                    && !member.division.getInfo().isListener()) {
-                throw new IOException("an election started before the vote gate could pause it");
-            }
-            RatisSettings.setFirstElectionTimeout(
-                    properties, timeouts.electionTimeout(), timeouts.getMaxElectionTimeout());
+            RatisInternals.setElectionsPaused(member.division, true);
+            new RaftDirectory(config).repairFiles();
+            server.start();
             return member;
         } catch (IOException | RuntimeException error) {
             server.close();
@@ -157,11 +154,7 @@ final class RatisMember implements AutoCloseable {
         if (enabled == electionsEnabled) {
             return;
         }
-        long callId = callIds.incrementAndGet();
-        server.leaderElectionManagement(
-                enabled
-                        ? LeaderElectionManagementRequest.newResume(clientId, server.getId(), GROUP_ID, callId)
-                        : LeaderElectionManagementRequest.newPause(clientId, server.getId(), GROUP_ID, callId));
+        RatisInternals.setElectionsPaused(division, !enabled);
         electionsEnabled = enabled;
         electionTimerStale = enabled;
     }
@@ -185,7 +178,7 @@ final class RatisMember implements AutoCloseable {
      * a vote request from a voter with an empty log, whose reply goes nowhere.
      */
     void becomeFollower(long term) throws IOException {
-        if (division.getInfo().isListener()) {
+        if (division.getInfo().isListener() || division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
             return;
         }
         RaftPeerId candidate =
@@ -239,9 +232,36 @@ final class RatisMember implements AutoCloseable {
                 timeout.toMillis()));
     }
 
+    /** Fails if the server does not close in time. Only the exit of the process then releases its port and directory. */
     @Override
     public void close() throws IOException {
-        server.close();
+        if (closingThread.getState() == Thread.State.NEW) {
+            closingThread.setDaemon(true);
+            closingThread.start();
+        }
+        while (closePollCount < MAX_CLOSE_POLL_COUNT) {
+            if (Uninterruptibles.awaitUninterruptibly(closed, CLOSE_POLL_INTERVAL)) {
+                return;
+            }
+            closePollCount++;
+            RatisInternals.stopApplyingEntries(division);
+        }
+        throw new IOException("the Raft server has not closed within %d s"
+                .formatted(
+                        CLOSE_POLL_INTERVAL.multipliedBy(MAX_CLOSE_POLL_COUNT).toSeconds()));
+    }
+
+    private void closeServer() {
+        try {
+            server.close();
+            // That call does not wait for a division that has begun to close itself.
+            while (division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING) {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+            }
+            closed.countDown();
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
     }
 
     static Message toMessage(MessageLite message) {

@@ -62,9 +62,14 @@ final class RatisRestarter {
         try {
             // Peers then see refused connections, and take over the leadership and the jobs at once.
             local.stopRatis();
-            if (!diskError.isEmpty()) {
-                return false;
-            }
+        } catch (IOException error) {
+            local.getFailure().complete(error);
+            return false;
+        }
+        if (!diskError.isEmpty()) {
+            return false;
+        }
+        try {
             LOG.warn("Restarting the Raft server of node {}", local.getNode().getId());
             local.startRatis();
             failureCount = 0;

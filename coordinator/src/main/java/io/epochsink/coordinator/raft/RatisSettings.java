@@ -57,12 +57,6 @@ final class RatisSettings {
         return parameters;
     }
 
-    /** Sets the election timeout of a server that has not yet had a leader. Ratis reads it for each timer. */
-    static void setFirstElectionTimeout(RaftProperties properties, Duration minimum, Duration maximum) {
-        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toTimeDuration(minimum));
-        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toTimeDuration(maximum));
-    }
-
     private static void setTimeouts(RaftProperties properties, ClusterTimeouts timeouts) {
         RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toTimeDuration(timeouts.electionTimeout()));
         RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toTimeDuration(timeouts.getMaxElectionTimeout()));

@@ -36,6 +36,9 @@ final class VoteGate {
     record Floor(long term, LogPosition lastEntry) {}
 
     private final Map<String, PeerStatus> replies = new TreeMap<>();
+    /** The reply with the most recent log, even if it has been discarded. */
+    private PeerStatus latestReply = PeerStatus.getDefaultInstance();
+
     private boolean bootstrap;
     private volatile @Nullable Floor floor;
     private volatile boolean open;
@@ -75,6 +78,7 @@ final class VoteGate {
     synchronized void recordReply(PeerStatus reply) {
         if (!open) {
             replies.put(reply.getId(), reply);
+            latestReply = selectLater(latestReply, reply);
         }
     }
 
@@ -86,8 +90,8 @@ final class VoteGate {
     }
 
     /** Returns to the first phase, because a storage error may have lost entries while the process ran on. */
-    synchronized void reset() {
-        bootstrap &= !open;
+    synchronized void reset(boolean hasClusterFormed) {
+        bootstrap &= !hasClusterFormed;
         open = false;
         floor = null;
         replies.clear();
@@ -96,7 +100,7 @@ final class VoteGate {
 
     /** Returns the configuration of the most recent log that is known, because that on an old disk may be obsolete. */
     synchronized Membership getLatestMembership(PeerStatus local) {
-        return findLatest(local).getMembership();
+        return selectLater(local, latestReply).getMembership();
     }
 
     /** Moves to the next phase if the replies and the {@code local} status permit it. */
@@ -121,13 +125,14 @@ final class VoteGate {
     }
 
     private void updateFloor(PeerStatus local) {
-        PeerStatus latest = findLatest(local);
+        PeerStatus latest = replies.values().stream().reduce(local, VoteGate::selectLater);
+        Membership membership = getLatestMembership(local);
         long highestTerm =
                 replies.values().stream().mapToLong(PeerStatus::getTerm).reduce(local.getTerm(), Math::max);
-        SortedSet<String> silentVoters = Quorums.getAllVoters(latest.getMembership());
+        SortedSet<String> silentVoters = Quorums.getAllVoters(membership);
         silentVoters.remove(local.getId());
         silentVoters.removeAll(replies.keySet());
-        if (silentVoters.isEmpty() || hasIntactQuorumWithLeader(latest.getMembership(), highestTerm)) {
+        if (silentVoters.isEmpty() || hasIntactQuorumWithLeader(membership, highestTerm)) {
             Floor previous = floor;
             floor = previous == null
                     ? new Floor(highestTerm, latest.getLastEntry())
@@ -153,13 +158,7 @@ final class VoteGate {
                                 && reply.getLeaderId().equals(reply.getId()));
     }
 
-    private PeerStatus findLatest(PeerStatus local) {
-        PeerStatus latest = local;
-        for (PeerStatus reply : replies.values()) {
-            if (LOG_ORDER.compare(reply.getLastEntry(), latest.getLastEntry()) > 0) {
-                latest = reply;
-            }
-        }
-        return latest;
+    private static PeerStatus selectLater(PeerStatus first, PeerStatus second) {
+        return LOG_ORDER.compare(second.getLastEntry(), first.getLastEntry()) > 0 ? second : first;
     }
 }

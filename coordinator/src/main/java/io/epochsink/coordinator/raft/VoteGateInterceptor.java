@@ -1,6 +1,7 @@
 package io.epochsink.coordinator.raft;
 
 import io.epochsink.protocol.v1.cluster.LogPosition;
+import java.io.IOException;
 import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -17,14 +18,20 @@ import org.apache.ratis.thirdparty.io.grpc.ServerCall;
 import org.apache.ratis.thirdparty.io.grpc.ServerCallHandler;
 import org.apache.ratis.thirdparty.io.grpc.ServerInterceptor;
 import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Applies a {@link VoteGate} to incoming Raft messages, and closes Ratis's client and administration services. */
 final class VoteGateInterceptor implements ServerInterceptor {
+    private static final Logger LOG = LoggerFactory.getLogger(VoteGateInterceptor.class);
+
     private final VoteGate gate;
     private final Predicate<String> isSameCluster;
+    private final RaftDirectory directory;
 
     /** Raft messages do not name their cluster, so {@code isSameCluster} has to say that of the sender's id. */
-    VoteGateInterceptor(VoteGate gate, Predicate<String> isSameCluster) {
+    VoteGateInterceptor(VoteGate gate, Predicate<String> isSameCluster, RaftDirectory directory) {
+        this.directory = directory;
         this.gate = gate;
         this.isSameCluster = isSameCluster;
     }
@@ -49,7 +56,7 @@ final class VoteGateInterceptor implements ServerInterceptor {
                 if (refused) {
                     return;
                 }
-                if (isAllowed(message)) {
+                if (isAllowed(message) && storeConfiguration(message)) {
                     super.onMessage(message);
                 } else {
                     refused = true;
@@ -64,6 +71,20 @@ final class VoteGateInterceptor implements ServerInterceptor {
                 }
             }
         };
+    }
+
+    /** Returns false if {@code message} has the configuration of a snapshot, and that cannot be stored. */
+    private boolean storeConfiguration(Object message) {
+        try {
+            if (message instanceof InstallSnapshotRequestProto install
+                    && install.hasLastRaftConfigurationLogEntryProto()) {
+                directory.storeReceivedConfiguration(install.getLastRaftConfigurationLogEntryProto());
+            }
+            return true;
+        } catch (IOException error) {
+            LOG.warn("Cannot store the configuration of a received snapshot: {}", error.toString());
+            return false;
+        }
     }
 
     private boolean isAllowed(Object message) {

@@ -38,6 +38,29 @@ class MembershipTest {
     }
 
     @Test
+    void removedNodeRestartsAndIsAddedAgain() throws Exception {
+        try (TestCluster cluster = growToThreeVoters()) {
+            cluster.retry(
+                    "c0 leads",
+                    () -> cluster.getMember("c1").transferLeadership("c0").get());
+            cluster.getMember("c1").removeMember("c0").get();
+            cluster.stop("c0");
+            cluster.submitJob("c1", "vehicles");
+
+            ClusterMember removed = cluster.start("c0");
+
+            cluster.waitUntil("c0 waits", () -> removed.getStatus().blockedBy().contains("waiting to be added"));
+            cluster.getMember("c1")
+                    .addMember("c0", cluster.getAddress("c0"), MemberRole.VOTER)
+                    .get();
+            cluster.waitUntilReady();
+            cluster.retry(
+                    "c0 leads again", () -> removed.transferLeadership("c0").get());
+            assertThat(cluster.readState("c0").getJobsMap()).containsOnlyKeys("parcels", "vehicles");
+        }
+    }
+
+    @Test
     void wipedFounderRejoinsAlthoughItsPeersListOnlyItself() throws Exception {
         try (TestCluster cluster = growToThreeVoters()) {
             cluster.stop("c0");

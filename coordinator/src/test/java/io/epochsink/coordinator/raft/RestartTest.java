@@ -2,14 +2,20 @@ package io.epochsink.coordinator.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.epochsink.coordinator.state.ClusterTransitions;
+import java.io.IOError;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -116,6 +122,45 @@ class RestartTest {
             assertThat(cluster.readState("c0").getJobsMap()).containsOnlyKeys("parcels", "vehicles");
             assertThat(cluster.getLocalMember("c0").getRatis().readStatus().getTerm())
                     .isGreaterThan(term);
+        }
+    }
+
+    @Test
+    void serverClosesAlthoughApplyingAnEntryFailsMeanwhile() throws Exception {
+        try (TestCluster cluster = new TestCluster(directory, 1)) {
+            CompletableFuture<Void> applying = new CompletableFuture<>();
+            cluster.setStateListener(state -> {
+                if (state.containsJobs("parcels") && applying.complete(null)) {
+                    await().atMost(Duration.ofMinutes(1))
+                            .until(() -> Thread.getAllStackTraces().values().stream()
+                                    .flatMap(Arrays::stream)
+                                    .anyMatch(frame -> frame.getMethodName().equals("stopAndJoin")));
+                    throw new IOError(new IOException("No space left on device"));
+                }
+            });
+            cluster.startAll();
+            var unused = cluster.getMember("c0").append(TestCluster.createSubmission("parcels"));
+            applying.get();
+
+            cluster.stop("c0");
+            cluster.startAll();
+
+            assertThat(cluster.readState("c0").getJobsMap()).containsOnlyKeys("parcels");
+        }
+    }
+
+    @Test
+    void nodeIsUnhealthyAndNotReadyWhileItsLoopIsBlocked() throws Exception {
+        try (TestCluster cluster = new TestCluster(directory, 1)) {
+            cluster.startAll();
+            ClusterMember member = cluster.getMember("c0");
+
+            synchronized (cluster.getLocalMember("c0").getRatis()) {
+                cluster.waitUntil("c0 is unhealthy", () -> !member.isHealthy());
+                assertThat(member.isReady()).isFalse();
+            }
+
+            cluster.waitUntil("c0 is healthy", member::isHealthy);
         }
     }
 

@@ -28,6 +28,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -45,6 +46,7 @@ final class TestCluster implements AutoCloseable {
     private int snapshotInterval = RatisSettings.SNAPSHOT_INTERVAL;
     private TransportSecurity security = TransportSecurity.LOOPBACK_PLAINTEXT;
     private boolean bootstrap = true;
+    private Consumer<ClusterState> stateListener = state -> {};
 
     TestCluster(Path directory, int voterCount) throws IOException {
         this.directory = directory;
@@ -67,6 +69,10 @@ final class TestCluster implements AutoCloseable {
 
     void setSecurity(TransportSecurity security) {
         this.security = security;
+    }
+
+    void setStateListener(Consumer<ClusterState> stateListener) {
+        this.stateListener = stateListener;
     }
 
     void setBootstrap(boolean bootstrap) {
@@ -264,7 +270,9 @@ final class TestCluster implements AutoCloseable {
                         Duration.ofSeconds(1)),
                 security);
         deliveredStates.put(id, new CopyOnWriteArrayList<>());
-        localMembers.put(id, new LocalMember(config, gate, snapshotInterval, deliveredStates.get(id)::add));
+        localMembers.put(
+                id,
+                new LocalMember(config, gate, snapshotInterval, stateListener.andThen(deliveredStates.get(id)::add)));
         members.put(id, ClusterMember.start(config, localMembers.get(id)));
         return members.get(id);
     }

@@ -104,13 +104,28 @@ class VoteGateTest {
     }
 
     @Test
+    void oldDiskOfASingleVoterDoesNotLowerTheFloorWhenItsPeersFallSilent() {
+        PeerStatus local = createStatus("a", List.of("a"), 2, 1, 5).build();
+        gate.recordReply(createStatus("b", THREE, 2, 2, 30).build());
+        gate.recordReply(createStatus("c", THREE, 2, 2, 30).build());
+        gate.updatePhase(local);
+
+        gate.discardReply("b");
+        gate.discardReply("c");
+        gate.updatePhase(local);
+
+        assertThat(gate.getFloor()).contains(new VoteGate.Floor(2, createPosition(2, 30)));
+        assertThat(gate.isOpen()).isFalse();
+    }
+
+    @Test
     void resetGateNeedsNewRepliesAndDoesNotBootstrapAgain() {
         VoteGate bootstrapGate = new VoteGate(true);
         PeerStatus empty = createStatus("a", List.of("a"), 0, 0, 0).build();
         bootstrapGate.updatePhase(empty);
         assertThat(bootstrapGate.isOpen()).isTrue();
 
-        bootstrapGate.reset();
+        bootstrapGate.reset(/* hasClusterFormed= */ true);
         assertThat(bootstrapGate.allowsAppend(9)).isFalse();
         bootstrapGate.updatePhase(empty);
         assertThat(bootstrapGate.isOpen()).isFalse();

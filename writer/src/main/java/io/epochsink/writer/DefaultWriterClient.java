@@ -49,6 +49,7 @@ final class DefaultWriterClient implements WriterClient {
         RandomGenerator random = environment.session().random();
         Hello hello = Hello.newBuilder()
                 .setProtocolVersion(Limits.PROTOCOL_VERSION)
+                .setFeatureVersion(Limits.WRITER_FEATURE_VERSION)
                 .setProcessId(HexFormat.of().toHexDigits(random.nextLong())
                         + HexFormat.of().toHexDigits(random.nextLong()))
                 .setDescription(description)
@@ -78,7 +79,7 @@ final class DefaultWriterClient implements WriterClient {
                 environment.callbackExecutor());
         ListenerAdapter adapter = new ListenerAdapter(name, listener, environment.callbackExecutor());
         WriterSession session = new WriterSession(host.getJobContext(jobName), jobName, writerId, log, adapter);
-        DefaultWriter writer = new DefaultWriter(environment, host, session, log, () -> removeWriter(name));
+        DefaultWriter writer = new DefaultWriter(environment, host, session, log, () -> removeWriter(jobName, name));
         writers.put(name, writer);
         loop.execute(() -> host.addSession(session));
         return writer;
@@ -154,7 +155,8 @@ final class DefaultWriterClient implements WriterClient {
         return List.copyOf(writers.values());
     }
 
-    private synchronized void removeWriter(String name) {
+    private synchronized void removeWriter(String jobName, String name) {
+        loop.execute(() -> host.removeJobIfUnused(jobName));
         writers.remove(name);
     }
 

@@ -121,6 +121,7 @@ final class PoolMember implements PoolLink.Member {
                     .setWriterCount(share.writers.size())
                     .setRegisteredCount(share.offeredRegisteredCount)
                     .setMemberCount((int) share.sumStatistic(writer -> writer.isMember() ? 1 : 0))
+                    .setError(link.getJobError(job))
                     .setLoadCores(share.loadCores)
                     .setRecordsPerSecond(share.recordsPerSecond)
                     .setBytesPerSecond(share.bytesPerSecond));

@@ -6,14 +6,19 @@ import static io.epochsink.writer.ClientFixture.createRound;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.CoordinatorMessage;
 import io.epochsink.protocol.v1.Directory;
 import io.epochsink.protocol.v1.FailJob;
 import io.epochsink.protocol.v1.Join;
 import io.epochsink.protocol.v1.RefusalCode;
+import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.WriterMessage;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -146,6 +151,34 @@ class MembershipTest {
     }
 
     @Test
+    void laterTermRewindsBelowASavedEpochAfterTheTableWasRestored() {
+        fixture.completeRound(1, 7, Map.of(0, 100L));
+        fixture.openRound(2);
+
+        fixture.sendAlign(fixture.createAlign(2, 6, Map.of(0, 90L))
+                .setRound(createRound(1).toBuilder().setTerm(9)));
+
+        assertThat(fixture.getLastAssignment().newSlices().get(0).getNextOffset())
+                .isEqualTo(90);
+        assertThat(fixture.writer.getStatistics().savedEpoch()).isEqualTo(5);
+    }
+
+    @Test
+    void repeatedTermRewindsBelowASavedEpochOnlyInASecondRound() {
+        fixture.completeRound(1, 7, Map.of(0, 100L));
+        fixture.openRound(2);
+        RoundId.Builder round = createRound(1).toBuilder().setIncarnation("restored");
+
+        fixture.sendAlign(fixture.createAlign(2, 6, Map.of(0, 90L)).setRound(round));
+        fixture.loop.advance(Duration.ofSeconds(1));
+        assertThat(fixture.assignments).hasSize(1);
+
+        fixture.sendAlign(fixture.createAlign(2, 6, Map.of(0, 90L)).setRound(round.setNumber(2)));
+        assertThat(fixture.getLastAssignment().newSlices().get(0).getNextOffset())
+                .isEqualTo(90);
+    }
+
+    @Test
     void writerFollowsTheHighestTermAmongOpenStreams() {
         ScriptedNode successor = fixture.otherNode;
         fixture.completeRound(1, 1, Map.of(0, 0L));
@@ -223,9 +256,32 @@ class MembershipTest {
         assertThat(closed).isCompletedWithValue(false);
 
         fixture.client.startWriter(ClientFixture.JOB_NAME, ClientFixture.WRITER_ID, fixture);
+        fixture.loop.advance(Duration.ZERO);
+        assertThat(owner.received).last().matches(WriterMessage::hasWatchJob);
+        owner.sendOwner(1, owner);
         assertThat(fixture.completeRound(2, 1, Map.of(0, 0L)).get(0).getNextOffset())
                 .isEqualTo(3);
         assertThat(owner.getLastJoin().getSequence()).isEqualTo(2);
+    }
+
+    @Test
+    void clientReleasesTheSlicesOfAJobWhoseLastWriterHasClosed() {
+        var unused = fixture.writer.close(Duration.ZERO);
+        fixture.loop.advance(Duration.ofSeconds(1));
+        List<WeakReference<SliceWriter>> slices = new ArrayList<>();
+        List<Writer> writers = Lists.newArrayList(fixture.client.startWriter(
+                ClientFixture.JOB_NAME,
+                ClientFixture.WRITER_ID,
+                assignment -> slices.add(new WeakReference<>(assignment.slices().get(0)))));
+        fixture.loop.advance(Duration.ZERO);
+        owner.sendOwner(1, owner);
+        fixture.sendAlign(fixture.createAlign(1, 1, Map.of(0, 0L)));
+
+        unused = writers.remove(0).close(Duration.ZERO);
+        fixture.loop.advance(Duration.ofMinutes(1));
+        System.gc();
+
+        assertThat(slices).singleElement().matches(slice -> slice.get() == null);
     }
 
     @Test

@@ -2,7 +2,7 @@
 
 - mechanism: a member ignores a repeated Align
   file: session/WriterSession
-  guard: 'if (<<state == State.MEMBER>> || assignment'
+  guard: 'if (<<isMember()>> || assignment'
   replacement: 'false'
   violation: 'P\d|Exception'
 
@@ -16,6 +16,12 @@
   file: session/WriterSession
   guard: 'align.getResumeEpoch() <= savedEpoch'
   replacement: 'false'
+  test: 'writer.MembershipTest'
+
+- mechanism: only a current owner rewinds a writer below a saved epoch
+  file: session/RewindGuard
+  guard: 'return <<isCurrentOwner>> &&'
+  replacement: 'true'
   test: 'writer.MembershipTest'
 
 - mechanism: an invalid Align is ignored
@@ -38,7 +44,7 @@
 
 - mechanism: a group stops when a member gives up its round
   file: session/WriterSession
-  guard: 'group.stop();'
+  guard: 'membership.group.stop();'
   replacement: ''
   violation: 'P\d|Exception'
 

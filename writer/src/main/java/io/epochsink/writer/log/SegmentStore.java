@@ -29,7 +29,7 @@ final class SegmentStore {
     private long totalBytes;
     private long memoryBytes;
     private boolean isListed;
-    private boolean isDiskFailing;
+    private volatile boolean isDiskFailing;
 
     SegmentStore(String writerName, LogDisk disk, long segmentBytes, LogMemory memory) {
         this.memory = memory;
@@ -202,6 +202,10 @@ final class SegmentStore {
 
     List<Segment> getSegments() {
         return segments;
+    }
+
+    boolean isDiskFailing() {
+        return isDiskFailing;
     }
 
     long getTotalBytes() {

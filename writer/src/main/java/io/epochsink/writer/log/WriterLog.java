@@ -211,6 +211,11 @@ public final class WriterLog {
         return revoked;
     }
 
+    /** Returns whether the latest write has failed. It does not block. */
+    public boolean isDiskFailing() {
+        return store.isDiskFailing();
+    }
+
     public synchronized LogStatistics getStatistics() {
         return new LogStatistics(
                 appenders.size(),

@@ -5,6 +5,7 @@ import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.CoordinatorMessage;
 import io.epochsink.protocol.v1.JobOwner;
 import io.epochsink.protocol.v1.Refusal;
+import io.epochsink.protocol.v1.StagingStep;
 import io.epochsink.protocol.v1.WatchJob;
 import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.protocol.v1.WriterMessage;
@@ -41,8 +42,8 @@ final class JobRouter {
     private final List<StagingGroup> groups = new ArrayList<>();
     // Completes when the applications of the removed sessions have been told that their slices are revoked.
     private CompletableFuture<Void> removedSessionRevocations = CompletableFuture.completedFuture(null);
-    // A writer that is started again in this process must not accept an answer that was meant for its predecessor.
-    private long firstSequence = 1;
+    // Whether an upload has exceeded its expected time since the last report, in any round.
+    private boolean isUploadOverdue;
 
     JobRouter(SessionContext context, String jobName, Collection<NodeConnection> connections) {
         this.context = context;
@@ -61,7 +62,7 @@ final class JobRouter {
                 .build());
     }
 
-    void addSession(WriterSession session) {
+    void addSession(WriterSession session, long firstSequence) {
         sessions.put(session.getWriterId(), session);
         if (sessions.size() == 1) {
             // A node may have stopped announcing the owner while the process had no writer of the job.
@@ -75,10 +76,23 @@ final class JobRouter {
 
     void removeSession(WriterSession session) {
         if (sessions.remove(session.getWriterId(), session)) {
-            firstSequence = Math.max(firstSequence, session.leave() + 1);
+            session.leave();
             removedSessionRevocations =
                     CompletableFuture.allOf(removedSessionRevocations, session.revokeSlicesUnlessMember());
         }
+    }
+
+    /** Returns whether the job has no session here, and no revocation that a later one would have to wait for. */
+    boolean isUnused() {
+        return sessions.isEmpty() && removedSessionRevocations.isDone();
+    }
+
+    /** Returns why this process does not serve the job, if it does not. */
+    Optional<String> findError() {
+        return sessions.values().stream()
+                .flatMap(session -> session.findError().stream())
+                .findFirst()
+                .or(() -> Optional.of("an upload is overdue").filter(error -> isUploadOverdue));
     }
 
     /** Makes every session give up its round, whatever state it is in, and join again after a delay. */
@@ -168,11 +182,8 @@ final class JobRouter {
                 StagingGroup.combineFutures(members.keySet().stream().map(member -> member.rewind)));
         int groupSize = align.getIsGroup() ? align.getAssignmentsCount() : 1;
         for (List<GroupMember> groupMembers : Iterables.partition(members.keySet(), groupSize)) {
-            StagingGroup group = new StagingGroup(
-                    context,
-                    align,
-                    groupMembers,
-                    message -> connection.send(message.setJob(jobName).build()));
+            StagingGroup group =
+                    new StagingGroup(context, align, groupMembers, message -> sendGroupMessage(connection, message));
             groupMembers.forEach(
                     member -> Objects.requireNonNull(members.get(member)).setGroup(group));
             groups.add(group);
@@ -184,6 +195,15 @@ final class JobRouter {
             }
         }
         context.stager().warmUp(align);
+    }
+
+    private void sendGroupMessage(NodeConnection connection, WriterMessage.Builder message) {
+        if (message.hasReport()) {
+            isUploadOverdue = false;
+        } else if (message.getStagingStatus().getStep() == StagingStep.STAGING_STEP_UPLOADING) {
+            isUploadOverdue |= !message.getStagingStatus().getIsAdvancing();
+        }
+        connection.send(message.setJob(jobName).build());
     }
 
     private boolean isRoutedTo(NodeConnection connection) {

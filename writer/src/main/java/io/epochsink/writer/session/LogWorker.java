@@ -29,6 +29,10 @@ final class LogWorker {
         executor = MoreExecutors.newSequentialExecutor(sharedExecutor);
     }
 
+    boolean isDiskFailing() {
+        return log.isDiskFailing();
+    }
+
     void recover(Runnable onRecovered) {
         executor.execute(() -> {
             log.recover();

@@ -1,5 +1,6 @@
 package io.epochsink.writer.session;
 
+import com.google.common.base.Ascii;
 import io.epochsink.protocol.v1.Directory;
 import io.epochsink.protocol.v1.PoolOffer;
 import io.epochsink.protocol.v1.PoolPlacement;
@@ -7,6 +8,8 @@ import io.epochsink.protocol.v1.WriterMessage;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Exchanges a process's offers and placements with the nodes. Every method runs on the event loop. */
@@ -19,10 +22,22 @@ public final class PoolLink {
         void onPlacement(Map<String, Integer> writerCounts);
     }
 
+    private static final int MAX_ERROR_LENGTH = 200;
+
     /** Has a key for each open stream that takes offers. The value is the rank of its latest placement. */
     private final Map<NodeConnection, Long> ranks = new LinkedHashMap<>();
 
+    private final Function<String, Optional<String>> errorsByJob;
     private @Nullable Member member;
+
+    PoolLink(Function<String, Optional<String>> errorsByJob) {
+        this.errorsByJob = errorsByJob;
+    }
+
+    /** Returns the value of {@code JobShare.error}. */
+    public String getJobError(String jobName) {
+        return Ascii.truncate(errorsByJob.apply(jobName).orElse(""), MAX_ERROR_LENGTH, "...");
+    }
 
     public void setMember(Member member) {
         this.member = member;

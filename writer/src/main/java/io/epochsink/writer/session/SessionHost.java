@@ -8,7 +8,7 @@ import io.epochsink.runtime.GuardedEventLoop;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -34,9 +34,12 @@ public final class SessionHost {
     private final Map<String, List<String>> directories = new TreeMap<>();
     private final Map<String, JobRouter> routers = new TreeMap<>();
     private final Map<String, GuardedEventLoop> jobLoops = new ConcurrentHashMap<>();
-    private final PoolLink poolLink = new PoolLink();
+    private final PoolLink poolLink =
+            new PoolLink(job -> Optional.ofNullable(routers.get(job)).flatMap(JobRouter::findError));
     private final GuardedEventLoop hostLoop;
     private final NodeConnection.Observer observer = new ConnectionObserver();
+    // A writer that is started again in this process must not accept an answer that was meant for its predecessor.
+    private long firstSequence = 1;
 
     public SessionHost(SessionContext context, Hello hello, List<String> seeds) {
         hostLoop = new GuardedEventLoop(context.loop(), this::restartConnections);
@@ -62,14 +65,24 @@ public final class SessionHost {
     public void addSession(WriterSession session) {
         JobRouter router = routers.computeIfAbsent(
                 session.getJobName(), job -> new JobRouter(getJobContext(job), job, connections.values()));
-        getJobLoop(session.getJobName()).runGuarded(() -> router.addSession(session));
+        getJobLoop(session.getJobName()).runGuarded(() -> router.addSession(session, firstSequence));
     }
 
     /** Makes a session leave its job, and forgets it. */
     public void removeSession(WriterSession session) {
         JobRouter router = routers.get(session.getJobName());
         if (router != null) {
+            firstSequence = Math.max(firstSequence, session.getJoinSequence() + 1);
             getJobLoop(session.getJobName()).runGuarded(() -> router.removeSession(session));
+        }
+    }
+
+    /** Releases what the process holds of a job, including the logs of its last round, if it has no writer of it. */
+    public void removeJobIfUnused(String jobName) {
+        JobRouter router = routers.get(jobName);
+        if (router != null && router.isUnused()) {
+            routers.remove(jobName);
+            jobLoops.remove(jobName);
         }
     }
 
@@ -84,7 +97,7 @@ public final class SessionHost {
                 jobName,
                 key -> new GuardedEventLoop(hostLoop, error -> {
                     LOG.error("The writers of job {} join again after an internal error", jobName, error);
-                    Objects.requireNonNull(routers.get(jobName)).restartSessions();
+                    Optional.ofNullable(routers.get(jobName)).ifPresent(JobRouter::restartSessions);
                 }));
     }
 

@@ -17,15 +17,23 @@ import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.protocol.v1.WriterMessage;
 import io.epochsink.runtime.EventLoop;
+import io.epochsink.runtime.Secrets;
 import io.epochsink.writer.log.LogEpoch;
 import io.epochsink.writer.log.Rewind;
 import io.epochsink.writer.log.WriterLog;
 import io.epochsink.writer.record.SchemaChangeException;
+import io.epochsink.writer.session.SessionState.Connected;
+import io.epochsink.writer.session.SessionState.Disconnected;
+import io.epochsink.writer.session.SessionState.Joining;
+import io.epochsink.writer.session.SessionState.Member;
+import io.epochsink.writer.session.SessionState.Waiting;
 import io.epochsink.writer.staging.BadRecordException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,17 +46,6 @@ public final class WriterSession {
     // A member that reconnects is refused once, just before its Join opens a round in which it keeps its slices.
     private static final Duration STANDBY_REVOCATION_DELAY = Duration.ofSeconds(5);
 
-    private enum State {
-        /** There is no stream to the job's owner. */
-        DISCONNECTED,
-        /** The next Join is due after a delay. An Align for an earlier Join of this sequence is still accepted. */
-        WAITING,
-        /** A Join is unanswered. */
-        JOINING,
-        /** The writer has accepted an Align. */
-        MEMBER
-    }
-
     private final SessionContext context;
     private final String jobName;
     private final String writerId;
@@ -58,22 +55,15 @@ public final class WriterSession {
 
     private final Backoff joinBackoff;
     private final Backoff failureBackoff;
-    private State state = State.DISCONNECTED;
+    private final RewindGuard rewindGuard = new RewindGuard();
+
+    private SessionState state = new Disconnected();
     private long sequence;
-    private @Nullable NodeConnection owner;
-    private EventLoop.@Nullable Timer joinTimer;
+    /** Of the last Align. It outlives the state {@link Member}, because its reported epochs can still be saved. */
+    private @Nullable Membership membership;
+
     private EventLoop.@Nullable Timer standbyTimer;
-    // Of the last Align.
-    private RoundId round = RoundId.getDefaultInstance();
-    private SourceTimes savedTimes = new SourceTimes();
-    private long sourceTimeGeneration;
-    private @Nullable StagingGroup group;
-    private @Nullable CoverageReporter coverage;
-    private boolean hasAnnouncedAssignment;
-    private String jobUuid = "";
-    private long savedEpoch = -1;
     private @Nullable String jobFailure;
-    private String sourceError = "";
     private @Nullable RefusalCode lastRefusalCode;
 
     public WriterSession(
@@ -101,20 +91,21 @@ public final class WriterSession {
 
     /** Sends AddSlices, if the writer is a member. */
     public void addSlices(AddSlices.Builder message) {
-        if (state == State.MEMBER) {
-            send(WriterMessage.newBuilder().setAddSlices(message.setJobUuid(jobUuid)));
+        if (isMember()) {
+            send(WriterMessage.newBuilder()
+                    .setAddSlices(message.setJobUuid(Objects.requireNonNull(membership).jobUuid)));
         }
     }
 
     public void markSlicesListed(RoundId listedRound, long unixMillis) {
-        if (coverage != null && isCurrentRound(listedRound)) {
-            coverage.markSlicesListed(unixMillis);
+        if (membership != null && isCurrentRound(listedRound)) {
+            membership.member.coverage.markSlicesListed(unixMillis);
         }
     }
 
     /** Gives up the round and empties the log, if the writer is a member. */
     public void discardUnsavedRecords() {
-        if (state == State.MEMBER) {
+        if (isMember()) {
             rejoinWithEmptyLog();
         }
     }
@@ -128,7 +119,9 @@ public final class WriterSession {
     }
 
     public void setSourceError(String message) {
-        sourceError = Ascii.truncate(message, Limits.MAX_TEXT_LENGTH, "...");
+        if (membership != null) {
+            membership.sourceError = Ascii.truncate(message, Limits.MAX_TEXT_LENGTH, "...");
+        }
     }
 
     /** Closes the log after the operations that are queued. The session must have left its job. */
@@ -136,54 +129,65 @@ public final class WriterSession {
         return logWorker.closeLog();
     }
 
+    /** Returns why the writer cannot read, log or stage its records, if it cannot. */
+    Optional<String> findError() {
+        if (logWorker.isDiskFailing()) {
+            return Optional.of("cannot write its log");
+        }
+        return Stream.ofNullable(membership)
+                .flatMap(latest -> Stream.of(latest.stagingError, latest.sourceError))
+                .filter(error -> !error.isEmpty())
+                .findFirst();
+    }
+
+    long getJoinSequence() {
+        return sequence;
+    }
+
     void start(long firstSequence) {
         sequence = firstSequence;
         logWorker.recover(context.workCount()::incrementAndGet);
     }
 
-    /** Leaves the job permanently, and returns the last sequence. */
-    long leave() {
-        long lastSequence = sequence;
+    /** Leaves the job permanently. */
+    void leave() {
         send(WriterMessage.newBuilder()
                 .setLeave(Leave.newBuilder().setWriterId(writerId).setJoinSequence(sequence)));
         onOwnerLost();
-        return lastSequence;
     }
 
     void onOwnerConnected(NodeConnection connection) {
-        owner = connection;
-        startJoining(null);
+        startJoining(connection, null);
     }
 
     void onOwnerLost() {
-        if (state != State.DISCONNECTED) {
+        if (state instanceof Connected) {
             invalidateJoinSequence();
-            setState(State.DISCONNECTED);
-            owner = null;
+            setState(new Disconnected());
         }
     }
 
     /** The owner has repeated its JobOwner, so it may now be ready for a writer that it refused as not the owner. */
     void onOwnerConfirmed() {
-        if (state == State.WAITING && lastRefusalCode == RefusalCode.REFUSAL_CODE_NOT_OWNER) {
-            startJoining(null);
+        if (state instanceof Waiting && lastRefusalCode == RefusalCode.REFUSAL_CODE_NOT_OWNER) {
+            startJoining(getOwner(), null);
         }
     }
 
     void onRoundOpened(RoundId round) {
-        if (state == State.MEMBER) {
+        if (isMember()) {
             if (isCurrentRound(round)) {
                 return;
             }
             invalidateJoinSequence();
         }
         cancelStandbyTimer();
-        startJoining(round);
+        startJoining(getOwner(), round);
     }
 
     /** Makes the writer a member and starts to rewind its log, unless the Align is obsolete or invalid. */
     Optional<GroupMember> acceptAlign(Align align, WriterAssignment assignment) {
-        if (state == State.MEMBER || assignment.getJoinSequence() != sequence) {
+        if (isMember() || assignment.getJoinSequence() != sequence) {
             return Optional.empty();
         }
         Optional<String> problem =
@@ -193,44 +197,31 @@ public final class WriterSession {
             rejoinAfter(failureBackoff.nextDelay());
             return Optional.empty();
         }
-        boolean isSameJob = align.getJobUuid().equals(jobUuid);
-        if (!isSameJob && !jobUuid.isEmpty()) {
+        Membership previous = membership;
+        if (previous != null && !previous.isContinuedBy(align)) {
             jobFailure = null;
         }
-        round = align.getRound();
-        jobUuid = align.getJobUuid();
-        setSavedEpoch(align.getResumeEpoch() - 1);
-        setState(State.MEMBER);
+        Membership accepted = new Membership(align, assignment, previous);
+        membership = accepted;
+        setState(new Member(getOwner()));
         cancelStandbyTimer();
         lastRefusalCode = null;
-        sourceError = "";
         counters.roundCount.incrementAndGet();
         LOG.debug("Writer {} of job {} resumes at epoch {}", writerId, jobName, align.getResumeEpoch());
-        GroupMember member = new GroupMember(
-                align,
-                assignment,
-                logWorker.rewind(align, assignment),
-                isSameJob && align.getLayout().getSourceTimeGeneration() == sourceTimeGeneration
-                        ? savedTimes
-                        : new SourceTimes(),
-                new MemberSession());
-        savedTimes = member.getSavedTimes();
-        coverage = member.coverage;
-        sourceTimeGeneration = align.getLayout().getSourceTimeGeneration();
         if (jobFailure != null) {
             sendFailJob(jobFailure);
         }
-        return Optional.of(member);
+        return Optional.of(accepted.member);
     }
 
     /** Sets the group that stops when this writer gives up its round. */
     void setGroup(StagingGroup stagingGroup) {
-        group = stagingGroup;
+        Objects.requireNonNull(membership).group = stagingGroup;
     }
 
     /** Returns a future that completes when the listener has been told of the revocation of every announced slice. */
     CompletableFuture<Void> revokeSlicesUnlessMember() {
-        if (state == State.MEMBER || !hasAnnouncedAssignment) {
+        if (isMember() || membership == null || !membership.hasAnnouncedAssignment) {
             return CompletableFuture.completedFuture(null);
         }
         logWorker.revokeAppenders();
@@ -239,7 +230,7 @@ public final class WriterSession {
 
     /** Gives up the round if the listener is so far behind that further epochs would queue calls without bound. */
     void checkListenerQueue() {
-        if (state == State.MEMBER && listener.isQueueFull()) {
+        if (isMember() && listener.isQueueFull()) {
             LOG.error(
                     "Writer {} of job {} gives up its round until its listener, which is blocked, has caught up",
                     writerId,
@@ -256,7 +247,7 @@ public final class WriterSession {
         if (refusal.getCode() == RefusalCode.REFUSAL_CODE_JOB_STOPPED) {
             jobFailure = null;
         }
-        if (state == State.MEMBER) {
+        if (isMember()) {
             invalidateJoinSequence();
         }
         scheduleJoin(Refusals.getRetryDelay(refusal, MIN_RETRY_DELAY));
@@ -283,31 +274,42 @@ public final class WriterSession {
             return false;
         }
         if (refusal.getJoinSequence() != 0) {
-            return refusal.getJoinSequence() == sequence && (state != State.MEMBER || Refusals.isLossOfSlices(refusal));
+            return refusal.getJoinSequence() == sequence && (!isMember() || Refusals.isLossOfSlices(refusal));
         }
         if (refusal.hasRound()) {
-            return state == State.MEMBER && isCurrentRound(refusal.getRound());
+            return isMember() && isCurrentRound(refusal.getRound());
         }
         return Refusals.isLossOfSlices(refusal) || refusal.getCode() == RefusalCode.REFUSAL_CODE_NOT_OWNER;
     }
 
     private Optional<String> findStaleAlignError(Align align) {
-        if (align.getJobUuid().equals(jobUuid) && align.getResumeEpoch() <= savedEpoch) {
-            return Optional.of("it resumes at epoch " + align.getResumeEpoch() + ", but epoch " + savedEpoch
-                    + " is saved, so the coordinator is stale or the table was rolled back");
+        if (membership != null
+                && membership.isRewoundBy(align)
+                && !rewindGuard.permitRewind(membership.round, align.getRound())) {
+            return Optional.of("it resumes at epoch " + align.getResumeEpoch() + ", but epoch " + membership.savedEpoch
+                    + " is saved, and the coordinator may have lost its term");
         }
         return Optional.empty();
     }
 
+    private boolean isMember() {
+        return state instanceof Member;
+    }
+
     private boolean isCurrentRound(RoundId other) {
-        return round.equals(other);
+        return membership != null && membership.round.equals(other);
+    }
+
+    private NodeConnection getOwner() {
+        checkState(state instanceof Connected, "Writer %s has no stream to the owner of job %s", writerId, jobName);
+        return ((Connected) state).owner();
     }
 
     /** Makes every answer to the Joins so far obsolete, and stops the writer's group. */
     private void invalidateJoinSequence() {
         sequence++;
-        if (group != null) {
-            group.stop();
+        if (membership != null && membership.group != null) {
+            membership.group.stop();
         }
     }
 
@@ -323,51 +325,47 @@ public final class WriterSession {
     }
 
     private void scheduleJoin(Duration delay) {
-        setState(State.WAITING);
-        joinTimer = context.loop().schedule(delay, () -> startJoining(null));
+        setState(new Waiting(getOwner(), context.loop().schedule(delay, () -> startJoining(getOwner(), null))));
     }
 
-    private void startJoining(@Nullable RoundId round) {
-        setState(State.JOINING);
+    private void startJoining(NodeConnection owner, @Nullable RoundId round) {
         joinBackoff.reset();
         Join.Builder join =
                 Join.newBuilder().setWriterId(writerId).setSequence(sequence).setSupportsGroups(true);
-        sendJoin(round == null ? join.build() : join.setRound(round).build());
+        sendJoin(owner, round == null ? join.build() : join.setRound(round).build());
     }
 
     /** Repeats an unanswered Join unchanged, so that a slow coordinator still sees one session. */
-    private void sendJoin(Join join) {
+    private void sendJoin(NodeConnection owner, Join join) {
+        setState(new Joining(owner, context.loop().schedule(joinBackoff.nextDelay(), () -> sendJoin(owner, join))));
         if (!listener.isQueueFull()) {
             counters.joinCount.incrementAndGet();
             listener.onJoin(sequence);
             send(WriterMessage.newBuilder().setJoin(join));
         }
-        joinTimer = context.loop().schedule(joinBackoff.nextDelay(), () -> sendJoin(join));
     }
 
     private void sendFailJob(String reason) {
-        if (state == State.MEMBER) {
+        if (isMember()) {
             LOG.error("Writer {} fails job {}: {}", writerId, jobName, reason);
             send(WriterMessage.newBuilder()
                     .setFailJob(FailJob.newBuilder()
                             .setWriterId(writerId)
-                            .setRound(round)
+                            .setRound(Objects.requireNonNull(membership).round)
                             .setReason(reason.substring(0, Math.min(reason.length(), Limits.MAX_TEXT_LENGTH)))));
         }
     }
 
     private void send(WriterMessage.Builder message) {
-        if (owner != null) {
-            owner.send(message.setJob(jobName).build());
+        if (state instanceof Connected connected) {
+            connected.owner().send(message.setJob(jobName).build());
         }
     }
 
-    private void setState(State next) {
-        if (joinTimer != null) {
-            joinTimer.cancel();
-        }
+    private void setState(SessionState next) {
+        state.cancelTimer();
         state = next;
-        counters.isMember.set(next == State.MEMBER);
+        counters.isMember.set(isMember());
     }
 
     private void cancelStandbyTimer() {
@@ -377,12 +375,52 @@ public final class WriterSession {
         }
     }
 
-    private void setSavedEpoch(long epoch) {
-        savedEpoch = epoch;
-        counters.savedEpoch.set(Math.max(0, epoch));
-    }
+    /** The writer's part in one round. */
+    private final class Membership implements GroupMember.Session {
+        final RoundId round;
+        final GroupMember member;
+        final String jobUuid;
+        private final long sourceTimeGeneration;
 
-    private final class MemberSession implements GroupMember.Session {
+        @Nullable
+        StagingGroup group;
+
+        long savedEpoch;
+        String sourceError = "";
+        /** Why staging has failed, in this round or an earlier one, since records were last reported. */
+        String stagingError;
+        /** In this round or an earlier one. */
+        boolean hasAnnouncedAssignment;
+
+        /** Starts to rewind the log. */
+        Membership(Align align, WriterAssignment assignment, @Nullable Membership previous) {
+            round = align.getRound();
+            jobUuid = align.getJobUuid();
+            sourceTimeGeneration = align.getLayout().getSourceTimeGeneration();
+            hasAnnouncedAssignment = previous != null && previous.hasAnnouncedAssignment;
+            stagingError = previous == null ? "" : previous.stagingError;
+            SourceTimes savedTimes = previous != null
+                            && previous.isContinuedBy(align)
+                            && previous.sourceTimeGeneration == sourceTimeGeneration
+                    ? previous.member.getSavedTimes()
+                    : new SourceTimes();
+            member = new GroupMember(align, assignment, logWorker.rewind(align, assignment), savedTimes, this);
+            setSavedEpoch(align.getResumeEpoch() - 1);
+        }
+
+        boolean isRewoundBy(Align align) {
+            return align.getJobUuid().equals(jobUuid) && align.getResumeEpoch() <= savedEpoch;
+        }
+
+        boolean isContinuedBy(Align align) {
+            return align.getJobUuid().equals(jobUuid) && !isRewoundBy(align);
+        }
+
+        private void setSavedEpoch(long epoch) {
+            savedEpoch = epoch;
+            counters.savedEpoch.set(Math.max(0, epoch));
+        }
+
         @Override
         public CompletableFuture<Void> announceAssignment(Align align, WriterAssignment assignment, Rewind rewind) {
             checkMembership(align.getRound());
@@ -404,6 +442,9 @@ public final class WriterSession {
         public void onReported(Report report, Instant scheduledCloseTime) {
             checkMembership(report.getRound());
             counters.countReport(report);
+            if (report.getRangesList().stream().anyMatch(range -> range.getRecordCount() > 0)) {
+                stagingError = "";
+            }
             listener.onReport(report, scheduledCloseTime);
         }
 
@@ -434,13 +475,14 @@ public final class WriterSession {
                                 .setSchemaJson(change.getSchemaJson())));
             } else {
                 LOG.error("Writer {} of job {} cannot stage; it reads its source again", writerId, jobName, error);
+                stagingError = "cannot stage: " + Secrets.redactText(error.toString());
                 rejoinWithEmptyLog();
             }
         }
 
         private void checkMembership(RoundId expectedRound) {
             checkState(
-                    state == State.MEMBER && isCurrentRound(expectedRound),
+                    isMember() && isCurrentRound(expectedRound),
                     "Writer %s is %s, but its group of round %s is running",
                     writerId,
                     state,

@@ -13,3 +13,10 @@ would not do: an old node that was expired for a moment would be locked out. A n
 so a new cluster never serves in version 1.
 
 What the table cannot catch is a new effect of an old field. Such a transition must test the state's version itself.
+
+## Version 3
+
+The table had one highest field number for each message, and covered neither a source's options nor writers: a gzip job on an old owner lost
+its position, and an old writer ignored a new key. Each field now declares its versions as options in the `.proto` file, and a test compares
+the fields without one to those of release 0.2.0, so a forgotten mark fails the build. A list of feature names in `Hello` was rejected, because
+only two releases run together and one number describes both.

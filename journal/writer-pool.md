@@ -47,3 +47,15 @@ to start, which in a pool is usually idle.
 - A repeated old offer removed a job from those that its stream watched, and the writers never learned of the next owner.
   Each offer now sets the watched jobs.
 - An exception while a placement was being accepted lost the process's only timer.
+
+## Processes that are alive but broken
+
+The placer knew only whether writers were members and whether rounds committed. A process that cannot log in to its source, or has a full
+disk, is a member and commits, so it kept its job. And one commit cleared the list of avoided processes, so a job alternated between two
+that could not upload. `PoolTest.jobReachesTheOnlyIntactProcessAndStays` failed for all three faults.
+
+| Option | Result |
+|---|---|
+| Move a job whose rate of saved rows falls | Rejected by reasoning: a quiet source looks the same. |
+| Exclude a failing process for all jobs | Rejected by reasoning: one job's missing topic would empty the pool. |
+| Each offer names the job's error, and each job prefers the process that it left longest ago | Chosen. In that test a job passes two broken processes within 35 s. If its source fails everywhere, it has at most 8 rounds in 300 s. |

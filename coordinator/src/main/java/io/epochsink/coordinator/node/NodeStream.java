@@ -4,11 +4,13 @@ import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import io.epochsink.coordinator.job.context.WriterStream;
 import io.epochsink.coordinator.pool.PoolStream;
+import io.epochsink.coordinator.state.VersionedFields;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.CoordinatorBatch;
 import io.epochsink.protocol.v1.CoordinatorMessage;
 import io.epochsink.protocol.v1.Hello;
 import io.epochsink.protocol.v1.JobShare;
+import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PoolOffer;
 import io.epochsink.protocol.v1.Refusal;
 import io.epochsink.protocol.v1.RefusalCode;
@@ -18,6 +20,7 @@ import io.epochsink.protocol.v1.WriterMessage;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +40,7 @@ public final class NodeStream implements WriterStream, PoolStream {
     private int outboxBytes;
     private String processId = "";
     private String description = "(before Hello)";
+    private int featureVersion;
     private boolean closed;
     private final SilenceDetector silence = new SilenceDetector();
     private boolean sentSinceTick;
@@ -81,8 +85,25 @@ public final class NodeStream implements WriterStream, PoolStream {
     }
 
     @Override
+    public Set<String> getCredentialScope() {
+        return connection.getCredentialScope();
+    }
+
+    @Override
     public boolean canWriteJob(String job) {
-        return connection.canWriteJob(job);
+        return connection.canWriteJob(job) && findVersionError(job).isEmpty();
+    }
+
+    /** Returns why the process is of too early a release for {@code job}, if it is. */
+    Optional<String> findVersionError(String job) {
+        JobState state = node.getRouting().state().getJobsMap().get(job);
+        List<String> fieldNames = state == null || featureVersion >= Limits.WRITER_FEATURE_VERSION
+                ? List.of()
+                : VersionedFields.listUnsupportedByWriter(state, featureVersion);
+        return fieldNames.isEmpty()
+                ? Optional.empty()
+                : Optional.of("Writer process %s does not support %s; upgrade it"
+                        .formatted(description, String.join(", ", fieldNames)));
     }
 
     @Override
@@ -165,6 +186,11 @@ public final class NodeStream implements WriterStream, PoolStream {
                     message,
                     RefusalCode.REFUSAL_CODE_PERMISSION_DENIED,
                     "The writer's credential does not cover job " + message.getJob());
+        } else if (message.hasJoin() || message.hasAddSlices()) {
+            findVersionError(message.getJob())
+                    .ifPresentOrElse(
+                            reason -> sendRefusal(message, RefusalCode.REFUSAL_CODE_UNSUPPORTED_VERSION, reason),
+                            () -> node.routeMessage(this, message));
         } else if (!message.hasWatchJob()) {
             node.routeMessage(this, message);
         } else if (watchedJobs.size() >= Limits.MAX_JOBS) {
@@ -204,6 +230,7 @@ public final class NodeStream implements WriterStream, PoolStream {
                             .formatted(hello.getProtocolVersion(), Limits.PROTOCOL_VERSION));
         } else {
             processId = hello.getProcessId();
+            featureVersion = Math.max(0, hello.getFeatureVersion());
             if (node.getTimedOutProcessIds().remove(processId)) {
                 silence.extendTimeout();
             }

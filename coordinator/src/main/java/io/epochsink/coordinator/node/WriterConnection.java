@@ -1,6 +1,7 @@
 package io.epochsink.coordinator.node;
 
 import io.epochsink.protocol.v1.CoordinatorBatch;
+import java.util.Set;
 
 /** The transport of one writer process's stream. It is called on the event loop and must not block. */
 public interface WriterConnection {
@@ -10,6 +11,11 @@ public interface WriterConnection {
     /** Returns whether the peer's credential covers {@code job}. */
     default boolean canWriteJob(String job) {
         return authorizeJob(job);
+    }
+
+    /** Returns the job names of the peer's credential. Peers with equal sets are trusted equally. */
+    default Set<String> getCredentialScope() {
+        return Set.of();
     }
 
     /** Like {@link #canWriteJob}, for a message of the peer: it also records a rejection. */

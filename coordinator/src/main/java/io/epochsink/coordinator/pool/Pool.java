@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -41,8 +42,8 @@ final class Pool {
     private final ReplicatedLog log;
     private final Alarm alarm;
 
-    /** By name, in the order of arrival. */
-    private final Map<String, PoolProcess> processes = new LinkedHashMap<>();
+    /** In the order of arrival. */
+    private final Map<PoolProcess.Key, PoolProcess> processes = new LinkedHashMap<>();
 
     private final Map<String, PoolJob> jobs = new TreeMap<>();
     private final Map<String, Proposer> proposersByJob = new HashMap<>();
@@ -90,10 +91,11 @@ final class Pool {
         }
     }
 
-    /** Returns false if another process has the offer's name. */
+    /** Returns false if another process with an equal credential has the offer's name. */
     boolean acceptOffer(PoolStream stream, PoolOffer offer) {
         long nowNanos = loop.getNanoTime();
-        PoolProcess process = processes.get(offer.getProcessName());
+        PoolProcess.Key key = new PoolProcess.Key(offer.getProcessName(), stream);
+        PoolProcess process = processes.get(key);
         if (process != null && process.stream.equals(stream)) {
             if (process.plannedCounts.keySet().stream().anyMatch(process::isStarting)) {
                 alarm.wakeNow();
@@ -108,15 +110,15 @@ final class Pool {
             firstArrivalNanos = nowNanos;
         }
         lastArrivalNanos = nowNanos;
-        processes.put(offer.getProcessName(), new PoolProcess(stream, offer, nowNanos));
+        processes.put(key, new PoolProcess(stream, offer, nowNanos));
         alarm.wakeNow();
         return true;
     }
 
     void removeProcess(String processName, PoolStream stream) {
-        PoolProcess process = processes.get(processName);
+        PoolProcess process = processes.get(new PoolProcess.Key(processName, stream));
         if (process != null && process.stream.equals(stream)) {
-            processes.remove(processName);
+            processes.remove(process.key);
             if (placing && !process.plannedCounts.isEmpty()) {
                 LOG.info("Process {} has left pool {} with the writers {}", processName, name, process.plannedCounts);
             }
@@ -124,8 +126,15 @@ final class Pool {
         }
     }
 
-    boolean hasProcessForJob(String job) {
-        return processes.values().stream().anyMatch(process -> process.stream.canWriteJob(job));
+    /** Returns why the writers of {@code job} cannot be placed, if they cannot. */
+    Optional<String> findBlocker(String job) {
+        if (processes.isEmpty()) {
+            return Optional.of(
+                    "No process of pool %s is connected; start one, or check its --coordinators".formatted(name));
+        }
+        return processes.values().stream().anyMatch(process -> process.stream.canWriteJob(job))
+                ? Optional.empty()
+                : Optional.of("Pool %s has no process whose credential covers the job".formatted(name));
     }
 
     /** Returns whether the pool has neither a process nor a job. It then has no timer. */
@@ -134,20 +143,21 @@ final class Pool {
     }
 
     PoolStatus getStatus() {
-        double capacityCores = processes.values().stream()
-                .mapToDouble(process -> process.capacityCores)
-                .sum();
-        double loadCores = processes.values().stream()
-                .mapToDouble(PoolProcess::getMeasuredCores)
-                .sum();
-        Map<String, Integer> runningCounts = processes.values().stream()
+        List<PoolProcess> usable = processes.values().stream()
+                .filter(process -> jobs.isEmpty() || jobs.keySet().stream().anyMatch(process.stream::canWriteJob))
+                .toList();
+        double capacityCores =
+                usable.stream().mapToDouble(process -> process.capacityCores).sum();
+        double loadCores =
+                usable.stream().mapToDouble(PoolProcess::getMeasuredCores).sum();
+        Map<String, Integer> runningCounts = usable.stream()
                 .flatMap(process -> process.getShares().stream())
                 .collect(Collectors.toMap(JobShare::getJob, JobShare::getWriterCount, Integer::sum));
         int missingWriterCount = jobs.values().stream()
                 .mapToInt(job -> Math.max(0, job.getWriterCount() - runningCounts.getOrDefault(job.name, 0)))
                 .sum();
         double spareCores = PoolPlanner.TARGET_UTILIZATION * capacityCores - loadCores;
-        return new PoolStatus(name, processes.size(), capacityCores, loadCores, spareCores, missingWriterCount);
+        return new PoolStatus(name, usable.size(), capacityCores, loadCores, spareCores, missingWriterCount);
     }
 
     private void advanceState() {

@@ -4,12 +4,10 @@ import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.JobShare;
 import io.epochsink.protocol.v1.JobState;
-import io.epochsink.runtime.ExponentialBackoff;
+import io.epochsink.protocol.v1.RoundStatus;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /** One job of a pool: how many writers it needs, what they cost, and when they may move. */
 final class PoolJob {
@@ -21,10 +19,6 @@ final class PoolJob {
 
     private static final double INITIAL_WRITER_CORES = 0.001;
 
-    /** It doubles, because a relocation does not help if the cause is the store or the job itself. */
-    private static final ExponentialBackoff RELOCATION_BACKOFF =
-            new ExponentialBackoff(Duration.ofSeconds(10), Duration.ofMinutes(2));
-
     /** A job whose rounds have ended this often without a commit is stuck on its processes. */
     private static final int MAX_FAILED_ROUND_COUNT = 2;
 
@@ -33,8 +27,7 @@ final class PoolJob {
     /** The processes with planned writers. {@link PoolPlanner} maintains it. */
     final List<PoolProcess> processes = new ArrayList<>();
 
-    /** The names of the processes of the last relocation, which are used only if there is no other. */
-    final Set<String> avoidedNames = new HashSet<>();
+    final Relocations relocations = new Relocations();
 
     /** Whether the job's missing writers were lost, so that their replacements start with a backlog. */
     boolean hasLostWriters;
@@ -46,8 +39,6 @@ final class PoolJob {
     private long changeNanos;
     private long commitNanos;
     private long commitRoundNumber;
-    private long productiveNanos;
-    private int relocationCount;
 
     PoolJob(JobState state, long nowNanos) {
         this.state = state;
@@ -100,7 +91,6 @@ final class PoolJob {
 
     void recordChange(long nowNanos) {
         changeNanos = nowNanos;
-        productiveNanos = nowNanos;
         commitRoundNumber = state.getRound().getNumber();
     }
 
@@ -133,30 +123,22 @@ final class PoolJob {
     }
 
     /**
-     * Returns the processes that are alive but do not serve the job, and avoids them from now on. They are excluded or
-     * cannot reach the job's coordinator, or all of the job's rounds fail, as they do if its only process cannot stage.
+     * Returns the processes that are alive but do not serve the job. They report an error, are excluded or cannot reach the
+     * job's coordinator, or all of the job's rounds end without a commit.
      */
-    List<PoolProcess> evictUnproductiveProcesses(long nowNanos) {
-        boolean areRoundsFailing = state.getRound().getNumber() - commitRoundNumber >= MAX_FAILED_ROUND_COUNT;
-        List<PoolProcess> unproductive = processes.stream()
-                .filter(process -> areRoundsFailing || process.getShare(name).getMemberCount() == 0)
-                .toList();
-        boolean waitsForWriters = Jobs.isRunnable(state) && Jobs.isVerified(state) && state.getPreparedCount() == 0;
-        if (unproductive.isEmpty() || !waitsForWriters) {
-            productiveNanos = nowNanos;
-            if (unproductive.isEmpty() && isSettled(nowNanos)) {
-                relocationCount = 0;
-            }
-        }
-        if (nowNanos - productiveNanos
-                < RELOCATION_BACKOFF.getDelay(relocationCount).toNanos()) {
+    List<PoolProcess> listFailingProcesses() {
+        if (!Jobs.isRunnable(state) || !Jobs.isVerified(state)) {
             return List.of();
         }
-        if (relocationCount++ == 0) {
-            avoidedNames.clear();
-        }
-        unproductive.forEach(process -> avoidedNames.add(process.name));
-        return unproductive;
+        boolean waitsForWriters = state.getPreparedCount() == 0;
+        boolean areRoundsFailing =
+                waitsForWriters && state.getRound().getNumber() - commitRoundNumber >= MAX_FAILED_ROUND_COUNT;
+        boolean expectsMembers = waitsForWriters || state.getRoundStatus() == RoundStatus.ROUND_STATUS_ASSIGNED;
+        return processes.stream()
+                .filter(process -> areRoundsFailing
+                        || !process.getShare(name).getError().isEmpty()
+                        || (expectsMembers && process.getShare(name).getMemberCount() == 0))
+                .toList();
     }
 
     private boolean isCommitting(long nowNanos) {

@@ -2,7 +2,10 @@ package io.epochsink.coordinator.pool;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.ComparisonChain;
+import io.epochsink.protocol.Limits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -79,12 +82,7 @@ final class PoolPlanner {
 
     /** Moves writers that are running: away from processes that are overloaded or fail, and onto fewer processes. */
     void moveWriters() {
-        for (PoolJob job : jobs.values()) {
-            for (PoolProcess process : job.evictUnproductiveProcesses(nowNanos)) {
-                LOG.warn("Job {} makes no progress on process {}; placing its writers again", job.name, process.name);
-                addWriters(job, process, -process.getPlannedCount(job.name), getWriterCores(job, process));
-            }
-        }
+        jobs.values().forEach(this::evictFailingProcesses);
         processes.stream()
                 .filter(process -> process.isOverloadedFor(OVERLOAD_DELAY, nowNanos))
                 .forEach(this::reduceLoad);
@@ -93,6 +91,28 @@ final class PoolPlanner {
                         && job.isSettled(nowNanos)
                         && job.isUnchangedFor(MERGE_DELAY, nowNanos))
                 .forEach(this::mergeShares);
+    }
+
+    /** Writers keep their logs while every other process has an error too, as in an outage of the store. */
+    private void evictFailingProcesses(PoolJob job) {
+        List<PoolProcess> evicted = job.relocations.selectEvictions(job.listFailingProcesses(), nowNanos);
+        if (evicted.isEmpty()
+                || processes.stream()
+                        .noneMatch(process ->
+                                !process.hasError() && !evicted.contains(process) && canRunJob(process, job))) {
+            return;
+        }
+        job.relocations.recordEvictions(evicted, nowNanos);
+        for (PoolProcess process : evicted) {
+            LOG.warn(
+                    "Job {} makes no progress on process {}; placing its writers again. {}",
+                    job.name,
+                    process.name,
+                    CharMatcher.javaIsoControl()
+                            .removeFrom(Ascii.truncate(
+                                    process.getShare(job.name).getError(), Limits.MAX_TEXT_LENGTH, "...")));
+            addWriters(job, process, -process.getPlannedCount(job.name), getWriterCores(job, process));
+        }
     }
 
     /** A process that returns after its writers were replaced arrived last, and so loses them. */
@@ -140,7 +160,9 @@ final class PoolPlanner {
                 double excessCores = source.plannedCores - MERGE_UTILIZATION * source.capacityCores;
                 int count = Math.min(source.getPlannedCount(job.name), (int) Math.ceil(excessCores / writerCores));
                 PoolProcess target = selectTarget(job, count * writerCores, source);
-                if (target == null || Math.min(count, countFittingWriters(target, writerCores)) == 0) {
+                if (target == null
+                        || isSuspect(target, job)
+                        || Math.min(count, countFittingWriters(target, writerCores)) == 0) {
                     break;
                 }
                 transferWriters(
@@ -160,7 +182,8 @@ final class PoolPlanner {
             PoolProcess target = bySize.get(targetIndex);
             int count = source.getPlannedCount(job.name);
             double cores = writerCores.getOrDefault(source, 0.0);
-            if (target.plannedCores + count * cores <= MERGE_UTILIZATION * target.capacityCores) {
+            if (!isSuspect(target, job)
+                    && target.plannedCores + count * cores <= MERGE_UTILIZATION * target.capacityCores) {
                 transferWriters(job, source, target, count, cores);
                 sourceIndex++;
             } else {
@@ -172,7 +195,7 @@ final class PoolPlanner {
     /** Returns the best process other than {@code source} for a load of {@code cores}, or null if none may run the job. */
     private @Nullable PoolProcess selectTarget(PoolJob job, double cores, @Nullable PoolProcess source) {
         for (PoolProcess process : job.processes) {
-            if (!process.equals(source) && getSpareCores(process) >= cores) {
+            if (!process.equals(source) && !isSuspect(process, job) && getSpareCores(process) >= cores) {
                 return process;
             }
         }
@@ -187,7 +210,7 @@ final class PoolPlanner {
         for (PoolProcess process : processes) {
             if (!process.equals(source)
                     && (best == null || compareTargets(process, best, job, cores, usedZones) < 0)
-                    && process.stream.canWriteJob(job.name)) {
+                    && canRunJob(process, job)) {
                 best = process;
             }
         }
@@ -196,7 +219,10 @@ final class PoolPlanner {
 
     private int compareTargets(PoolProcess left, PoolProcess right, PoolJob job, double cores, Set<String> usedZones) {
         ComparisonChain order = ComparisonChain.start()
-                .compareFalseFirst(job.avoidedNames.contains(left.name), job.avoidedNames.contains(right.name))
+                .compare(
+                        job.relocations.getEvictionAgeNanos(right, nowNanos),
+                        job.relocations.getEvictionAgeNanos(left, nowNanos))
+                .compareFalseFirst(left.hasError(), right.hasError())
                 .compareTrueFirst(getSpareCores(left) >= cores, getSpareCores(right) >= cores);
         if (order.result() == 0 && getSpareCores(left) >= cores && !left.zone.equals(right.zone)) {
             order = order.compareFalseFirst(usedZones.contains(left.zone), usedZones.contains(right.zone))
@@ -237,6 +263,17 @@ final class PoolPlanner {
 
     private double getShareCores(PoolJob job, PoolProcess process) {
         return process.getPlannedCount(job.name) * getWriterCores(job, process);
+    }
+
+    /** Two processes with one name, and different credentials, would use the same writer ids. */
+    private static boolean canRunJob(PoolProcess process, PoolJob job) {
+        return process.stream.canWriteJob(job.name)
+                && job.processes.stream().noneMatch(other -> !other.equals(process) && other.name.equals(process.name));
+    }
+
+    private static boolean isSuspect(PoolProcess process, PoolJob job) {
+        return !process.getShare(job.name).getError().isEmpty()
+                || (job.relocations.isAvoided(process) && process.getPlannedCount(job.name) == 0);
     }
 
     private static int countMissingWriters(PoolJob job) {

@@ -14,6 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One process of a pool: what it reports, and what it should run. */
 final class PoolProcess {
+    /** A name belongs to a credential, so a process cannot take that of one which is trusted with other jobs. */
+    record Key(String name, Set<String> credentialScope) {
+        Key(String name, PoolStream stream) {
+            this(name, stream.getCredentialScope());
+        }
+    }
+
+    final Key key;
     final String name;
     final String zone;
     final PoolStream stream;
@@ -28,6 +36,7 @@ final class PoolProcess {
 
     private Map<String, JobShare> shares = Map.of();
     private double measuredCores;
+    private boolean hasError;
     private boolean overloaded;
     private boolean warmUpSent;
     private long overloadedSinceNanos;
@@ -36,6 +45,7 @@ final class PoolProcess {
     PoolProcess(PoolStream stream, PoolOffer offer, long nowNanos) {
         this.stream = stream;
         name = offer.getProcessName();
+        key = new Key(name, stream);
         zone = offer.getZone();
         acceptOffer(offer, nowNanos);
         adoptRunningWriters();
@@ -47,6 +57,8 @@ final class PoolProcess {
         offer.getSharesList().forEach(share -> shares.put(share.getJob(), share));
         measuredCores =
                 shares.values().stream().mapToDouble(JobShare::getLoadCores).sum();
+        hasError = !shares.isEmpty()
+                && shares.values().stream().noneMatch(share -> share.getError().isEmpty());
         if (!overloaded) {
             overloadedSinceNanos = nowNanos;
         }
@@ -69,6 +81,11 @@ final class PoolProcess {
 
     int getPlannedCount(String job) {
         return plannedCounts.getOrDefault(job, 0);
+    }
+
+    /** Returns whether the process has jobs, and an error for each. */
+    boolean hasError() {
+        return hasError;
     }
 
     double getMeasuredCores() {

@@ -1,12 +1,16 @@
 package io.epochsink.coordinator.pool;
 
 import io.epochsink.protocol.v1.CoordinatorMessage;
+import java.util.Set;
 
 /** The stream of a process that offers its capacity. */
 public interface PoolStream {
     String getProcessId();
 
-    /** Returns whether the process's credential covers {@code job}. */
+    /** Returns the job names of the process's credential. */
+    Set<String> getCredentialScope();
+
+    /** Returns whether the process's credential covers {@code job}, and its release supports the job's keys. */
     boolean canWriteJob(String job);
 
     void send(CoordinatorMessage message);

@@ -83,9 +83,7 @@ public final class Pools {
 
     /** Returns why the writers of {@code job} cannot be placed, if they cannot. */
     public Optional<String> findBlocker(JobSpec job) {
-        return Optional.ofNullable(pools.get(job.getPool()))
-                .filter(pool -> !pool.hasProcessForJob(job.getName()))
-                .map(pool -> "Pool %s has no process whose credential covers the job".formatted(job.getPool()));
+        return Optional.ofNullable(pools.get(job.getPool())).flatMap(pool -> pool.findBlocker(job.getName()));
     }
 
     public List<PoolStatus> listStatuses() {

@@ -10,6 +10,7 @@ import io.grpc.Status;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.Set;
 
 /**
  * The sending half of a writer's stream. Thread-safe.
@@ -53,6 +54,11 @@ final class OutboundStream implements WriterConnection {
     @Override
     public boolean canWriteJob(String job) {
         return peer.permissions().canWriteJob(job);
+    }
+
+    @Override
+    public Set<String> getCredentialScope() {
+        return peer.permissions().writableJobs();
     }
 
     @Override

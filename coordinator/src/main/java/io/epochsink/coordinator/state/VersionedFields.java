@@ -85,8 +85,15 @@ public final class VersionedFields {
             if (filter.test(entry.getKey())) {
                 return getDisplayNames(entry.getKey(), entry.getValue());
             }
-            return isMessage(entry.getKey()) ? findFieldNames(entry.getValue(), filter) : Stream.empty();
+            return canContainField(entry.getKey(), filter) ? findFieldNames(entry.getValue(), filter) : Stream.empty();
         });
+    }
+
+    /** Spares the search a visit of each of a job's slices. */
+    private static boolean canContainField(FieldDescriptor parent, Predicate<FieldDescriptor> filter) {
+        return isMessage(parent)
+                && parent.getMessageType().getFields().stream()
+                        .anyMatch(field -> filter.test(field) || canContainField(field, filter));
     }
 
     /** A repeated field of {@link SourceSpec} stands for the options that it lists. */

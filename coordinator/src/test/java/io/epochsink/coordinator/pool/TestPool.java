@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -22,6 +23,11 @@ final class TestPool {
         @Override
         public String getProcessId() {
             return "";
+        }
+
+        @Override
+        public Set<String> getCredentialScope() {
+            return Set.of();
         }
 
         @Override

@@ -11,7 +11,9 @@ import io.epochsink.protocol.security.Role;
 import io.epochsink.protocol.security.TlsCredentials;
 import io.epochsink.protocol.security.TransportSecurity;
 import io.epochsink.protocol.v1.CoordinatorMessage;
+import io.epochsink.protocol.v1.PoolOffer;
 import io.epochsink.protocol.v1.RefusalCode;
+import io.epochsink.protocol.v1.WriterMessage;
 import io.grpc.Grpc;
 import io.grpc.Status;
 import io.grpc.TlsChannelCredentials;
@@ -22,6 +24,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -101,6 +104,28 @@ class SecurityTest {
     void otherRolesCannotWrite(Role role) throws Exception {
         try (TestStream stream = openStream(credentials.createSecurity(role))) {
             assertThat(stream.awaitClose().getCode()).isEqualTo(Status.Code.PERMISSION_DENIED);
+        }
+    }
+
+    @Test
+    void writerOfAnotherJobDoesNotHoldAProcessNameOfThePool() throws Exception {
+        WriterMessage offer = WriterMessage.newBuilder()
+                .setPoolOffer(PoolOffer.newBuilder()
+                        .setPool("main")
+                        .setProcessName("p0")
+                        .setCapacityCores(1))
+                .build();
+        try (TestStream first = openStream(credentials.createSecurity(Role.WRITER, "parcels"));
+                TestStream second = openStream(credentials.createSecurity(Role.WRITER, "billing"));
+                TestStream duplicate = openStream(credentials.createSecurity(Role.WRITER, "billing"))) {
+            List<Boolean> refusals = new ArrayList<>();
+            for (TestStream stream : List.of(first, second, duplicate)) {
+                stream.sendMessages(List.of(offer));
+                refusals.add(stream.awaitMessage(message -> message.hasPoolPlacement() || message.hasRefusal())
+                        .hasRefusal());
+            }
+
+            assertThat(refusals).containsExactly(false, false, true);
         }
     }
 

@@ -9,12 +9,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsink.admin.AdminClient;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.CoordinatorMessage;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.Refusal;
+import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.WriterMessage;
 import io.grpc.Status;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -56,6 +60,24 @@ class SessionServiceTest {
             Status status = stream.awaitClose();
             assertThat(status.getCode()).isEqualTo(Status.Code.RESOURCE_EXHAUSTED);
             assertThat(status.getDescription()).contains("maximum size " + Limits.MAX_MESSAGE_BYTES);
+        }
+    }
+
+    @Test
+    void refusesAWriterOfAnEarlierReleaseForAJobWithALaterOption() throws Exception {
+        startServer();
+        JobSpec.Builder spec = createJobFile("vehicles").buildSpec(Instant.now()).toBuilder();
+        spec.getSourceBuilder().addVersion3Options("key_format");
+        client.submitJob(spec.build());
+        try (TestStream stream = openStream()) {
+            stream.sendMessages(List.of(createJoin("vehicles", "w-0")));
+
+            Refusal refusal =
+                    stream.awaitMessage(CoordinatorMessage::hasRefusal).getRefusal();
+
+            assertThat(refusal.getCode()).isEqualTo(RefusalCode.REFUSAL_CODE_UNSUPPORTED_VERSION);
+            assertThat(refusal.getReason())
+                    .isEqualTo("Writer process test does not support source.key_format; upgrade it");
         }
     }
 

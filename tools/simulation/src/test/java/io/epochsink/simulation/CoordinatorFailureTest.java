@@ -106,6 +106,36 @@ class CoordinatorFailureTest {
     }
 
     @Test
+    void restoredStateIsNotVerifiedByALoadThatIsAsOldAsTheBackup() {
+        cluster.runEachStep(40, (scenario, step) -> {
+            ClusterState backup = scenario.world.getLog().getState();
+            scenario.runSeconds(2.5);
+            scenario.getTable().setReplicaLag(Duration.ofMillis(2_500));
+
+            scenario.world.replaceClusterState(backup);
+
+            scenario.runSeconds(5);
+            scenario.getTable().setReplicaLag(Duration.ZERO);
+        });
+    }
+
+    @Test
+    void failoverAlignsWritersWithoutACommit() {
+        cluster.runEachStep(10, (scenario, step) -> {
+            scenario.waitUntil(() -> scenario.getJob().getPreparedCount() == 0);
+            long term = scenario.getJob().getOwner().getTerm();
+            scenario.getTable().setHolding(true);
+
+            scenario.getOwner().kill(true);
+
+            scenario.runSeconds(5);
+            assertThat(scenario.getJob().getVerifiedTerm()).isGreaterThan(term);
+            scenario.getTable().setHolding(false);
+            scenario.getTable().releaseHeldCalls();
+        });
+    }
+
+    @Test
     void commitInFlightLandsAtEachStepAfterStateIsLostAndTheJobResubmitted() {
         List<Simulation.Result> results = cluster.runEachStep(300, (scenario, step) -> {
             scenario.holdOneCommit();

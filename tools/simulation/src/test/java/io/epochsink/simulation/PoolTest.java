@@ -7,8 +7,11 @@ import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.simulation.runtime.Network;
 import io.epochsink.simulation.writer.SimulatedSource;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs whose writers the coordinators place. */
 class PoolTest {
@@ -84,6 +87,46 @@ class PoolTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"storage", "source", "disk"})
+    void jobReachesTheOnlyIntactProcessAndStays(String fault) {
+        cluster.processCount = 3;
+        cluster.recordsPerSecond = 10;
+        cluster.runEachStep(6, (scenario, step) -> {
+            List<WriterMachine> idle = new ArrayList<>(scenario.world.writers);
+            idle.remove(getOnlyHost(scenario));
+            WriterMachine intact = idle.get(step % 2);
+            List<WriterMachine> broken = new ArrayList<>(scenario.world.writers);
+            broken.remove(intact);
+
+            for (int second = 0; second < 100; second++) {
+                broken.forEach(machine -> setFault(scenario, machine, fault, true));
+                scenario.runSeconds(1);
+                if (second >= 35) {
+                    assertThat(getOnlyHost(scenario).name).isEqualTo(intact.name);
+                }
+            }
+
+            scenario.waitForSavedEpochs(2);
+            broken.forEach(machine -> setFault(scenario, machine, fault, false));
+        });
+    }
+
+    @Test
+    void jobThatFailsOnEveryProcessMovesWithBackoff() {
+        cluster.run(scenario -> {
+            long roundNumber = scenario.getJob().getRound().getNumber();
+
+            for (int second = 0; second < 300; second++) {
+                scenario.world.writers.forEach(machine -> setFault(scenario, machine, "source", true));
+                scenario.runSeconds(1);
+            }
+
+            assertThat(scenario.getJob().getRound().getNumber() - roundNumber).isBetween(3L, 8L);
+            scenario.world.writers.forEach(machine -> setFault(scenario, machine, "source", false));
+        });
+    }
+
     @Test
     void deletedJobLeavesNoWriter() {
         cluster.run(scenario -> {
@@ -116,6 +159,19 @@ class PoolTest {
             scenario.runSeconds(30);
             assertThat(scenario.getJob().getMembersCount()).isEqualTo(1);
         });
+    }
+
+    private static void setFault(Scenario scenario, WriterMachine machine, String fault, boolean isActive) {
+        switch (fault) {
+            case "source" -> machine.getApplications().forEach(application -> application.setLoginFailing(isActive));
+            case "disk" -> machine.getDisks().forEach(disk -> disk.setFull(isActive));
+            default -> {
+                scenario.world.network.unblock(machine.name, Network.STORE);
+                if (isActive) {
+                    scenario.world.network.block(machine.name, Network.STORE);
+                }
+            }
+        }
     }
 
     private static WriterMachine getOnlyHost(Scenario scenario) {

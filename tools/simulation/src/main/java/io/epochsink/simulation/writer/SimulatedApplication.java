@@ -29,6 +29,7 @@ public final class SimulatedApplication implements WriterListener {
     private List<SliceWriter> slices = List.of();
     private int knownSliceCount;
     private long assignedNanos;
+    private boolean isLoginFailing;
 
     public SimulatedApplication(
             Scheduler scheduler,
@@ -77,6 +78,11 @@ public final class SimulatedApplication implements WriterListener {
         onSaved.accept(epoch);
     }
 
+    /** Makes the source fail for this program alone. */
+    public void setLoginFailing(boolean failing) {
+        isLoginFailing = failing;
+    }
+
     /** The payload repeats the slice and offset, so that a record which the log returns for another is noticed. */
     static byte[] encodePayload(int slice, long offset) {
         return ByteBuffer.allocate(PAYLOAD_BYTES).putInt(slice).putLong(offset).array();
@@ -92,8 +98,9 @@ public final class SimulatedApplication implements WriterListener {
     }
 
     private void readSource() {
-        writer.setSourceError(source.isFailing() ? "simulated source error" : "");
-        if (!source.isFailing()) {
+        boolean isFailing = isLoginFailing || source.isFailing();
+        writer.setSourceError(isFailing ? "simulated source error" : "");
+        if (!isFailing) {
             slices.forEach(this::readSlice);
         }
     }

@@ -51,7 +51,7 @@
           <forkCount>0.25C</forkCount>
           <systemPropertyVariables>
             <epochsink.launcher>${project.basedir}/../../dist/target/epochsink/bin/epochsink</epochsink.launcher>
-            <epochsink.previousLauncher>${project.basedir}/../../.tools/previous-release/bin/epochsink</epochsink.previousLauncher>
+            <epochsink.releaseDirectory>${project.basedir}/../../.tools</epochsink.releaseDirectory>
           </systemPropertyVariables>
         </configuration>
       </plugin>

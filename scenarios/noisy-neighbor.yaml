@@ -12,7 +12,7 @@ load:
     - {type: backfill, at: 12s, events: 100000}
     - {type: new_keys, at: 40s, events: 300}
     - {type: invalid_key, at: 60s, events: 10}
-    - {type: new_keys, at: 67s, events: 10}
+    - {type: refused_keys, at: 67s, events: 10}
 reader: {status_interval: 1s}
 faults:
   - {type: refused_schema_changes, at: 66s, duration: 20s}

@@ -37,7 +37,7 @@ public final class ReadingCheck {
             for (HealthyStatus status : statusesByJob.getOrDefault(job.getLoad().name(), List.of())) {
                 job.findEpoch(status.savedEpoch())
                         .ifPresent(epoch -> findWindowStart(job, epoch)
-                                .ifPresent(start -> checkSlices(job.getLoad(), start, epoch, violations)));
+                                .ifPresent(start -> checkSlices(job, start, epoch, violations)));
                 checkWaitingEvents(job, status, violations);
             }
         }
@@ -75,12 +75,12 @@ public final class ReadingCheck {
                 .findFirst();
     }
 
-    private static void checkSlices(JobLoad load, CommittedEpoch start, CommittedEpoch end, Violations violations) {
+    private static void checkSlices(JobHistory job, CommittedEpoch start, CommittedEpoch end, Violations violations) {
+        JobLoad load = job.getLoad();
         for (int slice = 0; slice < load.getSliceCount(); slice++) {
             long offset = start.endOffsets()[slice];
             if (end.endOffsets()[slice] == offset
-                    && load.model().getScheduledMicros(slice, offset)
-                            < start.call().appliedMicros()) {
+                    && job.getAvailableMicros(slice, offset) < start.call().appliedMicros()) {
                 violations.addViolation(
                         Promise.P10,
                         load.name(),

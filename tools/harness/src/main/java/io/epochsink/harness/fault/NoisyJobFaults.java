@@ -21,7 +21,8 @@ final class NoisyJobFaults {
 
     ActiveFault startFault(FaultType type) {
         return switch (type) {
-            case REFUSED_SCHEMA_CHANGES -> refuseSchemaChanges();
+            case REFUSED_SCHEMA_CHANGES ->
+                storeFaults.addRule(Fault.error(Target.COMMIT, 403).forSubstring("add-schema"));
             case HELD_UPLOADS ->
                 storeFaults.addRule(Fault.hold(Target.PUT)
                         .forSubstring(
@@ -36,15 +37,6 @@ final class NoisyJobFaults {
             }
             default -> throw new IllegalArgumentException(type + " is not a fault of the noisy job");
         };
-    }
-
-    /** A refusal may stop the job that needs the change, so an operator resumes it afterwards. */
-    private ActiveFault refuseSchemaChanges() {
-        ActiveFault rule = storeFaults.addRule(Fault.error(Target.COMMIT, 403).forSubstring("add-schema"));
-        return new ActiveFault(rule.detail(), () -> {
-            rule.undo().run();
-            context.retryRequest(admin -> admin.resumeJob(JobLoad.NOISY_JOB));
-        });
     }
 
     private static void moveLink(Path source, Path target) {

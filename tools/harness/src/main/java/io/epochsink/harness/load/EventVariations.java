@@ -36,7 +36,7 @@ public final class EventVariations {
         this.bursts = job.equals(JobLoad.NOISY_JOB) ? load.noisyBursts() : List.of();
     }
 
-    static String getExtraColumnName(long index) {
+    static String getExtraColumnName(int index) {
         return "wide_" + index;
     }
 
@@ -56,13 +56,14 @@ public final class EventVariations {
             return Map.of();
         }
         List<String> keys = new ArrayList<>();
-        if (load.extraColumns() > 0) {
-            keys.add(getExtraColumnName((slice + offset) % load.extraColumns()));
+        for (int index = 0; index < load.extraColumns(); index++) {
+            keys.add(getExtraColumnName(index));
         }
         if (hasNewKey(slice, offset)) {
             keys.add(getNewKey(getKeyIndex(model.getScheduledMicros(slice, offset))));
         }
-        if (isInBurst(Scenario.BurstType.NEW_KEYS, slice, offset)) {
+        if (isInBurst(Scenario.BurstType.NEW_KEYS, slice, offset)
+                || isInBurst(Scenario.BurstType.REFUSED_KEYS, slice, offset)) {
             keys.add("burst_" + offset);
         }
         if (isInBurst(Scenario.BurstType.INVALID_KEY, slice, offset)) {
@@ -76,7 +77,9 @@ public final class EventVariations {
     }
 
     boolean isDeadLetter(int slice, long offset) {
-        return isReplayable(slice, offset) || isInBurst(Scenario.BurstType.INVALID_KEY, slice, offset);
+        return isReplayable(slice, offset)
+                || isInBurst(Scenario.BurstType.REFUSED_KEYS, slice, offset)
+                || isInBurst(Scenario.BurstType.INVALID_KEY, slice, offset);
     }
 
     public boolean hasReplayableEvents() {

@@ -139,7 +139,9 @@ public record Scenario(
         /** Each event has a key of its own. */
         NEW_KEYS,
         /** Each event has the key event_time_hour, which Iceberg refuses beside the partition field of that name. */
-        INVALID_KEY
+        INVALID_KEY,
+        /** Each event has a key of its own, during a fault that refuses schema changes. */
+        REFUSED_KEYS
     }
 
     public enum Source {

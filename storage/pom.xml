@@ -46,11 +46,9 @@
       <artifactId>httpcore5</artifactId>
       <version>5.4.3</version>
     </dependency>
-    <!-- The default credential chain needs it for web identity tokens and assumed roles. -->
     <dependency>
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>sts</artifactId>
-      <scope>runtime</scope>
       <exclusions>
         <exclusion>
           <groupId>software.amazon.awssdk</groupId>

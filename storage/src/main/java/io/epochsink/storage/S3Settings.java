@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param objectEndpoints equivalent endpoints over which requests for single objects are spread by key; empty for Amazon S3
  * @param region null to use the AWS SDK's region chain
  * @param staticKeys null to use the AWS SDK's credential chain
+ * @param role null to sign requests with those credentials themselves
  * @param putHeaders the encryption, access control and storage class headers of every PUT
  */
 record S3Settings(
@@ -25,6 +26,7 @@ record S3Settings(
         boolean followsRegionRedirects,
         boolean allowsDeletion,
         @Nullable AccessKeys staticKeys,
+        @Nullable AssumedRole role,
         Map<String, String> putHeaders) {
     static final String DELETE_ENABLED = "s3.delete-enabled";
 
@@ -61,10 +63,11 @@ record S3Settings(
                 parseBoolean(properties, "s3.cross-region-access-enabled", false),
                 parseBoolean(properties, DELETE_ENABLED, true),
                 parseAccessKeys(properties),
+                AssumedRole.parseProperties(properties),
                 createPutHeaders(properties));
     }
 
-    private static URI parseEndpoint(String name, String text) {
+    static URI parseEndpoint(String name, String text) {
         URI endpoint = URI.create(text.replaceAll("/+$", ""));
         if (endpoint.getHost() == null || !List.of("http", "https").contains(String.valueOf(endpoint.getScheme()))) {
             throw new IllegalArgumentException(name + " must be an http or https URL, but is " + text);

@@ -35,7 +35,7 @@ final class SdkClients implements AutoCloseable {
                 .connectionTimeToLive(CONNECTION_LIFETIME)
                 .expectContinueEnabled(false)
                 .build();
-        credentials = new SdkCredentials(settings);
+        credentials = new SdkCredentials(settings, httpClient);
     }
 
     /** Returns a client with the SDK's standard retry strategy: exponential backoff, jitter and a retry quota. */

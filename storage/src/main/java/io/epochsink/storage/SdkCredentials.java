@@ -1,6 +1,11 @@
 package io.epochsink.storage;
 
+import com.google.common.base.Suppliers;
 import io.epochsink.storage.S3Settings.AccessKeys;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -8,24 +13,40 @@ import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.utils.SdkAutoCloseable;
 
-/** The configured access keys, or else the AWS SDK's default credential chain, which caches and refreshes. */
+/** The configured access keys or else the AWS SDK's default credential chain, and the role that they may assume. */
 final class SdkCredentials implements AutoCloseable {
-    private final AwsCredentialsProvider provider;
+    private final Deque<SdkAutoCloseable> resources = new ArrayDeque<>();
+    private final Supplier<AwsCredentialsProvider> provider;
 
-    SdkCredentials(S3Settings settings) {
-        AccessKeys keys = settings.staticKeys();
+    SdkCredentials(S3Settings settings, SdkHttpClient httpClient) {
+        provider = Suppliers.memoize(() -> {
+            AwsCredentialsProvider own = createOwnProvider(settings.staticKeys());
+            AssumedRole role = settings.role();
+            return role == null
+                    ? own
+                    : registerResource(role.createProvider(registerResource(role.createStsClient(own, httpClient))));
+        })::get;
+    }
+
+    private AwsCredentialsProvider createOwnProvider(@Nullable AccessKeys keys) {
         if (keys == null) {
-            provider = DefaultCredentialsProvider.builder()
+            return registerResource(DefaultCredentialsProvider.builder()
                     .asyncCredentialUpdateEnabled(true)
-                    .build();
-        } else {
-            provider = StaticCredentialsProvider.create(
-                    keys.sessionToken() == null
-                            ? AwsBasicCredentials.create(keys.accessKeyId(), keys.secretAccessKey())
-                            : AwsSessionCredentials.create(
-                                    keys.accessKeyId(), keys.secretAccessKey(), keys.sessionToken()));
+                    .build());
         }
+        return StaticCredentialsProvider.create(
+                keys.sessionToken() == null
+                        ? AwsBasicCredentials.create(keys.accessKeyId(), keys.secretAccessKey())
+                        : AwsSessionCredentials.create(
+                                keys.accessKeyId(), keys.secretAccessKey(), keys.sessionToken()));
+    }
+
+    private synchronized <T extends SdkAutoCloseable> T registerResource(T resource) {
+        resources.push(resource);
+        return resource;
     }
 
     AwsCredentialsProvider getProvider() {
@@ -35,16 +56,14 @@ final class SdkCredentials implements AutoCloseable {
     /** Once a provider of the chain has succeeded, its later failures arrive unwrapped, and would not be retried. */
     private AwsCredentials resolveCredentials() {
         try {
-            return provider.resolveCredentials();
+            return provider.get().resolveCredentials();
         } catch (RuntimeException e) {
             throw SdkClientException.create(e.getMessage(), e);
         }
     }
 
     @Override
-    public void close() {
-        if (provider instanceof DefaultCredentialsProvider chain) {
-            chain.close();
-        }
+    public synchronized void close() {
+        resources.forEach(SdkAutoCloseable::close);
     }
 }

@@ -7,11 +7,12 @@ import java.util.regex.Pattern;
 /** The S3 properties of Iceberg and PyIceberg that this package does not apply, and that it would be unsafe to ignore. */
 final class UnsupportedProperties {
     private static final Rule AUTHENTICATION_RULE = new Rule(
-            "client\\.(factory|credentials-provider|assume-role\\.arn|access-key-id)=.*"
+            "client\\.(credentials-provider|assume-role\\.tags\\..*|access-key-id)=.*"
+                    + "|client\\.factory=(?!org\\.apache\\.iceberg\\.aws\\.AssumeRoleAwsClientFactory$).*"
                     + "|s3\\.(client-factory-impl|signer\\.uri)=.*"
-                    + "|(s3|client)\\.(role-arn|profile-name)=.*"
+                    + "|(s3|client)\\.profile-name=.*"
                     + "|s3\\.(remote-signing-enabled|access-grants\\.enabled|anonymous)=true",
-            "use s3.access-key-id and s3.secret-access-key, or the AWS credential chain (a profile can assume a role)");
+            "use s3.access-key-id and s3.secret-access-key, or the AWS credential chain, with or without client.assume-role.arn");
 
     private static final List<Rule> REQUEST_RULES = List.of(
             new Rule("s3\\.sse\\.type=(?!(none|s3|kms|dsse-kms)$).*", "it must be none, s3, kms or dsse-kms"),

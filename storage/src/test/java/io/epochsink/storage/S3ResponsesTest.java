@@ -10,13 +10,18 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Responses that the S3 API documents and that the simulator does not produce, from a scripted server. */
 class S3ResponsesTest {
@@ -110,6 +115,36 @@ class S3ResponsesTest {
         }
         assertThat(getHeader(requests.get(requests.size() - 1), "authorization"))
                 .contains("/eu-west-1/");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"client.assume-role.arn", "s3.role-arn"})
+    @Timeout(60)
+    void signsWithAnAssumedRoleAndRenewsIt(String roleProperty) {
+        AtomicInteger sessionCount = new AtomicInteger();
+        Function<HttpExchange, Reply> script =
+                request -> request.getRequestMethod().equals("PUT")
+                        ? EMPTY_REPLY
+                        : new Reply(200, """
+                <AssumeRoleResponse><AssumeRoleResult><Credentials><AccessKeyId>role-%d</AccessKeyId>
+                <SecretAccessKey>secret</SecretAccessKey><SessionToken>token</SessionToken>
+                <Expiration>%s</Expiration></Credentials></AssumeRoleResult></AssumeRoleResponse>
+                """.formatted(
+                                sessionCount.incrementAndGet(), Instant.now().plusSeconds(62)));
+        Map<String, String> properties = Map.of(
+                roleProperty,
+                "arn:aws:iam::123456789012:role/writer",
+                "client.assume-role.endpoint",
+                "http://127.0.0.1:" + server.getAddress().getPort());
+        try (ObjectStorage storage = createStorage(properties, script)) {
+            do {
+                storage.putObject(LOCATION, CONTENT);
+            } while (requests.stream()
+                    .noneMatch(request -> getHeader(request, "authorization").contains("=role-2/")));
+        }
+        assertThat(getHeader(requests.get(0), "authorization")).contains("Credential=id/", "/sts/");
+        assertThat(getHeader(requests.get(1), "authorization")).contains("Credential=role-1/", "/s3/");
+        assertThat(getHeader(requests.get(1), "x-amz-security-token")).isEqualTo("token");
     }
 
     @Test

@@ -14,6 +14,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -27,6 +28,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 
 /** A REST catalog that accepts only the latest OAuth token, and commits only with the token of the table. */
 class RestAuthenticationTest {
@@ -89,6 +93,66 @@ class RestAuthenticationTest {
 
         client.updateTable(TABLE, UPDATE);
         assertThat(commitCount).hasValue(1);
+    }
+
+    @Test
+    void tokenIsRenewedWithTheClientCredentialsAndNotByExchange() {
+        List<String> forms = new CopyOnWriteArrayList<>();
+        server.removeContext("/tokens");
+        server.createContext("/tokens", exchange -> {
+            forms.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+            sendJson(exchange, 200, "{\"token_type\": \"bearer\", \"access_token\": \"catalog-0\", \"expires_in\": 1}");
+        });
+        client.connect();
+
+        TableFixture.repeatUntil("the token is renewed twice", () -> {}, () -> forms.size() >= 3);
+
+        assertThat(forms).allMatch(form -> form.contains("grant_type=client_credentials"));
+    }
+
+    @Test
+    void allSigV4RequestsShareOneCredentialProvider() {
+        List<String> authorizations = new CopyOnWriteArrayList<>();
+        server.removeContext("/v1/namespaces");
+        server.createContext("/v1/namespaces", exchange -> {
+            authorizations.add(exchange.getRequestHeaders().getFirst("Authorization"));
+            sendJson(
+                    exchange,
+                    200,
+                    "{\"metadata\": %s, \"config\": {\"s3.session-token\": \"%d\"}}"
+                            .formatted(METADATA, authorizations.size()));
+        });
+        try (CatalogClient signing = new CatalogClient(Map.of(
+                "uri", "http://localhost:" + server.getAddress().getPort(),
+                "rest.auth.type", "sigv4",
+                "rest.signing-name", "glue",
+                "rest.signing-region", "eu-west-1",
+                "client.credentials-provider", NumberedCredentials.class.getName()))) {
+            for (int index = 0; index < 3; index++) {
+                signing.loadTable(TABLE, null);
+                signing.updateTable(TABLE, UPDATE);
+            }
+        }
+
+        String firstKey =
+                authorizations.get(0).substring(0, authorizations.get(0).indexOf('/') + 1);
+        assertThat(authorizations)
+                .hasSize(6)
+                .allSatisfy(header -> assertThat(header).startsWith(firstKey).contains("/eu-west-1/glue/aws4_request"));
+    }
+
+    /** Each instance has another access key. Iceberg calls {@link #create} by reflection. */
+    public record NumberedCredentials(int number) implements AwsCredentialsProvider {
+        private static final AtomicInteger INSTANCE_COUNT = new AtomicInteger();
+
+        public static NumberedCredentials create() {
+            return new NumberedCredentials(INSTANCE_COUNT.incrementAndGet());
+        }
+
+        @Override
+        public AwsCredentials resolveCredentials() {
+            return AwsBasicCredentials.create("key-" + number, "secret");
+        }
     }
 
     private void handleTableRequest(HttpExchange exchange) throws IOException {

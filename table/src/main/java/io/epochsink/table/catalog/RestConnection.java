@@ -3,6 +3,7 @@ package io.epochsink.table.catalog;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Maps;
 import io.epochsink.storage.HttpProxies;
 import java.io.IOException;
 import java.net.URI;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -28,6 +30,7 @@ import org.apache.iceberg.rest.ResourcePaths;
 import org.apache.iceberg.rest.auth.AuthManager;
 import org.apache.iceberg.rest.auth.AuthManagers;
 import org.apache.iceberg.rest.auth.AuthSession;
+import org.apache.iceberg.rest.auth.OAuth2Properties;
 import org.apache.iceberg.rest.requests.CreateNamespaceRequest;
 import org.apache.iceberg.rest.requests.CreateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
@@ -46,6 +49,9 @@ import org.jspecify.annotations.Nullable;
 final class RestConnection implements CatalogConnection {
     private static final String SOCKET_TIMEOUT = "rest.client.socket-timeout-ms";
     private static final String PROXY_PREFIX = "rest.client.proxy.";
+    /** Vended credentials differ in every response, and have no effect on catalog requests. */
+    private static final Pattern STORAGE_PROPERTY = Pattern.compile("(s3|gcs|adls)\\..*|expiration-time");
+
     private static final int TOO_MANY_REQUESTS = 429;
     private static final int UNAUTHORIZED = 401;
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
@@ -95,16 +101,23 @@ final class RestConnection implements CatalogConnection {
     private final AuthManager authManager;
     private final AuthSession catalogSession;
     /** The response to a load can hold a token for the table's commits. */
-    private final Map<TableIdentifier, AuthSession> tableSessions = new ConcurrentHashMap<>();
+    private final Map<TableIdentifier, TableSession> tableSessions = new ConcurrentHashMap<>();
 
     private volatile long clockOffsetMillis;
+
+    private record TableSession(Map<String, String> config, AuthSession session) {}
 
     private RestConnection(Map<String, String> localProperties, CloseableGroup resources) throws IOException {
         this.resources = resources;
         authManager = AuthManagers.loadAuthManager("epochsink", localProperties);
         resources.addCloseable(authManager);
         catalogConfig = fetchConfig(authManager, localProperties);
-        Map<String, String> properties = catalogConfig.merge(localProperties);
+        Map<String, String> properties = new HashMap<>(catalogConfig.merge(localProperties));
+        if (properties.containsKey(OAuth2Properties.CREDENTIAL) && !properties.containsKey(OAuth2Properties.TOKEN)) {
+            // Keycloak and Entra ID refuse Iceberg's token exchange. The grant that issued the first token also renews
+            // it.
+            properties.putIfAbsent(OAuth2Properties.TOKEN_EXCHANGE_ENABLED, "false");
+        }
         paths = ResourcePaths.forCatalogProperties(properties);
         RESTClient reads = createClient(properties, READ_TIMEOUT);
         resources.addCloseable(reads);
@@ -139,7 +152,7 @@ final class RestConnection implements CatalogConnection {
         if (response == null) {
             return requireNonNull(previous, "The catalog returned no table metadata");
         }
-        tableSessions.put(table, authManager.tableSession(table, response.config(), catalogSession));
+        updateTableSession(table, response.config());
         return new CatalogTable(
                 response.tableMetadata(),
                 headers.get("ETag"),
@@ -160,8 +173,9 @@ final class RestConnection implements CatalogConnection {
 
     @Override
     public void updateTable(TableIdentifier table, UpdateTableRequest request) {
+        TableSession tableSession = tableSessions.get(table);
         writeClient
-                .withAuthSession(tableSessions.getOrDefault(table, catalogSession))
+                .withAuthSession(tableSession == null ? catalogSession : tableSession.session())
                 .post(paths.table(table), request, null, Map.of(), ERROR_HANDLER);
     }
 
@@ -173,6 +187,26 @@ final class RestConnection implements CatalogConnection {
     @Override
     public void close() throws IOException {
         resources.close();
+    }
+
+    /**
+     * A new SigV4 session resolves its credentials again, so one is created only if the table's own settings change. The
+     * session of a token is requested at each load, because Iceberg caches it and stops renewing it once it is unused.
+     */
+    private void updateTableSession(TableIdentifier table, Map<String, String> tableConfig) {
+        Map<String, String> config = Map.copyOf(Maps.filterKeys(
+                tableConfig, name -> !STORAGE_PROPERTY.matcher(name).matches()));
+        tableSessions.compute(
+                table,
+                (unused, previous) -> previous != null
+                                && previous.config().equals(config)
+                                && !config.containsKey(OAuth2Properties.TOKEN)
+                        ? previous
+                        : new TableSession(
+                                config,
+                                config.isEmpty()
+                                        ? catalogSession
+                                        : authManager.tableSession(table, config, catalogSession)));
     }
 
     private void updateClockOffset(@Nullable String date) {

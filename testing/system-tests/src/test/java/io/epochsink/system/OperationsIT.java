@@ -44,6 +44,7 @@ class OperationsIT {
     }
 
     @Test
+    @ExpectedErrors("fails job strict: Bad record")
     void savesRecordsWithAColumnThatWasAddedJustBeforeThem() throws Exception {
         cluster.addJobSetting("strict", "on_bad_record: fail");
         cluster.startJobs(1, JOB, "strict");

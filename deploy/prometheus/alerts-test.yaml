@@ -12,6 +12,9 @@ tests:
       - {series: 'epochsink_job_saved_epoch{job_name="a", instance="c0"}', values: _x11 660+60x20}
       - {series: 'epochsink_job_dead_letters{job_name="a", instance="c1"}', values: 5x10 stale}
       - {series: 'epochsink_job_dead_letters{job_name="a", instance="c0"}', values: _x11 5x20}
+      - {series: 'epochsink_job_source_lag_seconds{job_name="a"}', values: 3x10 90 3x20}
+      - {series: 'epochsink_job_source_time_timestamp_seconds{job_name="a"}', values: 0x5 60+60x25}
+      - {series: 'epochsink_job_source_lag_seconds{job_name="paused"}', values: 0+60x30}
       - {series: 'epochsink_job_saved_epoch{job_name="paused"}', values: 7x30}
       - {series: 'epochsink_job_phase{job_name="paused", phase="paused"}', values: 1x30}
       - {series: 'epochsink_commit_call_duration_seconds_count{table="t", outcome="conflict"}', values: 0+60x30}
@@ -33,6 +36,8 @@ tests:
       - {series: 'epochsink_epoch_freshness_seconds_bucket{job_name="a", le="10.0"}', values: 0x30}
       - {series: 'epochsink_epoch_freshness_seconds_bucket{job_name="a", le="30.0"}', values: 0+4x30}
       - {series: 'epochsink_epoch_freshness_seconds_bucket{job_name="a", le="+Inf"}', values: 0+4x30}
+      - {series: 'epochsink_job_source_lag_seconds{job_name="a"}', values: 0+60x30}
+      - {series: 'epochsink_job_source_time_timestamp_seconds{job_name="a"}', values: -600x30}
       - {series: 'epochsink_job_writers{job_name="a"}', values: 350x30}
       - {series: 'epochsink_job_target_writers{job_name="a"}', values: 400x30}
       - {series: 'epochsink_rounds_total{job_name="a"}', values: 0+5x30}
@@ -49,6 +54,8 @@ tests:
           - {labels: '{alertname="EpochsinkJobFailed"}', value: 1}
           - {labels: '{alertname="EpochsinkJobStalled"}', value: 1}
           - {labels: '{alertname="EpochsinkFreshnessHigh"}', value: 1}
+          - {labels: '{alertname="EpochsinkSourceLagHigh"}', value: 1}
+          - {labels: '{alertname="EpochsinkSourceTimeBehind"}', value: 1}
           - {labels: '{alertname="EpochsinkWritersMissing"}', value: 1}
           - {labels: '{alertname="EpochsinkRoundsFrequent"}', value: 1}
           - {labels: '{alertname="EpochsinkWriterLogFilling"}', value: 1}

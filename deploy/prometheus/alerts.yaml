@@ -31,6 +31,24 @@ groups:
         annotations:
           summary: "Records of job {{ $labels.job_name }} wait over 10 s to be saved."
 
+      - alert: EpochsinkSourceLagHigh
+        expr: >-
+          max by (job_name) (epochsink_job_source_lag_seconds) > 60
+          unless max by (job_name) (epochsink_job_phase{phase=~"paused|failed"}) == 1
+        for: 2m
+        labels:
+          severity: page
+        annotations:
+          summary: "Job {{ $labels.job_name }} is over a minute behind its source."
+
+      - alert: EpochsinkSourceTimeBehind
+        expr: time() - max by (job_name) (epochsink_job_source_time_timestamp_seconds) > 900
+        for: 10m
+        labels:
+          severity: ticket
+        annotations:
+          summary: "Job {{ $labels.job_name }} holds back the source time of its table."
+
       - alert: EpochsinkWritersMissing
         expr: >-
           max by (job_name) (epochsink_job_writers) < max by (job_name) (epochsink_job_target_writers)

@@ -43,7 +43,18 @@ final class StatusText {
             return "No jobs.";
         }
         TextTable table = new TextTable();
-        table.addRow("JOB", "TABLE", "PHASE", "OWNER", "WRITERS", "SAVED EPOCH", "ROWS", "FRESHNESS", "BLOCKED BY");
+        table.addRow(
+                "JOB",
+                "TABLE",
+                "PHASE",
+                "OWNER",
+                "WRITERS",
+                "SAVED EPOCH",
+                "ROWS",
+                "DEAD LETTERS",
+                "FRESHNESS",
+                "SOURCE LAG",
+                "BLOCKED BY");
         for (JobDetails details : jobs) {
             JobStatus job = details.getStatus();
             table.addRow(
@@ -54,10 +65,12 @@ final class StatusText {
                     job.getWriterCount() + "/" + job.getTargetWriterCount(),
                     job.getSavedEpoch(),
                     formatCount(job.getSavedRowCount()),
+                    formatCount(job.getDeadLetterCount()),
                     formatFreshness(job),
+                    CompletenessText.formatLag(job),
                     replaceEmpty(job.getBlockedBy(), "-"));
         }
-        return table.toString();
+        return table + CompletenessText.formatHeldSourceTimes(jobs);
     }
 
     static String formatCluster(ClusterStatus cluster, List<JobDetails> jobs) {
@@ -104,9 +117,7 @@ final class StatusText {
                         .formatted(
                                 Math.max(0, job.getClosedEpoch() - job.getSavedEpoch()),
                                 Math.max(0, job.getPreparedEpoch() - job.getSavedEpoch())));
-        if (job.hasSourceTimeMicros() && job.getSourceTimeMicros() != Long.MIN_VALUE) {
-            table.addRow("Source time", Instant.EPOCH.plus(job.getSourceTimeMicros(), ChronoUnit.MICROS));
-        }
+        CompletenessText.addJobRows(table, job, committer);
         table.addRow(
                 "Writers",
                 "%d of %d, with %d sessions and %d standbys, for %d slices"

@@ -39,9 +39,8 @@ final class TableStatusText {
     }
 
     private static void addContent(TextTable text, TableStatus status) {
-        text.addRow(
-                "Complete until",
-                replaceEmpty(status.getSourceTime(), "unknown: a job of the table has no source time"));
+        text.addRow("Complete until", CompletenessText.formatSourceTime(status));
+        text.addRow("Saved through", replaceEmpty(status.getSavedThrough(), "unknown"));
         text.addRow("Live files", formatCount(status.getLiveFileCount()));
         text.addRow(
                 "Compaction backlog",

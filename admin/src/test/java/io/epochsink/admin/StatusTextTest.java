@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.protocol.v1.JobDetails;
 import io.epochsink.protocol.v1.JobStatus;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -25,5 +26,25 @@ class StatusTextTest {
                         "10, 11 and 8 more",
                         "2 epochs closed",
                         "75% (3.0 MiB of 4.0 MiB), writer full");
+    }
+
+    @Test
+    void showsTheSourceLagAndNamesAQuietJob() {
+        JobDetails.Builder details = JobDetails.newBuilder();
+        details.getSpecBuilder().setEventTimeColumn("event_time");
+        details.getCommitterBuilder().addSourceTimeJobs("returns");
+        details.getStatusBuilder()
+                .setName("returns")
+                .setDeadLetterCount(1_234)
+                .setSourceLagMs(45_000)
+                .setSourceLagOffsets(3_000_000)
+                .setSlowestSlice("returns-7")
+                .setSourceTimeBlockedBy("Every slice is idle");
+
+        assertThat(StatusText.formatJob(details.build()))
+                .contains(
+                        "over 45", "3,000,000 offsets; the slowest slice is returns-7", "no source time from returns");
+        assertThat(StatusText.formatJobs(List.of(details.build())))
+                .contains("over 45", "1,234", "job returns is unknown. Every slice is idle");
     }
 }

@@ -1,5 +1,6 @@
 package io.epochsink.coordinator.server;
 
+import com.google.common.collect.Iterables;
 import io.epochsink.coordinator.node.CoordinatorNode;
 import io.epochsink.coordinator.pool.PoolStatus;
 import io.epochsink.coordinator.raft.ClusterMember;
@@ -23,6 +24,7 @@ final class StatusGauges implements MultiCollector {
     private static final List<String> PHASES = List.of("starting", "aligning", "running", "paused", "failed");
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
+    /** A job for which {@code reader} returns NaN has no series. */
     private record JobGauge(String name, String help, ToDoubleFunction<JobStatus> reader) {}
 
     private static final List<JobGauge> JOB_GAUGES = List.of(
@@ -30,6 +32,18 @@ final class StatusGauges implements MultiCollector {
                     "freshness_seconds",
                     "The age of the oldest record that can be unsaved.",
                     job -> job.getFreshnessMs() / 1e3),
+            new JobGauge(
+                    "source_lag_seconds",
+                    "The age of the saved-through time; a lower bound until the job has one.",
+                    job -> job.hasSourceLagMs() ? job.getSourceLagMs() / 1e3 : Double.NaN),
+            new JobGauge(
+                    "source_lag_offsets",
+                    "The offsets that the source has beyond the saved epoch.",
+                    job -> job.hasSourceLagMs() ? (double) job.getSourceLagOffsets() : Double.NaN),
+            new JobGauge(
+                    "saved_through_timestamp_seconds",
+                    "Every record that had reached the source by this time is saved.",
+                    job -> job.hasSavedThroughUnixMs() ? job.getSavedThroughUnixMs() / 1e3 : Double.NaN),
             new JobGauge("saved_epoch", "The last saved epoch.", job -> (double) job.getSavedEpoch()),
             new JobGauge("backlog_epochs", "Epochs that are closed and not saved.", job ->
                     (double) Math.max(0, job.getClosedEpoch() - job.getSavedEpoch())),
@@ -105,11 +119,13 @@ final class StatusGauges implements MultiCollector {
                 .metricSnapshot(
                         createGauge("cluster_live_members", "Members that can own jobs.", state.getNodesCount()))
                 .metricSnapshot(createPhaseGauge(jobs));
-        for (JobGauge gauge : JOB_GAUGES) {
+        for (JobGauge gauge : Iterables.concat(JOB_GAUGES, List.of(createSourceTimeGauge(state)))) {
             GaugeSnapshot.Builder snapshot =
                     GaugeSnapshot.builder().name("epochsink_job_" + gauge.name).help(gauge.help);
-            jobs.forEach(job -> snapshot.dataPoint(
-                    createPoint(gauge.reader.applyAsDouble(job), EventMetrics.JOB_LABEL, job.getName())));
+            jobs.stream()
+                    .filter(job -> !Double.isNaN(gauge.reader.applyAsDouble(job)))
+                    .forEach(job -> snapshot.dataPoint(
+                            createPoint(gauge.reader.applyAsDouble(job), EventMetrics.JOB_LABEL, job.getName())));
             snapshots.metricSnapshot(snapshot.build());
         }
         List<PoolStatus> pools = awaitResult(host.queryNode(CoordinatorNode::listPoolStatuses));
@@ -122,6 +138,18 @@ final class StatusGauges implements MultiCollector {
         }
         TableGauges.addGauges(snapshots, local.getTablesList());
         return snapshots.build();
+    }
+
+    private static JobGauge createSourceTimeGauge(ClusterState state) {
+        return new JobGauge(
+                "source_time_timestamp_seconds",
+                "The source time of a job with an event time column; 0 while it has none.",
+                job -> state.getJobsOrThrow(job.getName())
+                                .getSpec()
+                                .getEventTimeColumn()
+                                .isEmpty()
+                        ? Double.NaN
+                        : Math.max(0, job.getSourceTimeMicros()) / 1e6);
     }
 
     private static GaugeSnapshot createPhaseGauge(List<JobStatus> jobs) {

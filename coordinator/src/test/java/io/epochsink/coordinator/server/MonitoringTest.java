@@ -47,7 +47,7 @@ class MonitoringTest {
     static void saveOneEpoch() throws Exception {
         servers = new TestServers(directory, 1);
         AdminClient client = servers.openClient(LOOPBACK_PLAINTEXT);
-        client.submitJob(createJobFile("parcels"));
+        client.submitJob(createJobFile("parcels", "columns: {id: long, time: timestamptz}", "event_time_column: time"));
         client.submitJob(createJobFile("billing"));
         client.pauseJob("billing");
         stream = TestStream.open(LOOPBACK_PLAINTEXT.openChannel(servers.getAddress(0)), MARKUP);
@@ -75,6 +75,7 @@ class MonitoringTest {
         assertThat(job.get("phase").textValue()).isEqualTo("running");
         assertThat(job.get("saved_epoch").numberValue()).isEqualTo(1);
         assertThat(job.get("saved_row_count").numberValue()).isEqualTo(0);
+        assertThat(job.get("saved_through_unix_ms").numberValue()).isEqualTo(50_000);
         assertThat(job.get("session_count").numberValue()).isEqualTo(2);
         assertThat(job.get("blocked_by").textValue()).contains("Epoch 2 lacks reports", "w-0");
     }
@@ -92,6 +93,9 @@ class MonitoringTest {
                 .contains(
                         "epochsink_node_ready 1.0",
                         "epochsink_job_saved_epoch{job_name=\"parcels\"} 1.0",
+                        "epochsink_job_saved_through_timestamp_seconds{job_name=\"parcels\"} 50.0",
+                        "epochsink_job_source_time_timestamp_seconds{job_name=\"parcels\"} 40.0",
+                        "epochsink_job_source_lag_offsets{job_name=\"parcels\"} 6.0",
                         "epochsink_job_missing_slices{job_name=\"parcels\"} 4.0",
                         "epochsink_job_phase{job_name=\"billing\",phase=\"paused\"} 1.0",
                         "epochsink_refusals_total{code=\"no_open_round\",job_name=\"parcels\"} 1.0",

@@ -79,6 +79,10 @@ final class TestStream implements AutoCloseable {
             assignment
                     .getSlicesList()
                     .forEach(slice -> report.addRangesBuilder().setSlice(slice));
+            report.setSourceTimeMicros(40_000_000)
+                    .getCoverageBuilder()
+                    .setCoveredUnixMs(50_000)
+                    .setRemainingOffsetCount(3);
             reports.add(WriterMessage.newBuilder()
                     .setJob(align.getSpec().getName())
                     .setReport(report)

@@ -1,6 +1,8 @@
 package io.epochsink.writer.session;
 
+import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.SliceRange;
+import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.writer.log.LogEpoch;
 import io.epochsink.writer.staging.SliceEventTime;
 import java.util.HashMap;
@@ -18,6 +20,27 @@ final class SourceTimes {
         SourceTimes copy = new SourceTimes();
         copy.addEpoch(slices, timesBySlice);
         return copy;
+    }
+
+    /** Returns a copy that holds the slices of {@code assignment}, including those that another writer has begun. */
+    SourceTimes copyForRound(Align align, WriterAssignment assignment) {
+        SourceTimes copy = copySlices(assignment.getSlicesList());
+        for (int index = 0; index < assignment.getSlicesCount(); index++) {
+            int slice = assignment.getSlices(index);
+            long startOffset =
+                    slice < align.getSlicesCount() ? align.getSlices(slice).getStartOffset() : 0;
+            if (assignment.getResumeOffsets(index) > startOffset) {
+                copy.timesBySlice.putIfAbsent(slice, SliceEventTime.createResumed());
+            }
+        }
+        return copy;
+    }
+
+    /** Returns the state after a reset of the source time, in which each of these slices counts as new. */
+    SourceTimes createReset() {
+        SourceTimes reset = new SourceTimes();
+        timesBySlice.keySet().forEach(slice -> reset.timesBySlice.put(slice, new SliceEventTime()));
+        return reset;
     }
 
     void addEpoch(List<Integer> slices, Map<Integer, SliceEventTime> eventTimes) {

@@ -399,11 +399,11 @@ public final class WriterSession {
             sourceTimeGeneration = align.getLayout().getSourceTimeGeneration();
             hasAnnouncedAssignment = previous != null && previous.hasAnnouncedAssignment;
             stagingError = previous == null ? "" : previous.stagingError;
-            SourceTimes savedTimes = previous != null
-                            && previous.isContinuedBy(align)
-                            && previous.sourceTimeGeneration == sourceTimeGeneration
-                    ? previous.member.getSavedTimes()
-                    : new SourceTimes();
+            SourceTimes savedTimes = new SourceTimes();
+            if (previous != null && previous.isContinuedBy(align)) {
+                SourceTimes earlier = previous.member.getSavedTimes();
+                savedTimes = previous.sourceTimeGeneration == sourceTimeGeneration ? earlier : earlier.createReset();
+            }
             member = new GroupMember(align, assignment, logWorker.rewind(align, assignment), savedTimes, this);
             setSavedEpoch(align.getResumeEpoch() - 1);
         }

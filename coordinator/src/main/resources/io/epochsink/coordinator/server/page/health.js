@@ -1,4 +1,11 @@
 // Values derived from a job's status.
+import { formatMillis } from "./format.js";
+
+/** Without a saved-through time, the lag is a lower bound. */
+export function formatSourceLag(job) {
+  if (typeof job.source_lag_ms !== "number") return "–";
+  return (job.saved_through_unix_ms === null ? "over " : "") + formatMillis(job.source_lag_ms);
+}
 
 /** The label and severity of a job. A running job that something delays is shown as blocked. */
 export function classifyJob(job) {

@@ -3,7 +3,7 @@ import { EPOCH_STEPS, createFreshnessChart, createTimeline } from "./charts.js";
 import { createBadge, createCard, createLegend, createTable, createTile } from "./components.js";
 import { createHtml } from "./dom.js";
 import { formatBytes, formatCount, formatMillis, formatQuantity, formatTime } from "./format.js";
-import { classifyJob, computeRowsPerSecond, getLogFraction } from "./health.js";
+import { classifyJob, computeRowsPerSecond, formatSourceLag, getLogFraction } from "./health.js";
 import { createTableCard } from "./tables.js";
 import { createWriterCard } from "./writers.js";
 
@@ -68,6 +68,7 @@ function createTiles(job) {
   const [fullest] = job.writers.filter((writer) => writer.max_log_bytes > 0).sort((a, b) => getLogFraction(b) - getLogFraction(a));
   return createHtml("div", { class: "tiles" },
     createTile("Freshness", job.freshness_ms ? formatMillis(job.freshness_ms) : "–", `epoch interval ${formatMillis(job.epoch_interval_ms)}`),
+    createTile("Source lag", formatSourceLag(job), `${formatQuantity(job.source_lag_offsets, "offset")} unsaved`),
     createTile("Saved epoch", formatCount(job.saved_epoch), `backlog of ${formatQuantity(Math.max(0, job.closed_epoch - job.saved_epoch), "epoch")}`),
     createTile("Rows per second", formatCount(computeRowsPerSecond(job)), `${formatCount(job.saved_row_count)} saved`),
     createTile("Writers", `${job.writer_count} / ${job.target_writer_count}`,

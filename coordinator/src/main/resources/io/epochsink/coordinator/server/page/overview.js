@@ -2,7 +2,7 @@
 import { createBadge, createCard, createTable, createTile } from "./components.js";
 import { createHtml, createSvg } from "./dom.js";
 import { formatCount, formatMillis, formatQuantity } from "./format.js";
-import { classifyJob, computeRowsPerSecond } from "./health.js";
+import { classifyJob, computeRowsPerSecond, formatSourceLag } from "./health.js";
 import { createTableCard } from "./tables.js";
 
 const SEVERITY_ORDER = ["bad", "warn", "good", "idle"];
@@ -16,6 +16,8 @@ const JOB_COLUMNS = [
   { title: "Saved epoch", kind: "number", render: (job) => formatCount(job.saved_epoch) },
   { title: "Rows/s", kind: "number", render: (job) => formatCount(computeRowsPerSecond(job)) },
   { title: "Freshness", kind: "number", render: (job) => (job.freshness_ms ? formatMillis(job.freshness_ms) : "–") },
+  { title: "Source lag", kind: "number", render: formatSourceLag },
+  { title: "Dead letters", kind: "number", render: (job) => formatCount(job.dead_letter_count) },
   { title: "Last epochs", render: createSparkline },
   { title: "Blocked by", kind: "wrap", render: (job) => job.blocked_by },
 ];

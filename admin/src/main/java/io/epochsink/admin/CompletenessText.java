@@ -1,0 +1,76 @@
+package io.epochsink.admin;
+
+import io.epochsink.protocol.v1.JobDetails;
+import io.epochsink.protocol.v1.JobStatus;
+import io.epochsink.protocol.v1.TableStatus;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.StringJoiner;
+
+/** The saved-through time, the source lag and the source time, for people. */
+final class CompletenessText {
+    private static final int MAX_LISTED_JOBS = 5;
+
+    private CompletenessText() {}
+
+    static void addJobRows(TextTable text, JobStatus job, TableStatus table) {
+        if (job.hasSavedThroughUnixMs()) {
+            text.addRow("Saved through", StatusText.formatTime(job.getSavedThroughUnixMs()));
+        }
+        if (job.hasSourceLagMs()) {
+            text.addRow(
+                    "Source lag",
+                    "%s, %s offsets%s"
+                            .formatted(
+                                    formatLag(job),
+                                    Formats.formatCount(job.getSourceLagOffsets()),
+                                    job.getSlowestSlice().isEmpty()
+                                            ? ""
+                                            : "; the slowest slice is " + job.getSlowestSlice()));
+        }
+        text.addRow("Source time", formatSourceTime(job));
+        if (!table.getSourceTimeJobsList().isEmpty()) {
+            text.addRow("Table source time", formatSourceTime(table));
+        }
+    }
+
+    static String formatLag(JobStatus job) {
+        if (!job.hasSourceLagMs()) {
+            return "-";
+        }
+        return (job.hasSavedThroughUnixMs() ? "" : "over ") + Formats.formatMillis(job.getSourceLagMs());
+    }
+
+    /** Returns a paragraph of the jobs that have an event time column and hold back their table; empty if none does. */
+    static String formatHeldSourceTimes(List<JobDetails> jobs) {
+        StringJoiner lines = new StringJoiner("\n", "\n\n", "").setEmptyValue("");
+        jobs.stream()
+                .filter(job -> !job.getSpec().getEventTimeColumn().isEmpty())
+                .map(JobDetails::getStatus)
+                .filter(job -> !job.getSourceTimeBlockedBy().isEmpty())
+                .forEach(job -> lines.add("The source time of job " + job.getName() + " is " + formatSourceTime(job)));
+        return lines.toString();
+    }
+
+    static String formatSourceTime(TableStatus table) {
+        List<String> jobs = table.getSourceTimeJobsList();
+        if (jobs.isEmpty()) {
+            return StatusText.replaceEmpty(table.getSourceTime(), "unknown: a job of the table has no source time");
+        }
+        String names = String.join(", ", jobs.subList(0, Math.min(jobs.size(), MAX_LISTED_JOBS)))
+                + (jobs.size() > MAX_LISTED_JOBS ? " and " + (jobs.size() - MAX_LISTED_JOBS) + " more" : "");
+        return table.getSourceTime().isEmpty()
+                ? "unknown: no source time from " + names
+                : table.getSourceTime() + ", limited by " + names;
+    }
+
+    private static String formatSourceTime(JobStatus job) {
+        String time = job.hasSourceTimeMicros() && job.getSourceTimeMicros() != Long.MIN_VALUE
+                ? Instant.EPOCH
+                        .plus(job.getSourceTimeMicros(), ChronoUnit.MICROS)
+                        .toString()
+                : "unknown";
+        return job.getSourceTimeBlockedBy().isEmpty() ? time : time + ". " + job.getSourceTimeBlockedBy();
+    }
+}

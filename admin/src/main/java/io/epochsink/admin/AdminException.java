@@ -17,4 +17,9 @@ public final class AdminException extends RuntimeException {
     public Status.Code getCode() {
         return code;
     }
+
+    /** Returns whether the cluster has refused the change, so that it cannot take effect later. */
+    public boolean isRefusal() {
+        return code == Status.Code.FAILED_PRECONDITION;
+    }
 }

@@ -38,7 +38,7 @@ public final class ConnectionOptions {
     private CommandSpec command;
 
     /** A change outlasts a failover or a restart of the catalog, and prints at once why it waits. */
-    AdminClient openForChange() {
+    public AdminClient openForChange() {
         Duration changeTimeout = Objects.requireNonNullElse(timeout, Duration.ofSeconds(30));
         return new AdminClient(
                 addresses,

@@ -7,12 +7,17 @@ import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.storage.DeadLetterTable;
+import io.epochsink.table.audit.AuditOptions;
+import io.epochsink.table.audit.TableAuditor;
+import io.epochsink.table.catalog.CatalogClient;
 import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.Target;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.apache.iceberg.ExpireSnapshots;
 import org.apache.iceberg.Table;
@@ -98,6 +103,53 @@ class DeadLetterTest extends RewritableTableTest {
         }
 
         waitForDeadLetters(1, 2, 3, 4, 5, 6);
+    }
+
+    /** The restored table gets as many dead letters as were published, in an epoch of the same number. */
+    @Test
+    void publishesDeadLettersAfterARestoreOfOnlyTheMainTable() {
+        TestJob job = startJob();
+        committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
+        Checkpoint restored = job.getCheckpoint();
+        String backup = SequencedTableTest.getMetadata(fixture.loadTable()).metadataFileLocation();
+        committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
+        waitForDeadLetters(1, 2);
+
+        stopNodes();
+        TableIdentifier identifier = TableIdentifier.parse(TableFixture.TABLE);
+        fixture.externalCatalog.dropTable(identifier, false);
+        fixture.externalCatalog.registerTable(identifier, backup);
+        job.rewindTo(restored);
+        committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
+        try (CatalogClient catalog = new CatalogClient(fixture.properties)) {
+            assertThat(new TableAuditor(catalog, fixture.storage, line -> {})
+                            .auditTable(TableFixture.TABLE, new AuditOptions(OptionalLong.empty(), Duration.ZERO)))
+                    .get()
+                    .asString()
+                    .contains("2 dead letters are committed and not in table");
+        }
+        startNode(job);
+
+        TableFixture.waitUntil(
+                "the second epoch 2 is published", () -> readEpochs().size() == 3 * TestJob.WRITER_COUNT);
+        committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
+        waitForDeadLetters(1, 2, 2, 3);
+    }
+
+    @Test
+    void publishesAgainWhatARollbackOfTheDeadLetterTableRemoved() {
+        TestJob job = startJob();
+        committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
+        waitForDeadLetters(1);
+        long snapshotId = fixture.loadDeadLetterTable().currentSnapshot().snapshotId();
+        committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
+        waitForDeadLetters(1, 2);
+
+        stopNodes();
+        fixture.loadDeadLetterTable().manageSnapshots().rollbackTo(snapshotId).commit();
+        startNode(job);
+
+        waitForDeadLetters(1, 2);
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CommitIntent.JobEpochs;
 import io.epochsink.table.api.CommitRequest;
+import io.epochsink.table.api.DeadLetterBacklog;
 import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.MaintenanceStore;
 import io.epochsink.table.api.TableStore;
@@ -21,6 +22,7 @@ import io.epochsink.table.commit.EpochVerifier;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.MissingTable;
 import io.epochsink.table.commit.PinnedRequest;
+import io.epochsink.table.commit.ReplayAppender;
 import io.epochsink.table.commit.RequestAppender;
 import io.epochsink.table.commit.RequestBuilder;
 import io.epochsink.table.commit.SchemaAppender;
@@ -102,6 +104,11 @@ final class IcebergTableStore implements TableStore {
     }
 
     @Override
+    public CompletableFuture<DeadLetterBacklog> readBacklog(CommitIntent.JobDeadLetters job) {
+        return calls.submitCall(() -> deadLetters.readBacklog(job));
+    }
+
+    @Override
     public MaintenanceStore getMaintenanceStore() {
         return maintenance;
     }
@@ -114,7 +121,9 @@ final class IcebergTableStore implements TableStore {
 
     private BuildResult buildOnTable(LoadedTable base, List<CommitIntent> intents) {
         if (Iterables.getFirst(intents, null) instanceof CommitIntent.Request queued) {
-            return new RequestAppender(client, base).settleRequest(queued).buildRequest(resources.uploader());
+            return new RequestAppender(client, new ReplayAppender(resources.storage(), calls), base)
+                    .settleRequest(queued)
+                    .buildRequest(resources.uploader());
         }
         List<JobEpochs> jobs = intents.stream()
                 .flatMap(intent ->

@@ -5,13 +5,17 @@ import io.epochsink.coordinator.table.plan.CallSlot;
 import io.epochsink.coordinator.table.plan.RetainedEpochs;
 import io.epochsink.protocol.v1.TableSettings;
 import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.DeadLetterBacklog;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the dead-letter table follow the main table's committed epochs.
@@ -25,17 +29,14 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
     private final DataPlanner mainPlanner;
     private final CallSlot creation;
 
-    /**
-     * By job UUID, the published count in the last view of a table that existed. With it, a dropped table stays away
-     * until there is a new dead letter.
-     */
-    private final Map<String, Long> publishedCounts = new HashMap<>();
+    private final Map<String, JobPublication> publications = new TreeMap<>();
 
-    // The loads that show the created table, or are later than the watermarks that the next request replaces.
-    private long mainLoadNumber;
+    /** The last view of a table that existed. With it, a dropped table stays away until there is a new dead letter. */
+    private @Nullable TableView publishedView;
+
+    /** The load that shows the created table. */
     private long loadNumber;
 
-    private List<Watermark> replacedWatermarks = List.of();
     private String watermarkError = "";
 
     /** The locations of the dead-letter table that this planner last created or validated. */
@@ -57,23 +58,20 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
     @Override
     public Optional<CommitIntent> planIntent(TableView view) {
         Optional<TableVersion> base = view.findVersion();
-        base.ifPresent(version -> {
-            publishedCounts.clear();
-            version.watermarks()
-                    .values()
-                    .forEach(watermark -> publishedCounts.put(watermark.jobUuid(), watermark.deadLetterCount()));
-        });
+        if (base.isPresent() || publishedView == null || !watermarkError.isEmpty()) {
+            publishedView = view;
+        }
         // To take an unreadable watermark for absent would publish everything again.
+
         watermarkError = base.flatMap(
                         version -> version.watermarkErrors().values().stream().findFirst())
+                .or(() -> base.flatMap(version -> findUnknownRollback(view)))
                 .orElse("");
-        Map<String, Watermark> backlog =
-                Maps.filterValues(getWatermarks(main), committed -> countUnpublished(committed) > 0);
-        requestLoadBeforeReplacement(backlog);
-        if (backlog.isEmpty()
-                || !watermarkError.isEmpty()
-                || !main.loader.hasLoaded(mainLoadNumber)
-                || !context.loader.hasLoaded(loadNumber)) {
+        if (!watermarkError.isEmpty()) {
+            return Optional.empty();
+        }
+        List<CommitIntent.JobDeadLetters> backlog = planJobs(publishedView);
+        if (backlog.isEmpty() || !context.loader.hasLoaded(loadNumber)) {
             return Optional.empty();
         }
         if (base.filter(version -> isLinked(version) || version.locations().equals(validatedLocations))
@@ -81,27 +79,38 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
             createTable();
             return Optional.empty();
         }
-        return Optional.of(new CommitIntent.DeadLetters(backlog.entrySet().stream()
-                .map(job -> new CommitIntent.JobDeadLetters(
-                        job.getKey(), getPublishedEpoch(job.getKey(), job.getValue()), job.getValue()))
-                .toList()));
+        return Optional.of(new CommitIntent.DeadLetters(backlog));
     }
 
     @Override
     public long getFirstNeededEpoch(String job, Watermark committed) {
-        return countUnpublished(committed) == 0
-                ? committed.epoch()
-                : Math.min(committed.epoch(), getPublishedEpoch(job, committed));
+        if (committed.deadLetterCount() == 0) {
+            return committed.epoch();
+        }
+        JobPublication publication = publications.get(job);
+        return publication == null ? 0 : publication.getFirstNeededEpoch(committed);
     }
 
     @Override
     public String getDeletionBlocker() {
-        return mainPlanner.getDeletionBlocker();
+        // Orphan removal takes the files of every epoch up to the watermark for settled.
+        return publications.entrySet().stream()
+                .filter(job ->
+                        job.getValue().mayHaveDiverged() && !job.getValue().isComplete())
+                .map(job ->
+                        "The dead letters of job %s may not be published up to its watermark".formatted(job.getKey()))
+                .findFirst()
+                .orElseGet(mainPlanner::getDeletionBlocker);
     }
 
     @Override
     public String describeDelay() {
-        return watermarkError.isEmpty() && countUnpublished() > 0 ? creation.getError() : watermarkError;
+        return Stream.concat(
+                        Stream.of(watermarkError, countUnpublished() > 0 ? creation.getError() : ""),
+                        publications.values().stream().map(JobPublication::getError))
+                .filter(error -> !error.isEmpty())
+                .findFirst()
+                .orElse("");
     }
 
     /** Returns the setting that points the main table's writers to a new dead-letter table. A rolled-back table is left as it is. */
@@ -115,31 +124,55 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
                         .build());
     }
 
+    /** Returns whether, as of the last plan, every dead letter is published. */
+    boolean isComplete() {
+        return publishedView != null
+                && watermarkError.isEmpty()
+                && publications.values().stream().allMatch(JobPublication::isComplete);
+    }
+
+    /** After a restore or a rollback the result is a lower bound: the number of unpublished epochs. */
     long countUnpublished() {
-        return getWatermarks(main).values().stream()
-                .mapToLong(this::countUnpublished)
+        Map<String, Watermark> stored = Optional.ofNullable(publishedView)
+                .flatMap(TableView::findVersion)
+                .map(TableVersion::watermarks)
+                .orElse(Map.of());
+        return getWatermarks(main).entrySet().stream()
+                .mapToLong(job -> {
+                    Watermark committed = job.getValue();
+                    Watermark published = stored.get(job.getKey());
+                    JobPublication publication = publications.get(job.getKey());
+                    return Math.max(
+                            publication == null ? 0 : publication.countEpochs(),
+                            committed.deadLetterCount()
+                                    - (published != null && published.jobUuid().equals(committed.jobUuid())
+                                            ? published.deadLetterCount()
+                                            : 0));
+                })
                 .sum();
     }
 
-    private long countUnpublished(Watermark committed) {
-        return Math.max(0, committed.deadLetterCount() - publishedCounts.getOrDefault(committed.jobUuid(), 0L));
+    private List<CommitIntent.JobDeadLetters> planJobs(TableView view) {
+        Map<String, Watermark> jobs =
+                Maps.filterValues(getWatermarks(main), committed -> committed.deadLetterCount() > 0);
+        publications.keySet().retainAll(jobs.keySet());
+        List<CommitIntent.JobDeadLetters> backlog = new ArrayList<>();
+        jobs.forEach((job, committed) -> publications
+                .computeIfAbsent(job, name -> new JobPublication(name, main, context))
+                .planPublication(
+                        DeadLetterBacklog.compareTables(job, committed, view).orElseThrow(), view.findWatermark(job))
+                .ifPresent(backlog::add));
+        return backlog;
     }
 
-    private long getPublishedEpoch(String job, Watermark committed) {
-        Watermark published = getWatermarks(context).get(job);
-        return published != null && published.jobUuid().equals(committed.jobUuid()) ? published.epoch() : 0;
-    }
-
-    /** A watermark with another UUID is of an earlier job of this name, unless the view of the main table is the older. */
-    private void requestLoadBeforeReplacement(Map<String, Watermark> backlog) {
-        List<Watermark> replaced = List.copyOf(Maps.filterKeys(
-                        getWatermarks(context),
-                        job -> backlog.containsKey(job) && getPublishedEpoch(job, backlog.get(job)) == 0)
-                .values());
-        if (!replacedWatermarks.containsAll(replaced)) {
-            mainLoadNumber = main.loader.requestLoad();
-        }
-        replacedWatermarks = replaced;
+    /** Snapshots of release 0.2.0 do not record what they hold. */
+    private Optional<String> findUnknownRollback(TableView view) {
+        return view.getVersion().watermarks().keySet().stream()
+                .filter(job -> view.findPublishedEpoch(job).isEmpty())
+                .findFirst()
+                .map(job ->
+                        "Table %s was rolled back to a snapshot that does not record which dead letters of job %s it has; undo the rollback, or rename the table"
+                                .formatted(context.table, job));
     }
 
     private boolean isLinked(TableVersion deadLetters) {

@@ -153,7 +153,7 @@ public final class TableCommitter {
         if (drain != null
                 && view != null
                 && !needsFenceForDrain(view)
-                && (deadLetters == null || deadLetters.planner().countUnpublished() == 0)) {
+                && (deadLetters == null || deadLetters.planner().isComplete())) {
             drainProposer.propose(ClusterTransitions.newRecord()
                     .setFinishDrain(
                             FinishDrain.newBuilder().setTable(context.table).setDrainId(drain.id()))

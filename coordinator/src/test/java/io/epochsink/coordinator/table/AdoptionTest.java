@@ -19,6 +19,7 @@ import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CommitRequest;
 import io.epochsink.table.api.CompletedEpoch;
+import io.epochsink.table.api.DeadLetterBacklog;
 import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.MaintenanceStore;
 import io.epochsink.table.api.TableStore;
@@ -109,6 +110,11 @@ class AdoptionTest {
 
         @Override
         public CompletableFuture<String> createDeadLetterTable() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public CompletableFuture<DeadLetterBacklog> readBacklog(CommitIntent.JobDeadLetters job) {
             throw new UnsupportedOperationException();
         }
 

@@ -10,6 +10,7 @@ import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CommitRequest;
+import io.epochsink.table.api.DeadLetterBacklog;
 import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.MaintenanceStore;
 import io.epochsink.table.api.TableStore;
@@ -110,6 +111,11 @@ public final class PlannedStore implements TableStore {
     @Override
     public CompletableFuture<String> createDeadLetterTable() {
         return store.createDeadLetterTable();
+    }
+
+    @Override
+    public CompletableFuture<DeadLetterBacklog> readBacklog(CommitIntent.JobDeadLetters job) {
+        return store.readBacklog(job);
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.SchemaRequest;
 import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.protocol.v1.TableSettings;
+import io.epochsink.table.v1.EntryReference;
 import java.util.List;
 import java.util.Map;
 
@@ -87,8 +88,13 @@ public sealed interface CommitIntent {
      */
     record DeadLetters(List<JobDeadLetters> jobs) implements CommitIntent {}
 
-    /** The dead letters after {@code publishedEpoch}, up to the main table's watermark {@code committed}. */
-    record JobDeadLetters(String job, long publishedEpoch, Watermark committed) {}
+    /**
+     * The dead letters up to the main table's watermark {@code committed} that the dead-letter table lacks.
+     *
+     * @param published the epoch of that table's watermark; epoch 0 if it has none with the job's UUID
+     * @param retainedEpoch a rollback of that table has removed the later epochs
+     */
+    record JobDeadLetters(String job, EntryReference published, long retainedEpoch, Watermark committed) {}
 
     /** One {@code replace} snapshot with the rewrites for which {@link Rewrite#isValidOn} holds, if there are any. */
     record Rewrites(List<Rewrite> rewrites) implements CommitIntent {}

@@ -31,6 +31,9 @@ public interface TableStore extends AutoCloseable {
     /** Creates this table's dead-letter table if it is missing, validates it, and returns its {@link TableVersion#locations}. */
     CompletableFuture<String> createDeadLetterTable();
 
+    /** Reads the job's backlog from its ledger. */
+    CompletableFuture<DeadLetterBacklog> readBacklog(CommitIntent.JobDeadLetters job);
+
     /** Performs no I/O. */
     MaintenanceStore getMaintenanceStore();
 

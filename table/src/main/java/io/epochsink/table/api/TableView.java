@@ -3,6 +3,7 @@ package io.epochsink.table.api;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.TableLayout;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** An immutable state of a table, which may be that it does not exist. No method performs I/O. */
 public interface TableView {
@@ -32,6 +33,12 @@ public interface TableView {
     /** Returns the job's source time, or empty if the table records none for this job name. */
     default Optional<JobSourceTime> findSourceTime(String job) {
         return Optional.empty();
+    }
+
+    /** Returns, for a dead-letter table, the job's last epoch that no proven rollback has removed; empty if a rollback left no record of it. */
+    default OptionalLong findPublishedEpoch(String job) {
+        return OptionalLong.of(
+                findWatermark(job).map(Watermark::lastEpochOnMain).orElse(0L));
     }
 
     /** Throws {@link InvalidJobException} if the property is unreadable. */

@@ -1,9 +1,13 @@
 package io.epochsink.table.audit;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.DeadLetterBacklog;
 import io.epochsink.table.api.TableView;
+import io.epochsink.table.api.Watermark;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.TableClient;
+import io.epochsink.table.deadletter.DeadLetterLedger;
 import io.epochsink.table.metadata.JobWatermark;
 import java.time.Duration;
 import java.util.Optional;
@@ -18,18 +22,17 @@ final class DeadLetterAuditor {
      * Publication follows a commit, so it is awaited until {@code timeout} after the last change of {@code main}. {@code
      * earlier} is a view of the dead-letter table that was loaded before {@code main}, and so cannot be ahead of it.
      */
-    static void auditDeadLetters(LoadedTable main, TableView earlier, TableClient client, Duration timeout) {
+    static void auditDeadLetters(
+            DeadLetterLedger ledger, LoadedTable main, TableView earlier, TableClient client, Duration timeout) {
         long deadlineMillis =
                 Math.min(System.currentTimeMillis(), main.getMetadata().lastUpdatedMillis()) + timeout.toMillis();
         main.getWatermarks().forEach((job, committed) -> {
-            findPublished(earlier, job, committed)
-                    .ifPresent(published -> checkRowCount(
-                            job, published, Math.min(published.deadLetterCount(), committed.deadLetterCount())));
             TableView view = earlier;
-            while (countUnpublished(view, job, committed) > 0) {
+            Watermark position = main.findWatermark(job).orElseThrow();
+            while (countUnpublished(ledger, view, job, position) > 0) {
                 if (System.currentTimeMillis() >= deadlineMillis) {
                     throw new DiscrepancyException("job %s: %d dead letters are committed and not in table %s"
-                            .formatted(job, countUnpublished(view, job, committed), client.getName()));
+                            .formatted(job, countUnpublished(ledger, view, job, position), client.getName()));
                 }
                 Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
                 view = client.loadTable();
@@ -46,11 +49,22 @@ final class DeadLetterAuditor {
         }
     }
 
-    private static long countUnpublished(TableView deadLetters, String job, JobWatermark committed) {
-        return committed.deadLetterCount()
-                - findPublished(deadLetters, job, committed)
-                        .map(JobWatermark::deadLetterCount)
-                        .orElse(0L);
+    /** Counts repeat after a restore, and a watermark outlives a rollback, so the ledger is followed too. */
+    private static long countUnpublished(
+            DeadLetterLedger ledger, TableView deadLetters, String job, Watermark committed) {
+        if (committed.deadLetterCount() == 0) {
+            return 0;
+        }
+        CommitIntent.JobDeadLetters watermarks = DeadLetterBacklog.compareTables(job, committed, deadLetters)
+                .orElseThrow(() -> new DiscrepancyException("job " + job + ": the dead-letter table was rolled back"));
+        long publishedCount = watermarks.published().getEpoch() == 0
+                ? 0
+                : deadLetters.findWatermark(job).orElseThrow().deadLetterCount();
+        return Math.max(
+                committed.deadLetterCount() - publishedCount,
+                ledger.readBacklog(watermarks).epochs().stream()
+                        .mapToLong(epoch -> ledger.readEpoch(committed, epoch).countDeadLetters())
+                        .sum());
     }
 
     private static Optional<JobWatermark> findPublished(TableView deadLetters, String job, JobWatermark committed) {

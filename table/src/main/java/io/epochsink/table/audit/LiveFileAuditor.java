@@ -8,7 +8,6 @@ import io.epochsink.table.api.Rewrite;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.TableClient;
 import io.epochsink.table.definition.TableChecks;
-import io.epochsink.table.metadata.JobWatermark;
 import io.epochsink.table.metadata.Lineage;
 import io.epochsink.table.metadata.ManifestLists;
 import io.epochsink.table.metadata.Manifests;
@@ -165,9 +164,7 @@ final class LiveFileAuditor {
     private static long checkRowCount(LoadedTable table, long rowCount) {
         Lineage lineage = table.getLineage();
         Lineage.RowCounts recorded = lineage.rowCounts();
-        long watermarkRowCount = table.getWatermarks().values().stream()
-                .mapToLong(JobWatermark::rowCount)
-                .sum();
+        long watermarkRowCount = table.countWatermarkRows();
         long actual = table.getHeadSnapshotId() == lineage.head().snapshotId() ? rowCount : recorded.rowCount();
         if (actual != recorded.watermarkRowCount() + recorded.externalRowCount()) {
             throw new DiscrepancyException(

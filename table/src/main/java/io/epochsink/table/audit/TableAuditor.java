@@ -12,6 +12,7 @@ import io.epochsink.table.api.Watermark;
 import io.epochsink.table.catalog.CatalogClient;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.TableClient;
+import io.epochsink.table.deadletter.DeadLetterLedger;
 import io.epochsink.table.metadata.JobWatermark;
 import java.time.Duration;
 import java.time.Instant;
@@ -82,7 +83,8 @@ public final class TableAuditor {
         SnapshotAuditor snapshots = new SnapshotAuditor(table, storage);
         table.getJobNames().forEach(job -> auditJob(table, job, snapshots, executor));
         auditFiles(client, table, options, executor);
-        DeadLetterAuditor.auditDeadLetters(table, deadLetters, deadLetterClient, options.publicationTimeout());
+        DeadLetterAuditor.auditDeadLetters(
+                new DeadLetterLedger(storage), table, deadLetters, deadLetterClient, options.publicationTimeout());
         if (deadLetterClient.loadTable() instanceof LoadedTable loaded
                 && !loaded.getWatermarks().isEmpty()) {
             auditMetadataFile(loaded);
@@ -126,6 +128,10 @@ public final class TableAuditor {
                     .formatted(job, position.lastEpochOnMain() + 1, position.epoch()));
         }
         JobWatermark watermark = requireNonNull(table.getWatermarks().get(job));
+        long replayedCount = ReplayAuditor.auditReplays(storage, table, job, watermark);
+        if (replayedCount > 0) {
+            output.accept("job %s: %d dead letters were replayed, each once".formatted(job, replayedCount));
+        }
         if (watermark.epoch() == 0) {
             output.accept("job " + job + ": no epoch");
             return;

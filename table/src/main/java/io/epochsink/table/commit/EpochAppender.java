@@ -12,6 +12,7 @@ import io.epochsink.table.api.Watermark;
 import io.epochsink.table.definition.TableChecks;
 import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.metadata.JobWatermark;
+import io.epochsink.table.metadata.ReplayWatermark;
 import io.epochsink.table.metadata.SnapshotPosition;
 import io.epochsink.table.metadata.StoredMessages;
 import io.epochsink.table.metadata.Summaries;
@@ -61,6 +62,13 @@ public final class EpochAppender {
         newJobUuids.forEach((job, uuid) -> {
             if (!existingJobs.contains(job)) {
                 request.setWatermark(job, JobWatermark.createInitial(uuid, snapshot));
+                if (!ReplayWatermark.readProperty(request.getBase().getMetadata(), job)
+                        .isEmpty()) {
+                    // The offsets that release 0.2.0 stored name no job UUID.
+                    request.setProperty(
+                            ReplayWatermark.PROPERTY_PREFIX + job,
+                            ReplayWatermark.createInitial(uuid).toJson());
+                }
             }
         });
     }
@@ -146,7 +154,7 @@ public final class EpochAppender {
         }
     }
 
-    private static void checkManifest(LoadedTable base, EpochManifest manifest) {
+    static void checkManifest(LoadedTable base, EpochManifest manifest) {
         TableMetadata metadata = base.getMetadata();
         if (!manifest.getTableUuid().equals(metadata.uuid())) {
             throw new InvalidJobException("Table %s was recreated: its UUID is %s, and the epoch was written for %s"

@@ -16,6 +16,8 @@ import io.epochsink.table.definition.TableChecks;
 import io.epochsink.table.metadata.JobWatermark;
 import io.epochsink.table.metadata.JsonProperties;
 import io.epochsink.table.metadata.Lineage;
+import io.epochsink.table.metadata.ReplayWatermark;
+import io.epochsink.table.metadata.Rollbacks;
 import io.epochsink.table.metadata.SourceTimeEdits;
 import io.epochsink.table.metadata.Summaries;
 import io.epochsink.table.metadata.TableLocations;
@@ -23,6 +25,7 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -125,6 +128,21 @@ public final class LoadedTable implements TableView {
     }
 
     @Override
+    public OptionalLong findPublishedEpoch(String job) {
+        JobWatermark watermark = watermarks.get(job);
+        if (watermark != null
+                && !Rollbacks.isRolledBack(metadata, watermark.snapshot().sequenceNumber())) {
+            return OptionalLong.of(watermark.epoch());
+        }
+        if (watermark == null || Rollbacks.isRolledBack(metadata, watermark.firstSequenceNumber())) {
+            return OptionalLong.of(0);
+        }
+        return Rollbacks.findLastOwnAncestor(metadata).flatMap(Summaries::findPublishedEpochs).stream()
+                .mapToLong(epochs -> epochs.getOrDefault(job, 0L))
+                .findFirst();
+    }
+
+    @Override
     public RequestLog getRequestLog() {
         String json = metadata.properties().get(RequestLog.PROPERTY);
         return json == null ? RequestLog.EMPTY : JsonProperties.parseValue(RequestLog.PROPERTY, json, RequestLog.class);
@@ -161,6 +179,14 @@ public final class LoadedTable implements TableView {
         return Collections.unmodifiableMap(watermarks);
     }
 
+    /** Returns the rows that the jobs with a readable watermark have added, in epochs and by replays. */
+    public long countWatermarkRows() {
+        return watermarks.entrySet().stream()
+                .mapToLong(job -> job.getValue().rowCount()
+                        + countReplayedRows(job.getKey(), job.getValue().jobUuid()))
+                .sum();
+    }
+
     /** Returns the names of the jobs that have a watermark, readable or not. */
     public Set<String> getJobNames() {
         return new TreeSet<>(Sets.union(watermarks.keySet(), watermarkErrors.keySet()));
@@ -188,6 +214,16 @@ public final class LoadedTable implements TableView {
     /** Returns the sequence number of epochsink's latest snapshot from which {@code main} descends. */
     long getMainSequenceNumber() {
         return mainSequenceNumber;
+    }
+
+    private long countReplayedRows(String job, String jobUuid) {
+        try {
+            return ReplayWatermark.parseProperty(job, jobUuid, ReplayWatermark.readProperty(metadata, job))
+                    .rowCount();
+        } catch (InvalidJobException e) {
+            // The replay and the audit report an unreadable property. It must not fail the commits of epochs.
+            return 0;
+        }
     }
 
     private long findLastEpochOnMain(String job, JobWatermark watermark) {

@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /** Builds the commit that settles one table request on {@code base}. Methods block. */
-public record RequestAppender(TableClient client, LoadedTable base) {
+public record RequestAppender(TableClient client, ReplayAppender replays, LoadedTable base) {
     /** A refusal is committed too, because only that keeps another committer from applying the request later. */
     public RequestBuilder settleRequest(CommitIntent.Request intent) {
         String refusal = intent.refusal();
@@ -36,6 +36,7 @@ public record RequestAppender(TableClient client, LoadedTable base) {
         RequestBuilder commit = client.startRequest(base);
         switch (request.getChangeCase()) {
             case SOURCE_TIME -> editSourceTime(commit, request.getSourceTime());
+            case REPLAY -> replays.appendBatch(commit, request.getReplay());
             case SETTINGS -> commit.applySettings(request.getSettings());
             case SCHEMA_JSON ->
                 commit.setSchema(SchemaEvolution.evolveTable(

@@ -20,6 +20,7 @@ import io.epochsink.table.metadata.ManifestLists;
 import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.metadata.MetadataUploader;
 import io.epochsink.table.metadata.PortableSummaries;
+import io.epochsink.table.metadata.Rollbacks;
 import io.epochsink.table.metadata.SnapshotPosition;
 import io.epochsink.table.metadata.Summaries;
 import io.epochsink.table.metadata.TableLocations;
@@ -75,6 +76,11 @@ public final class RequestBuilder {
     private long dataSequenceNumber;
     private boolean requiresBaseSchema;
     private long purgedRowCount;
+    private long replayedRowCount;
+    private long releasedRowCount;
+
+    /** Null except in a dead-letter table. */
+    private @Nullable Map<String, Long> publishedEpochs;
 
     RequestBuilder(LoadedTable base, ManifestLists manifestLists, long nowMillis) {
         this.base = base;
@@ -83,6 +89,9 @@ public final class RequestBuilder {
         head = base.getMetadata().currentSnapshot();
         baseManifests = manifestLists.readList(head);
         headManifests = baseManifests;
+        publishedEpochs = Rollbacks.findLastOwnAncestor(base.getMetadata())
+                .flatMap(Summaries::findPublishedEpochs)
+                .orElse(null);
         dataSequenceNumber = Math.min(base.getLineage().dataSequenceNumber(), base.getMainSequenceNumber());
         // Iceberg refuses a snapshot log that goes backwards, which a clock behind another client's would cause.
         List<HistoryEntry> log = base.getMetadata().snapshotLog();
@@ -124,6 +133,9 @@ public final class RequestBuilder {
         Map<String, String> summary = change.computeSummary(head, manifests);
         summary.put(Summaries.OPERATION_ID, operationId);
         sourceTime.addToSummary(summary);
+        if (publishedEpochs != null) {
+            summary.put(Summaries.PUBLISHED_EPOCHS, Summaries.formatPublishedEpochs(publishedEpochs));
+        }
         Snapshot snapshot = appendSnapshot(snapshotId, head, summary, manifests);
         head = snapshot;
         headManifests = manifests;
@@ -143,6 +155,20 @@ public final class RequestBuilder {
     /** Attributes to other clients the rows that the request removes from data files because those clients deleted them. */
     public void addPurgedRows(long rowCount) {
         purgedRowCount += rowCount;
+    }
+
+    void addReplayedRows(long rowCount) {
+        replayedRowCount += rowCount;
+    }
+
+    /** Attributes to other clients the rows that a watermark of the base counts and its replacement does not. */
+    public void addReleasedRows(long rowCount) {
+        releasedRowCount += rowCount;
+    }
+
+    /** Sets the value of {@link Summaries#PUBLISHED_EPOCHS} in the snapshots that are added afterwards. */
+    public void setPublishedEpochs(Map<String, Long> epochsByJob) {
+        publishedEpochs = epochsByJob;
     }
 
     public void setWatermark(String job, JobWatermark watermark) {
@@ -337,6 +363,13 @@ public final class RequestBuilder {
                     Lineage.PURGED_ROW_COUNT_PROPERTY,
                     Long.toString(Lineage.readPurgedRowCount(base.getMetadata()) + purgedRowCount));
         }
+        boolean mayBeRolledBack = base.getLineage().equals(Lineage.EMPTY)
+                ? !base.getJobNames().isEmpty()
+                : Rollbacks.findAncestorBound(base.getMetadata())
+                        < base.getLineage().head().sequenceNumber();
+        if (mayBeRolledBack) {
+            properties.put(Rollbacks.PROPERTY, Rollbacks.recordFork(base.getMetadata()));
+        }
         properties.put(Lineage.PROPERTY, createLineage(last).toJson());
         return properties;
     }
@@ -349,13 +382,18 @@ public final class RequestBuilder {
         }
         Map<String, JobWatermark> allWatermarks = new TreeMap<>(base.getWatermarks());
         allWatermarks.putAll(watermarks);
+        long baseWatermarkRowCount = base.countWatermarkRows();
         Lineage.RowCounts rowCounts = new Lineage.RowCounts(
                 Manifests.sumDataManifests(headManifests, ManifestCounts::countLiveRows),
-                sumRowCounts(allWatermarks),
+                baseWatermarkRowCount
+                        + sumRowCounts(allWatermarks)
+                        - sumRowCounts(base.getWatermarks())
+                        + replayedRowCount,
                 previous.rowCounts()
                                 .computeExternalRowCount(
                                         Manifests.sumDataManifests(baseManifests, ManifestCounts::countLiveRows),
-                                        sumRowCounts(base.getWatermarks()))
+                                        baseWatermarkRowCount)
+                        + releasedRowCount
                         - purgedRowCount);
         return new Lineage(
                 SnapshotPosition.of(last),

@@ -2,6 +2,7 @@ package io.epochsink.table.deadletter;
 
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.CommitIntent.JobDeadLetters;
+import io.epochsink.table.api.DeadLetterBacklog;
 import io.epochsink.table.api.Watermark;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.RequestBuilder;
@@ -10,7 +11,9 @@ import io.epochsink.table.commit.StagedFileVerifier;
 import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.metadata.DamagedFileException;
 import io.epochsink.table.metadata.JobWatermark;
+import io.epochsink.table.metadata.JsonProperties;
 import io.epochsink.table.metadata.SnapshotPosition;
+import io.epochsink.table.metadata.SupersededEpochs;
 import io.epochsink.table.v1.EntryReference;
 import io.epochsink.table.v1.EpochManifest;
 import io.epochsink.table.v1.ManifestInfo;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import org.apache.iceberg.Snapshot;
 import org.slf4j.Logger;
@@ -30,17 +34,27 @@ public final class DeadLetterAppender {
     private static final int MAX_EPOCHS_PER_JOB_AND_REQUEST = 100;
 
     private final ObjectStorage storage;
-    private final DeadLetterBacklog backlog;
+    private final DeadLetterLedger ledger;
     private final StagedFileVerifier verifier;
 
-    /** The manifests that a request adds for one job, and the epoch to which it moves the job's watermark. */
+    /** The manifests that a request adds for one job, and the epoch to which it moves the job's watermark. {@code precedingCount} dead letters precede them. */
     private record Publication(
-            JobDeadLetters job, List<EpochManifest> manifests, EntryReference last, long totalCount) {}
+            JobDeadLetters job,
+            DeadLetterBacklog backlog,
+            long precedingCount,
+            List<EpochManifest> manifests,
+            EntryReference last,
+            long totalCount) {}
 
     public DeadLetterAppender(ObjectStorage storage, Executor threads) {
         this.storage = storage;
-        backlog = new DeadLetterBacklog(storage);
+        ledger = new DeadLetterLedger(storage);
         verifier = new StagedFileVerifier(storage, threads);
+    }
+
+    /** Blocks on storage. */
+    public DeadLetterBacklog readBacklog(JobDeadLetters job) {
+        return ledger.readBacklog(job);
     }
 
     /** Blocks on storage. */
@@ -48,45 +62,81 @@ public final class DeadLetterAppender {
         List<Publication> publications = jobs.stream()
                 .map(job -> readPublication(request.getBase(), job))
                 .toList();
+        Map<String, Long> epochsByJob = new TreeMap<>();
+        request.getBase()
+                .getWatermarks()
+                .keySet()
+                .forEach(job ->
+                        request.getBase().findPublishedEpoch(job).ifPresent(epoch -> epochsByJob.put(job, epoch)));
+        publications.forEach(publication ->
+                epochsByJob.put(publication.job().job(), publication.last().getEpoch()));
+        request.setPublishedEpochs(epochsByJob);
         Snapshot snapshot = request.addSnapshot(SnapshotChange.createAppend(
                 publications.stream()
                         .flatMap(publication -> publication.manifests().stream())
                         .toList(),
                 Map.of()));
-        publications.forEach(publication -> request.setWatermark(
-                publication.job().job(), createWatermark(request.getBase(), publication, snapshot)));
+        for (Publication publication : publications) {
+            request.setWatermark(publication.job().job(), createWatermark(request, publication, snapshot));
+            recordSupersededEpochs(request, publication);
+        }
+    }
+
+    /** Their rows stay, because they may be the only copy of their records. The replay must not take them for the job's. */
+    private static void recordSupersededEpochs(RequestBuilder request, Publication publication) {
+        String job = publication.job().job();
+        JobWatermark replaced = request.getBase().getWatermarks().get(job);
+        if (replaced != null
+                && (publication.backlog().hasSupersededEpochs()
+                        || !replaced.jobUuid()
+                                .equals(publication.job().committed().jobUuid()))) {
+            SupersededEpochs epochs = SupersededEpochs.readFrom(
+                            request.getBase().getMetadata(), job)
+                    .extendRange(publication.backlog().commonEpoch() + 1, replaced.epoch());
+            request.setProperty(SupersededEpochs.PROPERTY_PREFIX + job, JsonProperties.formatValue(epochs));
+        }
     }
 
     private Publication readPublication(LoadedTable base, JobDeadLetters job) {
         Watermark committed = job.committed();
-        List<DeadLetterBacklog.Epoch> epochs = backlog.readEpochs(committed, job.publishedEpoch()).stream()
+        DeadLetterBacklog backlog = ledger.readBacklog(job);
+        List<DeadLetterLedger.Epoch> epochs = backlog.epochs().stream()
                 .limit(MAX_EPOCHS_PER_JOB_AND_REQUEST)
+                .map(reference -> ledger.readEpoch(committed, reference))
                 .toList();
         if (epochs.isEmpty()) {
             // The table replaces one that held them, and their ledger entries have been trimmed since.
             return new Publication(
                     job,
+                    backlog,
+                    committed.deadLetterCount(),
                     List.of(),
                     Ledger.createReference(committed.epoch(), committed.digest()),
                     committed.deadLetterCount());
         }
-        DeadLetterBacklog.Epoch last = epochs.get(epochs.size() - 1);
+        DeadLetterLedger.Epoch last = epochs.get(epochs.size() - 1);
         return new Publication(
                 job,
+                backlog,
+                epochs.get(0).totalCount() - epochs.get(0).countDeadLetters(),
                 epochs.stream()
                         .filter(epoch -> hasAllFiles(base, job.job(), epoch))
-                        .map(DeadLetterBacklog.Epoch::manifest)
+                        .map(DeadLetterLedger.Epoch::manifest)
                         .toList(),
                 last.reference(),
                 last.totalCount());
     }
 
-    private JobWatermark createWatermark(LoadedTable base, Publication publication, Snapshot snapshot) {
+    private JobWatermark createWatermark(RequestBuilder request, Publication publication, Snapshot snapshot) {
         Watermark committed = publication.job().committed();
-        JobWatermark previous = Optional.ofNullable(
-                        base.getWatermarks().get(publication.job().job()))
-                .filter(watermark -> watermark.jobUuid().equals(committed.jobUuid()))
+        Optional<JobWatermark> replaced = Optional.ofNullable(
+                request.getBase().getWatermarks().get(publication.job().job()));
+        JobWatermark previous = replaced.filter(watermark -> publication.job().retainedEpoch() > 0)
                 .orElseGet(() -> JobWatermark.createInitial(committed.jobUuid(), snapshot));
+        // The watermark goes back over the epochs that were superseded or rolled back.
+        long keptRowCount = Math.max(
+                0, previous.rowCount() - Math.max(0, previous.deadLetterCount() - publication.precedingCount()));
+        request.addReleasedRows(replaced.map(JobWatermark::rowCount).orElse(0L) - keptRowCount);
         long addedRowCount = publication.manifests().stream()
                 .mapToLong(added -> added.getManifest().getAddedRowCount())
                 .sum();
@@ -97,14 +147,14 @@ public final class DeadLetterAppender {
                 SnapshotPosition.of(snapshot),
                 previous.firstSequenceNumber(),
                 Ledger.openAt(storage, committed.ledgerLocation()).getEntryLocation(publication.last()),
-                previous.rowCount() + addedRowCount,
+                keptRowCount + addedRowCount,
                 publication.totalCount(),
                 null,
                 null);
     }
 
     /** A missing file would make the whole table unreadable. The audit reports the dead letters that are skipped. */
-    private boolean hasAllFiles(LoadedTable base, String job, DeadLetterBacklog.Epoch epoch) {
+    private boolean hasAllFiles(LoadedTable base, String job, DeadLetterLedger.Epoch epoch) {
         // The files of a dropped table may have been purged with it, whatever their age.
         Optional<String> missing =
                 epoch.manifest().getTableUuid().equals(base.getMetadata().uuid())

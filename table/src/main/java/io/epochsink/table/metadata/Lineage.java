@@ -69,6 +69,10 @@ public record Lineage(
 
     /** Takes the sequence numbers of two epochsink snapshots. A snapshot is its own ancestor. */
     public boolean isAncestor(long ancestor, long descendant) {
+        return isAncestor(forks, ancestor, descendant);
+    }
+
+    static boolean isAncestor(List<Fork> forks, long ancestor, long descendant) {
         long position = descendant;
         for (Fork fork : Lists.reverse(forks)) {
             if (fork.sequenceNumber() <= position && ancestor < fork.sequenceNumber()) {

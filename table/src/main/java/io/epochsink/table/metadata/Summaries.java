@@ -1,7 +1,11 @@
 package io.epochsink.table.metadata;
 
+import com.google.common.base.Joiner;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import io.epochsink.table.api.TableVersion;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.apache.iceberg.Snapshot;
@@ -18,12 +22,32 @@ public final class Summaries {
     public static final String HISTORY_GUARD = "epochsink.history-guard";
 
     public static final String EPOCH_PREFIX = "epochsink.epoch.";
+    public static final String REPLAY_BATCH_PREFIX = "epochsink.replay-batch.";
     public static final String SOURCE_TIME_PREFIX = "epochsink.source-time.";
 
     /** The minimum source time over the table's jobs. The table property of this name has the latest value. */
     public static final String TABLE_SOURCE_TIME = TableVersion.SOURCE_TIME_PROPERTY;
 
+    /** In each snapshot of a dead-letter table, JOB=EPOCH for every job, so that it is known after a rollback to any. */
+    public static final String PUBLISHED_EPOCHS = "epochsink.published-epochs";
+
     private Summaries() {}
+
+    public static String formatPublishedEpochs(Map<String, Long> epochsByJob) {
+        return Joiner.on(',').withKeyValueSeparator('=').join(epochsByJob);
+    }
+
+    /** Returns the epochs by job, or nothing if {@code snapshot} does not record them. */
+    public static Optional<Map<String, Long>> findPublishedEpochs(Snapshot snapshot) {
+        return Optional.ofNullable(snapshot.summary())
+                .map(summary -> summary.get(PUBLISHED_EPOCHS))
+                .map(text -> Maps.transformValues(
+                        Splitter.on(',')
+                                .omitEmptyStrings()
+                                .withKeyValueSeparator('=')
+                                .split(text),
+                        Long::parseLong));
+    }
 
     public static boolean isOwnSnapshot(Snapshot snapshot) {
         return snapshot.summary() != null && snapshot.summary().containsKey(OPERATION_ID);

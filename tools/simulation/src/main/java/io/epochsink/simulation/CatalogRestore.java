@@ -36,7 +36,8 @@ final class CatalogRestore {
         // The product may delete the files of a backup that is older than the grace period.
         long backupNanos = scheduler.getNowNanos()
                 - scheduler.getRandom().nextLong(gracePeriod.minusMillis(1).toNanos());
-        List<SimulatedTable> restored = tables.listTables();
+        List<SimulatedTable> restored = scheduler.drawElement(
+                List.of(tables.listTables(), List.of(tables.main()), List.of(tables.deadLetters())));
         stopMachines(false);
         if (!tables.isRestorable(restored, backupNanos)) {
             startMachines();

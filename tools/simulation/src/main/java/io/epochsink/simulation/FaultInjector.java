@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -124,6 +125,14 @@ final class FaultInjector {
                 repairLater(() -> world.alterJob(createAlteration(job).setPaused(false)));
             }
             case RESUBMIT_JOB -> resubmitJob(job);
+            case RETIRE_JOB -> {
+                resubmitJob(job);
+                new RequestClient(world).retireJob(job);
+            }
+            case SUBMIT_REQUEST ->
+                IntStream.range(0, scheduler.getRandom().nextInt(1, 5))
+                        .forEach(index -> new RequestClient(world).submitRandomRequest(job));
+            case REQUEST_SCHEMA -> new RequestClient(world).requestSchema(job.getName(), scheduler.drawChance(0.7));
             case ADD_SLICE -> world.getChecker(job.getName()).getSource().addSlice();
             case STORE_OUTAGE -> world.listMachines().forEach(each -> blockLink(each.name, Network.STORE));
             case CHANGE_STORE_PROFILE -> table.setProfile(Configuration.drawStoreProfile(scheduler));

@@ -4,6 +4,7 @@ import io.epochsink.protocol.v1.AlterJob;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.simulation.runtime.Network;
 import io.epochsink.simulation.runtime.Scheduler;
+import io.epochsink.simulation.store.CatalogLimitation;
 import io.epochsink.simulation.store.StoreProfile;
 import io.epochsink.simulation.writer.SimulatedSource;
 import java.time.Duration;
@@ -55,6 +56,12 @@ final class JobFaultInjector {
                 source.setFailing(true);
                 repeatAction(duration, () -> {});
                 source.setFailing(false);
+            }
+            case REQUEST_COLUMNS ->
+                repeatAction(duration, () -> new RequestClient(world).requestSchema(name, scheduler.drawChance(0.95)));
+            case REQUEST_FORBIDDEN_COLUMNS -> {
+                world.getTable(job.getTable()).addLimitation(CatalogLimitation.REFUSES_SCHEMA_CHANGES);
+                repeatAction(duration, () -> new RequestClient(world).requestSchema(name, true));
             }
             case ADD_SLICES -> repeatAction(duration, source::addSlice);
             case RESCALE_REPEATEDLY ->

@@ -27,9 +27,8 @@ import org.slf4j.LoggerFactory;
 /** Applies random {@link TableFault}s, on a schedule that is independent of the faults of machines. */
 final class TableFaultInjector {
     private static final Logger LOG = LoggerFactory.getLogger(TableFaultInjector.class);
-    /** The dead-letter table's rows are checked against the ledger, so nobody else changes them. */
-    private static final Set<TableFault> MAIN_TABLE_FAULTS =
-            EnumSet.of(TableFault.APPEND_ROW, TableFault.DELETE_ROW, TableFault.ROLL_BACK);
+    /** The dead-letter table's rows are checked against the ledger, so nobody else adds or deletes any. */
+    private static final Set<TableFault> MAIN_TABLE_FAULTS = EnumSet.of(TableFault.APPEND_ROW, TableFault.DELETE_ROW);
 
     private final World world;
     private final Scheduler scheduler;
@@ -138,7 +137,14 @@ final class TableFaultInjector {
                             world.objects.setTruncated(location, true);
                             repairLater.accept(() -> world.objects.setTruncated(location, false));
                         });
-            case ROLL_BACK -> rollBack(table);
+            case ROLL_BACK -> {
+                // A rollback of dead letters whose ledger entries are trimmed is a deletion.
+                if (table == tables.main()
+                        || TableSettings.getNumber(table, "epochsink.ledger-trimming.retention-ms", Long.MAX_VALUE)
+                                > 60_000) {
+                    rollBack(table);
+                }
+            }
         }
     }
 

@@ -93,6 +93,7 @@ final class World {
 
     /** Stops the sources, and reports a violation unless every job then saves all its records with all its writers, and its dead letters are published. */
     void awaitConvergence() {
+        tableCheckers.forEach(checker -> awaitCompletion(checker.getRequestChecker()::findPendingRequest));
         awaitSavedRecords();
         awaitDeadLetters();
     }
@@ -232,6 +233,7 @@ final class World {
     }
 
     private void checkClusterState(ClusterState state) {
+        tableCheckers.forEach(checker -> checker.getRequestChecker().onClusterState(state));
         checkers.forEach((job, checker) -> {
             if (state.containsJobs(job)) {
                 checker.onJobState(state.getJobsOrThrow(job));

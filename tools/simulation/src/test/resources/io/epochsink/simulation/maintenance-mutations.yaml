@@ -151,20 +151,56 @@
   violation: 'floor'
 
 - mechanism: the ledger keeps unpublished dead letters
-  file: DeadLetterPlanner
-  guard: 'return <<countUnpublished(committed) == 0>>'
+  file: JobPublication
+  guard: 'return <<needsNoEntry>> ?'
   replacement: 'true'
   violation: 'unpublished dead letters'
 
 - mechanism: dead letters continue from the published epoch
-  file: DeadLetterPlanner
-  guard: 'job.getKey(), <<getPublishedEpoch(job.getKey(), job.getValue())>>'
-  replacement: '0'
+  file: DeadLetterBacklog
+  guard: 'job.retainedEpoch() == 0'
+  replacement: 'true'
   violation: 'published twice|unpublished dead letters'
+
+- mechanism: dead letters are compared by digest after a restore
+  file: DeadLetterBacklog
+  guard: '!published.equals(committed)'
+  replacement: 'published.getEpoch() < committed.getEpoch()'
+  violation: 'unpublished dead letters'
+
+- mechanism: rolled-back dead letters are published again
+  file: DeadLetterBacklog
+  guard: 'reference, <<epoch>>, committed'
+  replacement: 'reference.getEpoch()'
+  violation: 'unpublished dead letters'
+
+- mechanism: a request whose outcome was evicted is not applied
+  file: RequestLog
+  guard: 'request.getBaseSequenceNumber() < evictedSequenceNumber'
+  replacement: 'false'
+  test: 'simulation.TableRequestTest#cutOffCommitterDoesNotRepeatARequest'
+
+- mechanism: a retired job gains no epoch
+  file: JobReconciler
+  guard: 'view.findSourceTime(getName()).filter(JobSourceTime::retired).isPresent()'
+  replacement: 'false'
+  test: 'simulation.TableRequestTest#retiredJobGainsNoEpochFromItsCutOffCommitter'
+
+- mechanism: an adoption confirms its term after a retirement
+  file: Adoption
+  guard: '!sourceTime.equals(confirmedSourceTime)'
+  replacement: 'false'
+  test: 'simulation.TableRequestTest#retiredJobGainsNoEpochFromItsCutOffCommitter'
+
+- mechanism: a schema change waits for the epochs of the other jobs
+  file: SchemaPlanner
+  guard: 'job -> <<awaitsEpoch(view, job, waiting)>>'
+  replacement: 'false'
+  violation: 'P9'
 
 - mechanism: the dead letters of deleted jobs are published
   file: TableCommitter
-  guard: 'deadLetters.planner().countUnpublished() == 0'
+  guard: 'deadLetters.planner().isComplete()'
   replacement: 'true'
   violation: 'unpublished dead letters'
 

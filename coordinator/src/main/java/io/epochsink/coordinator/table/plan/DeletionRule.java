@@ -1,5 +1,6 @@
 package io.epochsink.coordinator.table.plan;
 
+import io.epochsink.table.api.ReplayFiles;
 import io.epochsink.table.api.StoredFile;
 import io.epochsink.table.api.StoredFile.EpochFile;
 import io.epochsink.table.api.StoredFile.MetadataFile;
@@ -25,6 +26,7 @@ record DeletionRule(CollectionMarker marker, StoredFile markerFile, Duration age
         version.watermarks()
                 .values()
                 .forEach(watermark -> marker.putCommittedEpochs(watermark.jobUuid(), watermark.epoch()));
+        marker.putAllCommittedEpochs(ReplayFiles.getLastBatches(version));
         version.metadataLog().stream()
                 .flatMap(location -> MetadataFile.parseLocation(location).stream())
                 .mapToLong(MetadataFile::version)

@@ -18,6 +18,7 @@ public final class TableChecker {
 
     private final TablePair tables;
     private final DeadLetterChecker deadLetters;
+    private final RequestChecker requests;
     private final Map<SimulatedTable, DeletionChecker> deletions = new LinkedHashMap<>();
 
     /** Registers the checks as listeners of {@code tables}. */
@@ -25,12 +26,18 @@ public final class TableChecker {
         this.tables = tables;
         deadLetters = new DeadLetterChecker(scheduler, tables);
         tables.deadLetters().addListener(deadLetters);
+        requests = new RequestChecker(scheduler, tables.main(), clusterState);
+        tables.main().addListener(requests);
         for (SimulatedTable table : tables.listTables()) {
             DeletionChecker checker = new DeletionChecker(scheduler, tables, table, clusterState);
             deletions.put(table, checker);
             table.addListener(checker);
             table.addListener(new CommitChecker(scheduler, table));
         }
+    }
+
+    public RequestChecker getRequestChecker() {
+        return requests;
     }
 
     public TablePair getTables() {

@@ -13,6 +13,7 @@ import io.epochsink.protocol.v1.TableSettings;
 import io.epochsink.simulation.runtime.SimulatedProcess;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.DeadLetterBacklog;
 import io.epochsink.table.api.JobSourceTime;
 import io.epochsink.table.api.RequestLog;
 import io.epochsink.table.api.Rewrite;
@@ -21,6 +22,7 @@ import io.epochsink.table.api.StoredFile;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableVersion.Reference;
 import io.epochsink.table.api.Watermark;
+import io.epochsink.table.v1.EntryReference;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -88,6 +90,37 @@ final class RequestEncoder {
                 main == null
                         ? requireNonNull(Iterables.getLast(request.snapshots())).id()
                         : main.snapshotId());
+    }
+
+    static DeadLetterBacklog readBacklog(ObjectStore objects, CommitIntent.JobDeadLetters job) {
+        objects.readObject(job.committed().ledgerLocation(), LedgerRecord.class);
+        return DeadLetterBacklog.findBacklog(
+                job,
+                findLastDeadLetters(objects, job.committed().digest()),
+                reference -> Optional.of(
+                                objects.getLedgerRecord(reference.getDigest()).location())
+                        .filter(objects::hasObject)
+                        .map(location -> findLastDeadLetters(
+                                objects,
+                                objects.readObject(location, LedgerRecord.class)
+                                        .epoch()
+                                        .previous()
+                                        .getDigest())));
+    }
+
+    private static EntryReference findLastDeadLetters(ObjectStore objects, ByteString digest) {
+        for (ByteString next = digest;
+                !next.isEmpty();
+                next = objects.getLedgerEntry(next).previous().getDigest()) {
+            LedgerRecord entry = objects.getLedgerRecord(next);
+            if (entry.deadLetters().isPresent()) {
+                return EntryReference.newBuilder()
+                        .setEpoch(entry.getEpochNumber())
+                        .setDigest(next)
+                        .build();
+            }
+        }
+        return EntryReference.getDefaultInstance();
     }
 
     private Optional<BuildResult> encodeIntent(CommitIntent intent) {
@@ -206,12 +239,10 @@ final class RequestEncoder {
     /** Moves the job's watermark, and returns the manifests that it then covers. */
     private List<Manifest> publishDeadLetters(CommitIntent.JobDeadLetters job) {
         LedgerRecord last = objects.readObject(job.committed().ledgerLocation(), LedgerRecord.class);
-        List<LedgerRecord> entries =
-                Lists.reverse(objects.listLedgerChain(job.committed().digest(), job.publishedEpoch())).stream()
-                        .filter(entry -> entry.deadLetters().isPresent())
-                        .map(entry -> objects.readObject(entry.location(), LedgerRecord.class))
-                        .limit(MAX_DEAD_LETTER_EPOCHS)
-                        .toList();
+        List<LedgerRecord> entries = readBacklog(objects, job).epochs().stream()
+                .map(epoch -> objects.getLedgerRecord(epoch.getDigest()))
+                .limit(MAX_DEAD_LETTER_EPOCHS)
+                .toList();
         setWatermark(job.job(), entries.isEmpty() ? last : requireNonNull(Iterables.getLast(entries)));
         return entries.stream().flatMap(entry -> entry.deadLetters().stream()).toList();
     }

@@ -14,6 +14,7 @@ import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CommitRequest;
 import io.epochsink.table.api.CompletedEpoch;
+import io.epochsink.table.api.DeadLetterBacklog;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.MaintenanceStore;
@@ -140,6 +141,11 @@ public final class SimulatedWarehouse implements Warehouse {
         @Override
         public CompletableFuture<String> createDeadLetterTable() {
             return connection.callStore(this::getDeadLetterTableName);
+        }
+
+        @Override
+        public CompletableFuture<DeadLetterBacklog> readBacklog(CommitIntent.JobDeadLetters job) {
+            return connection.callStore(() -> RequestEncoder.readBacklog(objects, job));
         }
 
         @Override

@@ -1,0 +1,105 @@
+package io.epochsink.coordinator.table;
+
+import io.epochsink.coordinator.table.plan.CallSlot;
+import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.DeadLetterBacklog;
+import io.epochsink.table.api.Watermark;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What one job's ledger says of the dead letters that the dead-letter table lacks. */
+final class JobPublication {
+    /** The result of one read of the ledger. */
+    private record Comparison(CommitIntent.JobDeadLetters watermarks, DeadLetterBacklog backlog) {}
+
+    private final CommitContext main;
+    private final CommitContext context;
+    private final CallSlot reads;
+    private @Nullable Comparison comparison;
+    private boolean isCurrent;
+
+    /** The watermark of the dead-letter table that was seen before the load {@link #mainLoadNumber} of the main table. */
+    private @Nullable Watermark confirmedWatermark;
+
+    private long mainLoadNumber;
+
+    JobPublication(String job, CommitContext main, CommitContext context) {
+        this.main = main;
+        this.context = context;
+        reads = new CallSlot(context.createPlannerContext(), "read the dead letters of job " + job);
+    }
+
+    /** Returns the dead letters to publish now. {@code stored} is the job's watermark in the dead-letter table. */
+    Optional<CommitIntent.JobDeadLetters> planPublication(
+            CommitIntent.JobDeadLetters watermarks, Optional<Watermark> stored) {
+        Comparison known = comparison;
+        boolean isValid = known != null && isValidFor(known.watermarks(), watermarks);
+        isCurrent = known != null
+                && isValid
+                && known.watermarks().committed().deadLetterCount()
+                        == watermarks.committed().deadLetterCount();
+        if (!isCurrent && reads.isFree()) {
+            reads.startCall(
+                    context.store.readBacklog(watermarks), backlog -> comparison = new Comparison(watermarks, backlog));
+        }
+        if (known == null || !isValid || known.backlog().epochs().isEmpty()) {
+            return Optional.empty();
+        }
+        boolean replacesWatermark = stored.isPresent()
+                && (known.backlog().hasSupersededEpochs()
+                        || watermarks.published().getEpoch() == 0);
+        return replacesWatermark && !(confirmReplacement(stored.get()) && isCurrent)
+                ? Optional.empty()
+                : Optional.of(known.watermarks());
+    }
+
+    /** Returns whether, as of the last plan, the ledger has shown that nothing is unpublished. */
+    boolean isComplete() {
+        return isCurrent && countEpochs() == 0;
+    }
+
+    /** Returns how many epochs are known to be unpublished. */
+    int countEpochs() {
+        return comparison == null || !isCurrent
+                ? 0
+                : comparison.backlog().epochs().size();
+    }
+
+    long getFirstNeededEpoch(Watermark committed) {
+        if (comparison == null || comparison.watermarks().committed().epoch() > committed.epoch()) {
+            return 0;
+        }
+        boolean needsNoEntry = isComplete()
+                && !comparison.backlog().hasSupersededEpochs()
+                && comparison.watermarks().committed().deadLetterCount() == committed.deadLetterCount();
+        return needsNoEntry
+                ? committed.epoch()
+                : Math.min(committed.epoch(), comparison.backlog().commonEpoch());
+    }
+
+    /** Returns whether the stored watermark may cover epochs whose files are still to be published. */
+    boolean mayHaveDiverged() {
+        return comparison == null || comparison.backlog().hasSupersededEpochs();
+    }
+
+    String getError() {
+        return reads.getError();
+    }
+
+    /** The main table may have gained epochs since, but not gone back. */
+    private static boolean isValidFor(CommitIntent.JobDeadLetters read, CommitIntent.JobDeadLetters current) {
+        return read.published().equals(current.published())
+                && read.retainedEpoch() == current.retainedEpoch()
+                && read.committed().jobUuid().equals(current.committed().jobUuid())
+                && read.committed().epoch() <= current.committed().epoch();
+    }
+
+    /** A watermark that the main table's chain lacks is the newer of the two, unless a later load of that table agrees. */
+    private boolean confirmReplacement(Watermark stored) {
+        if (!stored.equals(confirmedWatermark)) {
+            confirmedWatermark = stored;
+            mainLoadNumber = main.loader.requestLoad();
+        }
+        return main.loader.hasLoaded(mainLoadNumber);
+    }
+}

@@ -1,0 +1,72 @@
+package io.epochsink.table.api;
+
+import com.google.common.collect.Lists;
+import io.epochsink.table.v1.EntryReference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * The committed epochs of a job whose dead letters the dead-letter table lacks.
+ *
+ * <p>After a restore of the main table, epoch numbers and counts repeat. So the chains of both watermarks are followed back
+ * to the last epoch that has the same digest in both.
+ *
+ * @param epochs oldest first
+ * @param commonEpoch that last epoch; 0 if there is none
+ * @param hasSupersededEpochs whether the dead-letter table has later epochs, which the main table lacks
+ */
+public record DeadLetterBacklog(List<EntryReference> epochs, long commonEpoch, boolean hasSupersededEpochs) {
+    /**
+     * Walks the chains.
+     *
+     * @param lastCommitted the main table's last epoch with dead letters
+     * @param findPrevious returns the last epoch with dead letters before its argument, or nothing if the argument's entry was trimmed
+     */
+    public static DeadLetterBacklog findBacklog(
+            CommitIntent.JobDeadLetters job,
+            EntryReference lastCommitted,
+            Function<EntryReference, Optional<EntryReference>> findPrevious) {
+        List<EntryReference> newestFirst = new ArrayList<>();
+        EntryReference committed = lastCommitted;
+        EntryReference published = job.retainedEpoch() == 0 ? EntryReference.getDefaultInstance() : job.published();
+        boolean hasSupersededEpochs = false;
+        while (published.getEpoch() > job.retainedEpoch() || !published.equals(committed)) {
+            boolean isRolledBack = published.getEpoch() > job.retainedEpoch();
+            boolean isUnpublished = !isRolledBack && committed.getEpoch() > published.getEpoch();
+            Optional<EntryReference> previous = findPrevious.apply(isUnpublished ? committed : published);
+            if (isUnpublished && previous.isPresent()) {
+                newestFirst.add(committed);
+                committed = previous.get();
+            } else if (previous.isPresent()) {
+                hasSupersededEpochs |= !isRolledBack;
+                published = previous.get();
+            } else if (isRolledBack) {
+                // Every epoch that the ledger still has was rolled back.
+                published = EntryReference.getDefaultInstance();
+            } else {
+                break;
+            }
+        }
+        return new DeadLetterBacklog(Lists.reverse(newestFirst), published.getEpoch(), hasSupersededEpochs);
+    }
+
+    /** Returns what {@code deadLetters} lacks of {@code committed}, or nothing if a rollback of it left that unknown. */
+    public static Optional<CommitIntent.JobDeadLetters> compareTables(
+            String job, Watermark committed, TableView deadLetters) {
+        Optional<Watermark> published = deadLetters
+                .findWatermark(job)
+                .filter(watermark -> watermark.jobUuid().equals(committed.jobUuid()));
+        if (published.isEmpty()) {
+            return Optional.of(new CommitIntent.JobDeadLetters(job, EntryReference.getDefaultInstance(), 0, committed));
+        }
+        EntryReference reference = EntryReference.newBuilder()
+                .setEpoch(published.get().epoch())
+                .setDigest(published.get().digest())
+                .build();
+        return deadLetters.findPublishedEpoch(job).stream()
+                .mapToObj(epoch -> new CommitIntent.JobDeadLetters(job, reference, epoch, committed))
+                .findFirst();
+    }
+}

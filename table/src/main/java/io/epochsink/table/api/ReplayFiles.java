@@ -1,0 +1,38 @@
+package io.epochsink.table.api;
+
+import com.google.common.primitives.Longs;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * The files of a replayed batch are named like those of an epoch, with {@link #getStagingId} as the job's UUID and the
+ * batch's number as the epoch. So they too may be deleted once that number is committed and no snapshot has them.
+ */
+public final class ReplayFiles {
+    private static final String BATCH_PROPERTY_PREFIX = "epochsink.last-batch.";
+
+    private ReplayFiles() {}
+
+    public static String getStagingId(String jobUuid) {
+        return "replay-" + jobUuid;
+    }
+
+    /** Returns the table property that holds the number of the job's last batch. It outlives the job's watermark. */
+    public static String getBatchProperty(String jobUuid) {
+        return BATCH_PROPERTY_PREFIX + getStagingId(jobUuid);
+    }
+
+    /** Returns the numbers of the last committed batches, by staging id. */
+    public static Map<String, Long> getLastBatches(TableVersion version) {
+        Map<String, Long> batches = new TreeMap<>();
+        version.properties().forEach((key, value) -> {
+            if (key.startsWith(BATCH_PROPERTY_PREFIX)) {
+                batches.put(
+                        key.substring(BATCH_PROPERTY_PREFIX.length()),
+                        Objects.requireNonNullElse(Longs.tryParse(value), 0L));
+            }
+        });
+        return batches;
+    }
+}

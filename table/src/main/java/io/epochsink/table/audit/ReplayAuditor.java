@@ -1,0 +1,51 @@
+package io.epochsink.table.audit;
+
+import com.google.common.collect.Lists;
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.table.commit.LoadedTable;
+import io.epochsink.table.ledger.ReplayLedger;
+import io.epochsink.table.metadata.JobWatermark;
+
+/** Checks one job's replay ledger against its watermarks. */
+final class ReplayAuditor {
+    private ReplayAuditor() {}
+
+    /** Returns how many of the job's dead letters the table has as rows. */
+    static long auditReplays(ObjectStorage storage, LoadedTable table, String job, JobWatermark watermark) {
+        ReplayLedger.History history =
+                new ReplayLedger(storage).readHistory(table.getMetadata(), job, watermark.jobUuid());
+        long totalRowCount = 0;
+        long liveRowCount = 0;
+        for (ReplayLedger.Batch batch : Lists.reverse(history.batches())) {
+            long rowCount = batch.entry().getData().getManifest().getAddedRowCount();
+            long offsetCount = batch.entry().getSlicesList().stream()
+                    .flatMap(slice -> slice.getRangeLengthsList().stream())
+                    .mapToLong(Long::longValue)
+                    .sum();
+            totalRowCount += rowCount;
+            liveRowCount += batch.isRolledBack() ? 0 : rowCount;
+            if (rowCount != offsetCount || totalRowCount != batch.watermark().rowCount()) {
+                throw new DiscrepancyException(
+                        "job %s, replay batch %d: it has %d rows for %d offsets, and a total of %d rows, expected %d"
+                                .formatted(
+                                        job,
+                                        batch.entry().getBatch(),
+                                        rowCount,
+                                        offsetCount,
+                                        batch.watermark().rowCount(),
+                                        totalRowCount));
+            }
+        }
+        long replayedCount = history.offsets().countOffsets();
+        if (liveRowCount > replayedCount) {
+            throw new DiscrepancyException(
+                    "job %s: %d dead letters were replayed twice".formatted(job, liveRowCount - replayedCount));
+        }
+        if (replayedCount > watermark.deadLetterCount()) {
+            throw new DiscrepancyException(
+                    "job %s: %d dead letters were replayed, but its epochs have only %d; the others are of an earlier job or table, and may be in this one twice"
+                            .formatted(job, replayedCount, watermark.deadLetterCount()));
+        }
+        return replayedCount;
+    }
+}

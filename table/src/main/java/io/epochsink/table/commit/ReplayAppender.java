@@ -1,0 +1,71 @@
+package io.epochsink.table.commit;
+
+import io.epochsink.protocol.v1.ReplayBatch;
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.api.ReplayFiles;
+import io.epochsink.table.ledger.ReplayLedger;
+import io.epochsink.table.metadata.ReplayWatermark;
+import io.epochsink.table.metadata.Rollbacks;
+import io.epochsink.table.metadata.Summaries;
+import io.epochsink.table.v1.ManifestInfo;
+import io.epochsink.table.v1.ReplayEntry;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import org.apache.iceberg.Snapshot;
+
+/** Adds a batch of replayed dead letters, and the job's {@link ReplayWatermark}, to a request. It blocks on storage. */
+public record ReplayAppender(ObjectStorage storage, Executor executor) {
+    /** Throws {@link InvalidJobException} unless the base has the replays from which the batch was selected. */
+    void appendBatch(RequestBuilder request, ReplayBatch batch) {
+        LoadedTable base = request.getBase();
+        String job = batch.getJob();
+        ReplayEntry entry = new ReplayLedger(storage).readEntry(batch.getEntryLocation(), batch.getEntryDigest());
+        EpochAppender.checkManifest(base, entry.getData());
+        checkSelection(base, job, entry);
+        ManifestInfo manifest = entry.getData().getManifest();
+        new StagedFileVerifier(storage, executor)
+                .findMissingFile(manifest, base.getMetadata().specsById())
+                .ifPresent(location -> {
+                    throw new InvalidJobException(
+                            "The coordinator's object storage lacks the replayed file " + location);
+                });
+        ReplayWatermark previous = ReplayWatermark.parseProperty(job, entry.getJobUuid(), entry.getPreviousProperty());
+        Snapshot snapshot = request.addSnapshot(SnapshotChange.createAppend(
+                List.of(entry.getData()),
+                Map.of(Summaries.REPLAY_BATCH_PREFIX + job, Long.toString(entry.getBatch()))));
+        request.setProperty(
+                ReplayWatermark.PROPERTY_PREFIX + job,
+                new ReplayWatermark(
+                                entry.getJobUuid(),
+                                entry.getBatch(),
+                                snapshot.sequenceNumber(),
+                                batch.getEntryLocation(),
+                                HexFormat.of().formatHex(batch.getEntryDigest().toByteArray()),
+                                previous.rowCount() + manifest.getAddedRowCount())
+                        .toJson());
+        request.setProperty(ReplayFiles.getBatchProperty(entry.getJobUuid()), Long.toString(entry.getBatch()));
+        request.addReplayedRows(manifest.getAddedRowCount());
+    }
+
+    private static void checkSelection(LoadedTable base, String job, ReplayEntry entry) {
+        if (!ReplayWatermark.readProperty(base.getMetadata(), job).equals(entry.getPreviousProperty())) {
+            throw new InvalidJobException(
+                    "Another replay of job " + job + " has committed; it is safe to repeat the command");
+        }
+        boolean hasEpochs = base.findWatermark(job)
+                .filter(watermark -> watermark.jobUuid().equals(entry.getJobUuid())
+                        && !watermark.isRolledBack()
+                        && watermark.epoch() >= entry.getJobEpoch())
+                .isPresent();
+        if (!hasEpochs
+                || !entry.getRolledBackSequenceNumbersList().stream()
+                        .allMatch(number -> Rollbacks.isRolledBack(base.getMetadata(), number))) {
+            throw new InvalidJobException(
+                    "Table %s was rolled back or restored during the replay of job %s; it is safe to repeat the command"
+                            .formatted(base.getName(), job));
+        }
+    }
+}

@@ -1,0 +1,108 @@
+package io.epochsink.table.ledger;
+
+import com.google.protobuf.ByteString;
+import io.epochsink.protocol.v1.ReplayBatch;
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.metadata.DamagedFileException;
+import io.epochsink.table.metadata.ReplayWatermark;
+import io.epochsink.table.metadata.Rollbacks;
+import io.epochsink.table.metadata.StoredMessages;
+import io.epochsink.table.metadata.TableLocations;
+import io.epochsink.table.v1.ReplayEntry;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.exceptions.NotFoundException;
+
+/**
+ * The chain of the batches in which one job's dead letters were replayed. It is never trimmed. Methods block, and throw
+ * {@link InvalidJobException} if an entry is missing, since nothing else tells which dead letters the table has.
+ */
+public final class ReplayLedger {
+    /** A committed entry, and the watermark that its commit stored. */
+    public record Batch(ReplayWatermark watermark, ReplayEntry entry, boolean isRolledBack) {}
+
+    /**
+     * The replays in one version of a table.
+     *
+     * @param batches newest first
+     * @param offsets those that release 0.2.0 replayed, and those of the batches that are not rolled back
+     */
+    public record History(List<Batch> batches, ReplayedOffsets offsets) {}
+
+    private final ObjectStorage storage;
+    private final Map<String, ReplayEntry> entriesByDigest = new HashMap<>();
+
+    public ReplayLedger(ObjectStorage storage) {
+        this.storage = storage;
+    }
+
+    public History readHistory(TableMetadata table, String job, String jobUuid) {
+        List<Batch> batches = new ArrayList<>();
+        String property = ReplayWatermark.readProperty(table, job);
+        ReplayWatermark watermark = ReplayWatermark.parseProperty(job, jobUuid, property);
+        while (watermark.batch() > 0) {
+            String location = watermark.ledger();
+            ReplayEntry entry = entriesByDigest.computeIfAbsent(
+                    watermark.digest(), digest -> readEntry(location, ByteString.fromHex(digest)));
+            batches.add(new Batch(watermark, entry, Rollbacks.isRolledBack(table, watermark.sequenceNumber())));
+            property = entry.getPreviousProperty();
+            watermark = ReplayWatermark.parseProperty(job, jobUuid, property);
+        }
+        ReplayedOffsets offsets =
+                ReplayWatermark.isOffsetListLocation(property) ? readOffsetList(property) : new ReplayedOffsets();
+        batches.stream()
+                .filter(batch -> !batch.isRolledBack())
+                .forEach(batch -> batch.entry().getSlicesList().forEach(offsets::addSlice));
+        return new History(batches, offsets);
+    }
+
+    /** The ledger's directory is out of reach of other clients' orphan removal. */
+    public ReplayBatch writeEntry(TableLocations locations, String job, ReplayEntry.Builder entry) {
+        byte[] content =
+                entry.setFormatVersion(StoredMessages.FORMAT_VERSION).build().toByteArray();
+        String location = locations.ledger() + "/replays/" + entry.getBatch() + "-" + UUID.randomUUID() + ".pb";
+        storage.putObject(location, content);
+        return ReplayBatch.newBuilder()
+                .setJob(job)
+                .setEntryLocation(location)
+                .setEntryDigest(Ledger.computeDigest(content))
+                .build();
+    }
+
+    /** Throws {@link DamagedFileException} if only the read was damaged. */
+    public ReplayEntry readEntry(String location, ByteString digest) {
+        byte[] content = readObject(location);
+        if (!Ledger.computeDigest(content).equals(digest)) {
+            DamagedFileException damage =
+                    new DamagedFileException(location, content, "the replay entry does not match its digest");
+            throw damage.isStoredObjectDamaged(storage)
+                    ? new InvalidJobException(String.valueOf(damage.getMessage()))
+                    : damage;
+        }
+        return StoredMessages.parseMessage(
+                location, ByteString.copyFrom(content), ReplayEntry.parser(), ReplayEntry::getFormatVersion);
+    }
+
+    private ReplayedOffsets readOffsetList(String location) {
+        byte[] content = readObject(location);
+        try {
+            return ReplayedOffsets.parseJson(content);
+        } catch (IOException e) {
+            throw new DamagedFileException(location, content, e.toString());
+        }
+    }
+
+    private byte[] readObject(String location) {
+        try {
+            return storage.getObject(location);
+        } catch (NotFoundException e) {
+            throw new InvalidJobException("Cannot tell which dead letters were replayed: " + location + " is missing");
+        }
+    }
+}

@@ -1,6 +1,7 @@
 package io.epochsink.coordinator.server;
 
 import com.google.common.io.Resources;
+import io.epochsink.coordinator.raft.ClusterMember;
 import io.epochsink.monitoring.ErrorMessages;
 import io.epochsink.monitoring.HttpResponse;
 import io.epochsink.monitoring.Monitored;
@@ -35,11 +36,13 @@ final class CoordinatorMonitor implements Monitored {
     private static final Map<String, String> CONTENT_TYPES =
             Map.of("html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
 
+    private final ClusterMember member;
     private final NodeHost host;
     private final StatusReader status;
     private final PrometheusRegistry metrics;
 
-    CoordinatorMonitor(NodeHost host, StatusReader status, PrometheusRegistry metrics) {
+    CoordinatorMonitor(ClusterMember member, NodeHost host, StatusReader status, PrometheusRegistry metrics) {
+        this.member = member;
         this.host = host;
         this.status = status;
         this.metrics = metrics;
@@ -53,7 +56,7 @@ final class CoordinatorMonitor implements Monitored {
 
     @Override
     public boolean isHealthy() {
-        return host.isResponsive(LOOP_TIMEOUT);
+        return member.isHealthy() && host.isResponsive(LOOP_TIMEOUT);
     }
 
     @Override

@@ -114,7 +114,7 @@ final class CoordinatorServer implements AutoCloseable {
         if (config.httpListenAddress().isPresent()) {
             metrics.register(new StatusGauges(member, host, nodes));
             MonitoringServer http = MonitoringServer.start(
-                    config.httpListenAddress().get(), security, new CoordinatorMonitor(host, status, metrics));
+                    config.httpListenAddress().get(), security, new CoordinatorMonitor(member, host, status, metrics));
             resources.register(http::close);
         }
     }

@@ -31,6 +31,7 @@ typedef JobState { bool adopted; byte committed; byte prepared; byte round };
 JobState job;
 bool round_running;
 bool verified; /* Jobs.isVerified */
+bool is_current; /* CurrentJobs: a term was verified, or the job adopted, since the coordinators started */
 byte table_owner; /* stands for the table's term: the committer whose records are accepted */
 
 /* The job coordinator's unsaved epochs. */
@@ -49,6 +50,7 @@ typedef Committer {
     JobState state;
     byte view = NONE;
     bool view_is_head;
+    bool has_fenced;
     mtype adoption = IDLE;
     byte position
 };
@@ -113,6 +115,12 @@ bool forgotten_epoch_may_land;
 #define MAY_ALIGN verified
 #endif
 
+#ifdef UNFENCED_RESTART
+#define MAY_VERIFY true
+#else
+#define MAY_VERIFY (is_current || me.has_fenced)
+#endif
+
 #ifdef SAVED_BY_NUMBER
 #define IS_SAVED(d) (number[d] <= number[job.committed])
 #else
@@ -175,6 +183,7 @@ inline reset_committer(c, is_running) {
     committers[c].running = is_running;
     committers[c].view = NONE;
     committers[c].view_is_head = false;
+    committers[c].has_fenced = false;
     committers[c].adoption = IDLE;
     committers[c].position = 0;
     read_state(c)
@@ -186,6 +195,7 @@ inline restart_coordinators() {
     job.round = 0;
     round_running = false;
     verified = false;
+    is_current = false;
     unsaved = 0;
     record.sent = false;
     table_owner = 0;
@@ -232,7 +242,19 @@ active [2] proctype committer() {
         next = 0
     }
     :: d_step { /* VerifyTerm; a term starts without a view */
-        IS_CONSISTENT && me.adoption == IDLE && table_owner == _pid -> verified = true
+        IS_CONSISTENT && me.adoption == IDLE && table_owner == _pid && MAY_VERIFY ->
+        verified = true;
+        is_current = true;
+        me.has_fenced = false
+    }
+    :: d_step { /* the first load comes from a replica that is as old as the state */
+        me.running && me.view == NONE && me.state.adopted -> me.view = me.state.committed
+    }
+    :: d_step { /* a fence on the view is applied, and a load shows it as the head */
+        IS_CONSISTENT && me.adoption == IDLE && me.view_is_head && !is_current && !me.has_fenced ->
+        move_branch();
+        me.view_is_head = true;
+        me.has_fenced = true
     }
     :: d_step { /* start an adoption, and confirm the term */
         IS_AHEAD && me.adoption == IDLE && table_owner == _pid -> me.adoption = LOAD_BASE
@@ -271,6 +293,7 @@ active proctype environment() {
         record.sent && record.sender == table_owner && MAY_ADOPT ->
         set_committed(record.position);
         job.adopted = true;
+        is_current = true;
         job.prepared = 0;
         round_running = false
     }

@@ -50,6 +50,7 @@ public final class CoordinatorNode {
     private final StoreProbe storeProbe;
     private final ReportMemory reportMemory;
     private final TermSupervisor<Pools> pools;
+    private final CurrentJobs currentJobs = new CurrentJobs();
     private final Queue<String> timedOutProcessIds = EvictingQueue.create(MAX_TIMED_OUT_PROCESS_COUNT);
     private final Set<NodeStream> streams = new LinkedHashSet<>();
     private final SortedMap<String, TermSupervisor<JobCoordinator>> coordinators = new TreeMap<>();
@@ -81,6 +82,7 @@ public final class CoordinatorNode {
                 nodeId,
                 state.getLastTerm(),
                 routing.state().getLastTerm());
+        currentJobs.onClusterState(state);
         SortedMap<String, List<JobState>> jobsByTable = Jobs.groupByTable(state);
         DeadLetterDrains.listCommittedTables(state).forEach(table -> jobsByTable.putIfAbsent(table, List.of()));
         for (String job : List.copyOf(coordinators.keySet())) {
@@ -136,6 +138,11 @@ public final class CoordinatorNode {
                 pools.runTask(current -> current.findBlocker(
                                 routing.state().getJobsOrThrow(job).getSpec())
                         .ifPresent(status::setBlockedBy));
+                streams.stream()
+                        .filter(stream -> stream.isWatching(job))
+                        .flatMap(stream -> stream.findVersionError(job).stream())
+                        .findFirst()
+                        .ifPresent(status::setBlockedBy);
             }
             return status.setBlockedBy(
                             inContact
@@ -224,7 +231,7 @@ public final class CoordinatorNode {
                                 () -> refuseWriters(name)))
                 .onGrant(new TermSupervisor.Grant<>(
                         job.getOwner().getTerm(),
-                        FormatVersions.isLatest(state),
+                        FormatVersions.hasVersion(state, 2),
                         loop -> createCoordinator(loop, state, job),
                         coordinator -> coordinator.onJobState(job, tableShared)));
     }
@@ -251,8 +258,9 @@ public final class CoordinatorNode {
                                 "committer of table " + table, environment, TableCommitter::close, () -> {}))
                 .onGrant(new TermSupervisor.Grant<>(
                         owner.getTerm(),
-                        FormatVersions.isLatest(state) && state.containsTables(table),
-                        loop -> new TableCommitter(environment.createCommitEnvironment(loop), table, owner.getTerm()),
+                        FormatVersions.hasVersion(state, 2) && state.containsTables(table),
+                        loop -> new TableCommitter(
+                                environment.createCommitEnvironment(loop, currentJobs), table, owner.getTerm()),
                         committer -> {
                             committer.onJobStates(jobs);
                             committer.onClusterState(state);

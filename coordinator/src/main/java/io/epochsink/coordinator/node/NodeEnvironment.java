@@ -14,7 +14,7 @@ public record NodeEnvironment(
         return new JobEnvironment(jobLoop, log, warehouse, settings.job(), observer, reportMemory);
     }
 
-    CommitEnvironment createCommitEnvironment(EventLoop tableLoop) {
-        return new CommitEnvironment(tableLoop, log, warehouse, settings.commit(), observer);
+    CommitEnvironment createCommitEnvironment(EventLoop tableLoop, CurrentJobs currentJobs) {
+        return new CommitEnvironment(tableLoop, log, warehouse, settings.commit(), observer, currentJobs::containsJob);
     }
 }

@@ -30,14 +30,11 @@ final class JobReconciler {
             new ExponentialBackoff(Duration.ofSeconds(15), Duration.ofMinutes(4));
 
     private final CommitContext context;
+    private final TermVerifier termVerifier;
     private JobState job;
     private @Nullable Adoption adoption;
     private @Nullable UnconfirmedRollback unconfirmedRollback;
     private @Nullable String failure;
-    /** The job's latest unverified term, and the first load that started in it. */
-    private long unverifiedTerm;
-
-    private long verifyingLoadNumber;
 
     // When and after which epoch the layout got its schema_refusal, and how many refusals the job has had.
     private long refusalNanos;
@@ -46,6 +43,7 @@ final class JobReconciler {
 
     JobReconciler(CommitContext context, JobState job) {
         this.context = context;
+        termVerifier = new TermVerifier(context);
         this.job = job;
         refusalNanos = context.loop.getNanoTime();
     }
@@ -72,10 +70,7 @@ final class JobReconciler {
             refusalCount++;
         }
         job = next;
-        if (!Jobs.isVerified(job) && unverifiedTerm != job.getOwner().getTerm()) {
-            unverifiedTerm = job.getOwner().getTerm();
-            verifyingLoadNumber = context.loader.requestLoad();
-        }
+        termVerifier.setJob(job);
         if (adoption != null && adoption.isFinished(job)) {
             adoption = null;
         }
@@ -163,7 +158,7 @@ final class JobReconciler {
             if (awaitsDeadLetterTable()) {
                 return;
             }
-            verifyTerm(plan);
+            verifyTerm(view, plan);
             planEpochs(view, consistent.remaining(), plan);
             return;
         }
@@ -185,12 +180,17 @@ final class JobReconciler {
         return job.getSpec().getBadRecordPolicy() == BadRecordPolicy.BAD_RECORD_POLICY_DEAD_LETTER
                 && job.getLayout().getDeadLetterDataLocation().isEmpty()
                 && !Jobs.isVerified(job)
-                && !context.loader.hasLoaded(verifyingLoadNumber);
+                && !termVerifier.hasLoadedInTerm();
     }
 
-    private void verifyTerm(CommitPlan plan) {
-        if (!Jobs.isVerified(job) && context.loader.hasLoaded(verifyingLoadNumber)) {
-            addUpdate(plan, JobUpdate.newBuilder().setVerifyTerm(unverifiedTerm));
+    private void verifyTerm(TableView view, CommitPlan plan) {
+        if (Jobs.isVerified(job) || !termVerifier.hasLoadedInTerm()) {
+            return;
+        }
+        if (termVerifier.checkFenceNeeded(getName(), view)) {
+            plan.requireFence();
+        } else {
+            addUpdate(plan, JobUpdate.newBuilder().setVerifyTerm(job.getOwner().getTerm()));
         }
     }
 

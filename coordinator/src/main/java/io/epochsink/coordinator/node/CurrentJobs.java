@@ -1,0 +1,45 @@
+package io.epochsink.coordinator.node;
+
+import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.coordinator.state.Jobs;
+import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.JobState;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * The jobs whose replicated state is known not to come from a backup. State can be restored only while nodes are stopped,
+ * and after that a job is adopted, verified or prepares an epoch only once a commit has shown the table's current version.
+ */
+final class CurrentJobs {
+    private final Set<String> names = new HashSet<>();
+    private ClusterState previous = ClusterTransitions.INITIAL_STATE;
+
+    void onClusterState(ClusterState state) {
+        boolean hasNewNode = state.getNodesMap().values().stream()
+                .anyMatch(node -> !ClusterTransitions.isLive(previous, node.getId(), node.getIncarnation()));
+        if (hasNewNode) {
+            names.clear();
+        } else {
+            names.retainAll(state.getJobsMap().keySet());
+            state.getJobsMap().forEach((name, job) -> {
+                if (hasAdvanced(previous.getJobsOrDefault(name, JobState.getDefaultInstance()), job)) {
+                    names.add(name);
+                }
+            });
+        }
+        previous = state;
+    }
+
+    boolean containsJob(String name) {
+        return names.contains(name);
+    }
+
+    /** A committed epoch proves nothing, because a lagging replica can show an epoch that the backup has as prepared. */
+    private static boolean hasAdvanced(JobState before, JobState after) {
+        return (after.getAdopted() && !before.getAdopted())
+                || after.getVerifiedTerm() > before.getVerifiedTerm()
+                || Jobs.getLastPrepared(after).getEpoch()
+                        > Jobs.getLastPrepared(before).getEpoch();
+    }
+}

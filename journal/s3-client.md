@@ -7,7 +7,7 @@ With the encoder at under 1 ms per file, the AWS SDK became most of a writer's C
 
 ## Options
 
-Both are in the code; `s3.direct-requests-enabled=false` selects the SDK. `StagingBenchmark paced`, 30 s from a cold
+Both are in commit 5ffc3fa, where `s3.direct-requests-enabled=false` selects the SDK. `StagingBenchmark paced`, 30 s from a cold
 start, C1, no class-data archive, the simulator on loopback without latency, a machine with a load average near 29. CPU
 includes encoding, which is the same for both.
 
@@ -40,12 +40,21 @@ The request rate no longer justifies the direct client, so both were measured ag
 | The same: cores of all 8 processes | 0.45 | 0.50 |
 | The same: close until the commit call, p50 | 160 ms | 173 ms |
 
-The direct client stays. The SDK takes 0.8 s of the 2 s in which a process should join on one core, and leaves 6 MB below the
+The direct client stayed for 0.2.0. The SDK takes 0.8 s of the 2 s in which a process should join on one core, and leaves 6 MB below the
 limit of 150 MB.
 
-## Threads
+## The SDK alone
 
-Direct requests no longer block (epoch-close.md); the following still holds for the SDK and for local files.
+For 0.3.0 the limits on a writer's memory and start were widened by 20 to 25%, and the direct client was deleted: 1,000 lines on gRPC's private
+Netty that saved 0.05 cores and had never met Amazon S3. Three of its properties had to be rebuilt on the SDK.
+
+| Property | Options | Choice |
+|---|---|---|
+| No SHA-256 of a body | Over plain HTTP the SDK's signer ignores `PAYLOAD_SIGNING_ENABLED=false`, unless it sees no payload. | `SignedChecksumAuthScheme` hides the payload from the signer when a CRC-32 header is signed. Its gain was not measured by itself. |
+| A retry goes to the next of `s3.endpoints` | A client per endpoint, which is 64 on the fleet; or an endpoint provider per request, with retries outside the SDK | The second, and only if there are several endpoints. Ranged reads, which all went to the first endpoint, are now spread too. |
+| A truncated response fails | Apache HttpClient takes the end of a connection for the end of a body without a length. | Such a response is retried. |
+
+## Threads
 
 Requests block, so 50 uploads with a latency of 30 ms need 50 threads, while a process with one writer should have one. A
 `ThreadPoolExecutor` with a queue cannot do both. A `ForkJoinPool` was tried first, and `ElasticThreadPool` replaced it at

@@ -79,8 +79,7 @@ class Trino:
         }
         catalog_properties = {
             "connector.name": "iceberg",
-            "iceberg.catalog.type": "rest",
-            "iceberg.rest-catalog.uri": catalog["uri"],
+            **convert_catalog_properties(catalog),
             # The older client asks for the rest of an object at each seek, and the simulator would charge all of it.
             "fs.native-s3.enabled": "true",
             "s3.endpoint": catalog["s3.endpoint"],
@@ -123,6 +122,19 @@ class Trino:
         with urllib.request.urlopen(urllib.request.Request(uri, body, {"X-Trino-User": "benchmark"})) as response:
             page: dict[str, Any] = json.load(response)
             return page
+
+
+def convert_catalog_properties(catalog: Mapping[str, str]) -> dict[str, str]:
+    """Return Trino's properties for a REST catalog, or for a JDBC catalog on PostgreSQL."""
+    if not catalog["uri"].startswith("jdbc:"):
+        return {"iceberg.catalog.type": "rest", "iceberg.rest-catalog.uri": catalog["uri"]}
+    return {
+        "iceberg.catalog.type": "jdbc",
+        "iceberg.jdbc-catalog.catalog-name": "default",
+        "iceberg.jdbc-catalog.driver-class": "org.postgresql.Driver",
+        "iceberg.jdbc-catalog.connection-url": catalog["uri"],
+        "iceberg.jdbc-catalog.default-warehouse-dir": catalog["warehouse"],
+    }
 
 
 def write_properties(path: Path, properties: Mapping[str, object]) -> None:

@@ -68,7 +68,7 @@
             <version>3.8.1</version>
             <executions>
               <execution>
-                <id>copy-spark-jars</id>
+                <id>copy-external-jars</id>
                 <phase>package</phase>
                 <goals>
                   <goal>copy</goal>
@@ -85,6 +85,14 @@
                       <groupId>org.apache.iceberg</groupId>
                       <artifactId>iceberg-aws-bundle</artifactId>
                       <version>${iceberg.version}</version>
+                    </artifactItem>
+                    <artifactItem>
+                      <groupId>org.projectnessie.nessie</groupId>
+                      <artifactId>nessie-quarkus</artifactId>
+                      <version>0.99.0</version>
+                      <classifier>runner</classifier>
+                      <outputDirectory>${repository.directory}/.tools</outputDirectory>
+                      <destFileName>nessie.jar</destFileName>
                     </artifactItem>
                   </artifactItems>
                 </configuration>

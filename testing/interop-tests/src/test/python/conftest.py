@@ -1,14 +1,15 @@
 import os
 import socket
 import subprocess
-import urllib.request
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 from pyarrow.fs import S3FileSystem
 
 from cluster import Cluster, wait_until
+from servers import is_available
 
 os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
 os.environ["AWS_REGION"] = "us-east-1"
@@ -22,18 +23,24 @@ def cluster(tmp_path: Path) -> Iterator[Cluster]:
 
 
 @pytest.fixture
-def reserved_address() -> Iterator[str]:
-    """Return a loopback address on which a server may listen, and which Linux assigns to no other socket."""
-    with socket.socket() as reservation:
-        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        reservation.bind(("127.0.0.1", 0))
-        yield f"127.0.0.1:{reservation.getsockname()[1]}"
+def reserve_port() -> Iterator[Callable[[], int]]:
+    """Return a function that finds a loopback port on which a server may listen, and which no other socket gets."""
+    with ExitStack() as reservations:
+
+        def bind_socket() -> int:
+            reservation = reservations.enter_context(socket.socket())
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reservation.bind(("127.0.0.1", 0))
+            return reservation.getsockname()[1]
+
+        yield bind_socket
 
 
 @pytest.fixture
-def minio_properties(tmp_path: Path, reserved_address: str) -> Iterator[dict[str, str]]:
+def minio_properties(tmp_path: Path, reserve_port: Callable[[], int]) -> Iterator[dict[str, str]]:
     """Start MinIO with the bucket `warehouse`, and return its Iceberg properties."""
-    endpoint = f"http://{reserved_address}"
+    address = f"127.0.0.1:{reserve_port()}"
+    endpoint = f"http://{address}"
     access_key, secret_key = "interop", "interop-secret"
     environment = os.environ | {
         "MINIO_ROOT_USER": access_key,
@@ -42,18 +49,10 @@ def minio_properties(tmp_path: Path, reserved_address: str) -> Iterator[dict[str
         "MINIO_BROWSER": "off",
         "MINIO_CALLHOME_ENABLE": "off",
     }
-
-    def is_ready() -> bool:
-        try:
-            urllib.request.urlopen(f"{endpoint}/minio/health/cluster", timeout=5).close()
-        except OSError:
-            return False
-        return True
-
-    command = ["minio", "server", "--quiet", "--address", reserved_address, str(tmp_path / "minio")]
+    command = ["minio", "server", "--quiet", "--address", address, str(tmp_path / "minio")]
     with subprocess.Popen(command, env=environment) as process:
         try:
-            wait_until(is_ready, "MinIO is ready")
+            wait_until(lambda: is_available(f"{endpoint}/minio/health/cluster"), "MinIO is ready")
             S3FileSystem(
                 access_key=access_key,
                 secret_key=secret_key,

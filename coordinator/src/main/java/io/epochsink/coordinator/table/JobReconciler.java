@@ -154,7 +154,10 @@ final class JobReconciler {
     }
 
     private void planProgress(TableView view, Comparison comparison, CommitPlan plan) {
-        if (adoption == null && comparison instanceof Comparison.Consistent consistent) {
+        // A retired job was deleted, unless an adoption can confirm this term.
+        boolean isRetired =
+                view.findSourceTime(getName()).filter(JobSourceTime::retired).isPresent();
+        if (!isRetired && adoption == null && comparison instanceof Comparison.Consistent consistent) {
             if (awaitsDeadLetterTable()) {
                 return;
             }
@@ -198,10 +201,8 @@ final class JobReconciler {
         TableLayout layout = context.getLayout(view, job).toBuilder()
                 .setSchemaRefusal(getValidRefusal())
                 .build();
-        // A retired job was deleted, unless this committer can confirm its term.
-        boolean isRetired =
-                view.findSourceTime(getName()).filter(JobSourceTime::retired).isPresent();
-        if (isRetired || invalidatesStagedEpochs(layout)) {
+
+        if (invalidatesStagedEpochs(layout)) {
             adoption = new Adoption(context, job);
             context.alarm.wakeNow();
             return;

@@ -137,14 +137,7 @@ final class TableFaultInjector {
                             world.objects.setTruncated(location, true);
                             repairLater.accept(() -> world.objects.setTruncated(location, false));
                         });
-            case ROLL_BACK -> {
-                // A rollback of dead letters whose ledger entries are trimmed is a deletion.
-                if (table == tables.main()
-                        || TableSettings.getNumber(table, "epochsink.ledger-trimming.retention-ms", Long.MAX_VALUE)
-                                > 60_000) {
-                    rollBack(table);
-                }
-            }
+            case ROLL_BACK -> rollBack(table);
         }
     }
 

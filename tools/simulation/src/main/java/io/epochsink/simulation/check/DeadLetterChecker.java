@@ -1,7 +1,9 @@
 package io.epochsink.simulation.check;
 
+import com.google.common.collect.Sets;
 import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.simulation.store.LedgerRecord;
+import io.epochsink.simulation.store.Manifest;
 import io.epochsink.simulation.store.Snapshot;
 import io.epochsink.simulation.store.TableListener;
 import io.epochsink.simulation.store.TableState;
@@ -9,6 +11,8 @@ import io.epochsink.table.api.Watermark;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Checks that the dead-letter table receives the dead letters of committed epochs, each once, and no others. */
 final class DeadLetterChecker implements TableListener {
@@ -25,7 +29,7 @@ final class DeadLetterChecker implements TableListener {
 
     @Override
     public void onVersion(TableState previous, TableState current) {
-        Set<Long> committedRowIds = readCommittedRowIds();
+        Set<Long> committedRowIds = readCommittedRowIds(entry -> true);
         Set<Long> publishedRowIds = new HashSet<>();
         for (long rowId : scanPublishedRowIds()) {
             if (!publishedRowIds.add(rowId) || (checkedRowIds.add(rowId) && !committedRowIds.contains(rowId))) {
@@ -37,7 +41,14 @@ final class DeadLetterChecker implements TableListener {
     }
 
     long countUnpublished() {
-        Set<Long> rowIds = readCommittedRowIds();
+        Set<Long> rowIds = readCommittedRowIds(entry -> true);
+        // A rollback of published rows whose ledger entry or staged files have passed their retention is a deletion.
+        rowIds.removeAll(Sets.intersection(
+                checkedRowIds,
+                readCommittedRowIds(entry -> !Stream.concat(
+                                Stream.of(entry.location()),
+                                entry.deadLetters().stream().flatMap(Manifest::streamLocations))
+                        .allMatch(tables.objects()::hasObject))));
         Arrays.stream(scanPublishedRowIds()).forEach(rowIds::remove);
         return rowIds.size();
     }
@@ -50,11 +61,12 @@ final class DeadLetterChecker implements TableListener {
                 .orElse(new long[0]);
     }
 
-    private Set<Long> readCommittedRowIds() {
+    private Set<Long> readCommittedRowIds(Predicate<LedgerRecord> isSelected) {
         Set<Long> rowIds = new HashSet<>();
         for (Watermark watermark : tables.getWatermarks().values()) {
             for (LedgerRecord entry : tables.objects().listLedgerChain(watermark.digest(), 0)) {
                 entry.deadLetters()
+                        .filter(manifest -> isSelected.test(entry))
                         .ifPresent(manifest -> manifest.files().forEach(file -> rowIds.addAll(file.rowIds())));
             }
         }

@@ -38,7 +38,7 @@ public final class TableSettings {
                 getNumber(table, GRACE_PERIOD, Duration.ofDays(1).toMillis()));
     }
 
-    public static long getNumber(SimulatedTable table, String key, long defaultValue) {
+    static long getNumber(SimulatedTable table, String key, long defaultValue) {
         String value = table.getState().getVersion().properties().get(key);
         return value == null ? defaultValue : Long.parseLong(value);
     }

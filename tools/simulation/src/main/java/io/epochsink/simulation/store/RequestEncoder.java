@@ -244,7 +244,10 @@ final class RequestEncoder {
                 .limit(MAX_DEAD_LETTER_EPOCHS)
                 .toList();
         setWatermark(job.job(), entries.isEmpty() ? last : requireNonNull(Iterables.getLast(entries)));
-        return entries.stream().flatMap(entry -> entry.deadLetters().stream()).toList();
+        return entries.stream()
+                .flatMap(entry -> entry.deadLetters().stream())
+                .filter(manifest -> manifest.streamLocations().allMatch(objects::hasObject))
+                .toList();
     }
 
     private void appendRewrites(List<Rewrite> rewrites) {

@@ -22,6 +22,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AdminServiceTest {
     @TempDir
@@ -76,6 +78,30 @@ class AdminServiceTest {
         assertThatThrownBy(() -> client.submitJob(createJobFile("parcels", "epoch_interval: 2s")))
                 .isInstanceOf(AdminException.class)
                 .hasMessageContaining("epoch_interval");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            type: kafka, topic: a      | type: kafka, topic: a                         | type: kafka, topic: b
+            type: kafka, topics: [a, b] | type: kafka, topics: [b, c], start_from: latest | type: kafka, topic: a, mapping: {id: value.other}
+            type: jsonl, path: a       | type: jsonl, path: b/../a                     | type: jsonl, path: a, pattern: '*.json'
+            """)
+    void refusesASecondJobOfTheSameInputAndTable(String original, String copy, String distinct) {
+        client.submitJob(createSourceJobFile("original", original));
+
+        assertThatThrownBy(() -> client.submitJob(createSourceJobFile("second", copy)))
+                .hasMessageContainingAll("original", "twice");
+        client.submitJob(createSourceJobFile("second", distinct));
+        assertThatThrownBy(() -> client.updateJob(createSourceJobFile("second", copy), false))
+                .hasMessageContainingAll("original", "twice");
+    }
+
+    @Test
+    void refusesAStartTimeInTheFuture() {
+        JobFile file = createSourceJobFile(
+                "parcels", "type: kafka, topic: a, start_from: {timestamp: '2999-01-01T00:00:00Z'}");
+
+        assertThatThrownBy(() -> client.submitJob(file)).hasMessageContaining("is in the future");
     }
 
     @Test
@@ -140,5 +166,11 @@ class AdminServiceTest {
         assertThat(client.updateJob(changed, false)).containsExactly("epoch_interval_ms");
         assertThat(client.getJob("parcels").getSpec().getEpochIntervalMs()).isEqualTo(2_000);
         assertThat(client.updateJob(changed, false)).isEmpty();
+    }
+
+    private JobFile createSourceJobFile(String name, String source) {
+        return JobFile.parse(
+                "{name: %s, table: test.events, columns: {id: long}, writers: 1, source: {%s}}".formatted(name, source),
+                directory);
     }
 }

@@ -54,7 +54,7 @@ final class KafkaCluster implements AutoCloseable {
         Map<String, Object> config = properties.createConsumerConfig(bootstrapServers);
         config.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 1);
         config.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, SEARCH_FETCH_BYTES);
-        return new KafkaConsumer<>(config, new ByteBufferDeserializer(), new ByteBufferDeserializer());
+        return BoundedConsumers.createConsumer(config, new ByteBufferDeserializer());
     }
 
     ScheduledExecutorService getScheduler() {

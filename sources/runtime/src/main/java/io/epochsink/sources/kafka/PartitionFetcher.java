@@ -148,7 +148,7 @@ final class PartitionFetcher {
         Map<String, Object> limitedConfig = new HashMap<>(config);
         limitedConfig.putIfAbsent(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, (int)
                 Longs.constrainToRange(responseBytes, MIN_FETCH_BYTES, MAX_FETCH_BYTES));
-        return new KafkaConsumer<>(limitedConfig, deserializer, deserializer);
+        return BoundedConsumers.createConsumer(limitedConfig, deserializer);
     }
 
     /** Returns the slices that were added or became writable since the last call. */

@@ -186,12 +186,14 @@ final class PartitionSlice {
         fetchError = null;
         long startOffset = slice.getNextOffset();
         for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
-            boolean isSkipped = record.offset() < startOffset || (record.value() == null && options.skipsTombstones());
+            boolean isSkipped = record.offset() < startOffset
+                    || (record.value() == null
+                            && options.skipsTombstones()
+                            && BoundedRecordIterator.findSkippedSize(record).isEmpty());
             if (isSkipped) {
                 continue;
             }
-            Payload payload =
-                    record.value() == null ? createTombstonePayload(record) : payloads.tryEncodeRecord(record);
+            Payload payload = record.value() == null ? rejectMissingValue(record) : payloads.tryEncodeRecord(record);
             isWaitingForSchema = payload == null;
             if (payload == null
                     || slice.tryAppend(
@@ -242,7 +244,12 @@ final class PartitionSlice {
                 : slice.whenWritable();
     }
 
-    private static Payload createTombstonePayload(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+    private static Payload rejectMissingValue(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+        Optional<Integer> size = BoundedRecordIterator.findSkippedSize(record);
+        if (size.isPresent()) {
+            String reason = "The record has " + size.get() + " bytes; the limit is " + Payload.MAX_BYTES;
+            return Payload.ofRejected(DeadLetterReason.OVERSIZED_RECORD, reason, new byte[0], 0, 0);
+        }
         byte[] key = copyBytes(record.key());
         return Payload.ofRejected(DeadLetterReason.TOMBSTONE, TOMBSTONE_REASON, key, 0, key.length);
     }

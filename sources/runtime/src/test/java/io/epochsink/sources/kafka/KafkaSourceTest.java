@@ -13,6 +13,7 @@ import io.epochsink.writer.FakeSliceWriter.Appended;
 import io.epochsink.writer.FakeWriter;
 import io.epochsink.writer.staging.RecordEncoding;
 import java.io.RandomAccessFile;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
@@ -82,6 +83,23 @@ class KafkaSourceTest extends SingleBrokerTest {
         assertThat(slice.getRecords())
                 .extracting(Appended::encoding)
                 .containsExactly(RecordEncoding.REJECTED, RecordEncoding.JSON);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"zstd", "gzip", "lz4", "snappy"})
+    void recordThatDecompressesFarBeyondTheLimitIsABadRecordAndIsNeverAllocated(String codec) throws Exception {
+        int valueBytes = 80_000_000;
+        broker.createTopic(kafka.topic, 1, Map.of("max.message.bytes", "8000000"));
+        try (Producer<String, String> producer = kafka.openProducer(Map.of(
+                "compression.type", codec, "max.request.size", 2 * valueBytes, "buffer.memory", 2 * valueBytes))) {
+            kafka.sendValues(producer, 0, "key", List.of("{}", "x".repeat(valueBytes), "{\"id\":1}"));
+        }
+        FakeSliceWriter slice = readTopic(kafka.openSource(), 1).get(0);
+        waitUntil(() -> slice.getNextOffset() == 3);
+
+        assertThat(getFetcherAllocatedBytes()).isBetween(1L, (long) valueBytes);
+        assertThat(slice.getTexts().get(1)).containsPattern("The record has 800000\\d\\d bytes; the limit is 4194304");
+        assertThat(slice.getTexts().get(2)).isEqualTo("{\"id\":1}");
     }
 
     /** Byte 16 of a batch is its format version, whose error names no partition. Byte 70 is covered by the checksum. */
@@ -314,5 +332,13 @@ class KafkaSourceTest extends SingleBrokerTest {
 
             waitForValues(slice, values);
         }
+    }
+
+    private static long getFetcherAllocatedBytes() {
+        var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+        return Arrays.stream(threads.dumpAllThreads(false, false))
+                .filter(thread -> thread.getThreadName().startsWith("kafka-fetcher-"))
+                .mapToLong(thread -> threads.getThreadAllocatedBytes(thread.getThreadId()))
+                .sum();
     }
 }

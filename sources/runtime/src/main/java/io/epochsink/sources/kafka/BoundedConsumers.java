@@ -1,0 +1,91 @@
+package io.epochsink.sources.kafka;
+
+import com.google.common.collect.Iterators;
+import com.google.common.reflect.Reflection;
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.internals.AbstractFetch;
+import org.apache.kafka.clients.consumer.internals.ClassicKafkaConsumer;
+import org.apache.kafka.clients.consumer.internals.CompletedFetch;
+import org.apache.kafka.clients.consumer.internals.FetchBuffer;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.serialization.Deserializer;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+
+/**
+ * Creates consumers that read compressed batches with {@link BoundedRecordIterator}.
+ *
+ * <p>Kafka's consumer allocates a record at whatever size it declares, and has no setting or extension point before that.
+ * So this sets private fields, and fails to load with a client that lacks them. See journal/kafka-source.md.
+ */
+final class BoundedConsumers {
+    private static final Field DELEGATE = openField(KafkaConsumer.class, "delegate");
+    private static final Field FETCHER = openField(ClassicKafkaConsumer.class, "fetcher");
+    private static final Field FETCH_BUFFER = openField(AbstractFetch.class, "fetchBuffer");
+    private static final Field COMPLETED_FETCHES = openField(FetchBuffer.class, "completedFetches");
+    private static final Field BATCHES = openField(CompletedFetch.class, "batches");
+
+    private BoundedConsumers() {}
+
+    static KafkaConsumer<ByteBuffer, ByteBuffer> createConsumer(
+            Map<String, Object> config, Deserializer<ByteBuffer> deserializer) {
+        KafkaConsumer<ByteBuffer, ByteBuffer> consumer = new KafkaConsumer<>(config, deserializer, deserializer);
+        try {
+            COMPLETED_FETCHES.set(FETCH_BUFFER.get(FETCHER.get(DELEGATE.get(consumer))), new FetchQueue());
+        } catch (IllegalAccessException e) {
+            throw new LinkageError("Cannot set " + COMPLETED_FETCHES, e);
+        }
+        return consumer;
+    }
+
+    private static Field openField(Class<?> type, String name) {
+        try {
+            Field field = type.getDeclaredField(name);
+            field.setAccessible(true);
+            return field;
+        } catch (NoSuchFieldException e) {
+            throw new LinkageError("This version of kafka-clients lacks " + type.getName() + "." + name, e);
+        }
+    }
+
+    private static Object wrapBatch(Object batch) {
+        if (!(batch instanceof DefaultRecordBatch original) || !original.isCompressed()) {
+            return batch;
+        }
+        return Reflection.newProxy(RecordBatch.class, (proxy, method, arguments) -> {
+            if (method.getName().equals("streamingIterator")) {
+                return new BoundedRecordIterator(original, (BufferSupplier) arguments[0]);
+            }
+            try {
+                return method.invoke(original, arguments);
+            } catch (InvocationTargetException e) {
+                throw e.getTargetException();
+            }
+        });
+    }
+
+    /** Receives each fetch response before the consumer reads its first batch. */
+    private static final class FetchQueue extends ConcurrentLinkedQueue<CompletedFetch> {
+        private static final long serialVersionUID = 1L;
+
+        @Override
+        public boolean addAll(Collection<? extends CompletedFetch> fetches) {
+            try {
+                for (CompletedFetch fetch : fetches) {
+                    BATCHES.set(
+                            fetch, Iterators.transform((Iterator<?>) BATCHES.get(fetch), BoundedConsumers::wrapBatch));
+                }
+            } catch (IllegalAccessException e) {
+                throw new LinkageError("Cannot set " + BATCHES, e);
+            }
+            return super.addAll(fetches);
+        }
+    }
+}

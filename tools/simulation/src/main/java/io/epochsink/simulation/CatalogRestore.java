@@ -36,14 +36,9 @@ final class CatalogRestore {
         // The product may delete the files of a backup that is older than the grace period.
         long backupNanos = scheduler.getNowNanos()
                 - scheduler.getRandom().nextLong(gracePeriod.minusMillis(1).toNanos());
-<<<<<<< HEAD
         List<SimulatedTable> restored = scheduler.drawElement(
                 List.of(tables.listTables(), List.of(tables.main()), List.of(tables.deadLetters())));
         stopMachines(false);
-=======
-        List<SimulatedTable> restored = tables.listTables();
-        stopMachines(scheduler.drawChance(0.5));
->>>>>>> baba245 (Let simulated writers keep running through a restore of the catalog)
         if (!tables.isRestorable(restored, backupNanos)) {
             startMachines();
             return;
@@ -57,7 +52,7 @@ final class CatalogRestore {
         if (scheduler.drawChance(0.5)) {
             resubmitAffectedJobs();
         } else {
-            stopMachines(scheduler.drawChance(0.5));
+            stopMachines(false);
             world.checkers.values().forEach(JobChecker::onLossAccepted);
             world.replaceClusterState(ClusterTransitions.INITIAL_STATE);
             startMachines();

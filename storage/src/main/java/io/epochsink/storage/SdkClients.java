@@ -38,7 +38,7 @@ final class SdkClients implements AutoCloseable {
         credentials = new SdkCredentials(settings, httpClient);
     }
 
-    /** Returns a client with the SDK's standard retry strategy: exponential backoff, jitter and a retry quota. */
+    /** Returns a client with the SDK's standard retry strategy: exponential backoff with jitter. */
     S3Client getRetryingClient() {
         return getClient(S3Timeouts.MAX_ATTEMPTS);
     }
@@ -66,6 +66,9 @@ final class SdkClients implements AutoCloseable {
                 .overrideConfiguration(override -> override.scheduledExecutorService(timer)
                         .retryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder()
                                 .maxAttempts(maxAttempts)
+                                // All tables would share its quota, so the failures of one would end the retries of the
+                                // others.
+                                .circuitBreakerEnabled(false)
                                 .build()));
         if (settings.endpoint() != null) {
             builder.endpointOverride(settings.endpoint());

@@ -13,7 +13,7 @@ import software.amazon.awssdk.identity.spi.IdentityProviders;
 
 /**
  * The SDK's Signature Version 4, without the SHA-256 of a body whose CRC-32 is in a signed header. The SDK omits that
- * hash only over HTTPS. HotSpot has its intrinsic only in C2, so it would dominate an upload; see journal/s3-client.md.
+ * hash only over HTTPS. HotSpot has an intrinsic for SHA-256 only in C2, which coordinators do not use.
  */
 final class SignedChecksumAuthScheme implements AwsV4AuthScheme, AwsV4HttpSigner {
     private static final String CHECKSUM_HEADER = "x-amz-checksum-crc32";

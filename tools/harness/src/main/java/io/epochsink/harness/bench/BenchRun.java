@@ -15,6 +15,7 @@ import io.epochsink.harness.history.InjectedFault;
 import io.epochsink.harness.load.JsonlFiles;
 import io.epochsink.harness.load.OffsetHistory;
 import io.epochsink.harness.load.RunPlan;
+import io.epochsink.harness.measure.EpochSteps;
 import io.epochsink.harness.measure.ResourceSampler;
 import io.epochsink.harness.measure.ResourceUsage;
 import io.epochsink.harness.measure.StorageUsage;
@@ -128,11 +129,13 @@ public final class BenchRun {
                 () -> ResourceSampler.measureUsage(
                         this::listProcesses, plan.getMeasureStartMicros(), plan.getLoadEndMicros()));
         var progress = new JobProgress(bench.getAdmin(), access, plan.createJobLoads());
+        CompletableFuture<RecentEpochs> recentEpochs =
+                Threads.startCall("epoch-sampler", () -> progress.readRecentEpochs(plan));
         CompletableFuture<StorageUsage> storageUsage = Threads.startCall(
                 "storage-sampler",
                 () -> StorageUsage.measureUsage(
                                 bench.getSimulator(), plan.getMeasureStartMicros(), plan.getLoadEndMicros())
-                        .withInlineBytesPerSecond(progress.measureInlineBytesPerSecond(plan)));
+                        .withInlineBytesPerSecond(recentEpochs.join().inlineBytesPerSecond()));
         progress.printUntilLoadEnd(plan, progressInterval);
         producers.join();
         faults.join();
@@ -157,6 +160,7 @@ public final class BenchRun {
                 injector.getInjectedFaults(),
                 usage.join(),
                 storageUsage.join(),
+                recentEpochs.join().stepSamples(),
                 progress.getHealthyStatuses(),
                 violations,
                 endMicros);
@@ -203,6 +207,7 @@ public final class BenchRun {
             List<InjectedFault> faults,
             ResourceUsage usage,
             StorageUsage storageUsage,
+            List<EpochSteps.Sample> stepSamples,
             Set<HealthyStatus> healthyStatuses,
             List<Violation> violations,
             long endMicros) {
@@ -225,6 +230,7 @@ public final class BenchRun {
                 faults,
                 usage,
                 storageUsage,
+                stepSamples,
                 cluster.getProcesses(Role.COORDINATOR).stream()
                         .map(ClusterProcess::getGcLogFile)
                         .filter(file -> file.toFile().exists())

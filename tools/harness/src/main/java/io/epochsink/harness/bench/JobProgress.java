@@ -11,7 +11,6 @@ import io.epochsink.harness.load.RunPlan;
 import io.epochsink.harness.reader.TableAccess;
 import io.epochsink.harness.util.Threads;
 import io.epochsink.harness.util.WallClock;
-import io.epochsink.protocol.v1.EpochTimeline;
 import io.epochsink.protocol.v1.JobDetails;
 import io.epochsink.protocol.v1.JobStatus;
 import io.epochsink.storage.DeadLetterTable;
@@ -118,30 +117,20 @@ public final class JobProgress {
         return drained ? List.of() : findUnfinishedJobs();
     }
 
-    /** Returns the rate of inline rows over the epochs that status still lists, or 0 if no coordinator answers. */
-    public double measureInlineBytesPerSecond(RunPlan plan) {
+    /** Waits for the end of the load, and returns the measured epochs that status still lists: none if no coordinator answers. */
+    public RecentEpochs readRecentEpochs(RunPlan plan) {
+        WallClock.sleepUntil(plan.getLoadEndMicros());
         try {
-            return eventCountsByJob.keySet().stream()
-                    .mapToDouble(job -> measureInlineBytesPerSecond(plan, job))
-                    .sum();
+            return RecentEpochs.fromTimelines(eventCountsByJob.keySet().stream()
+                    .filter(job -> !job.equals(JobLoad.NOISY_JOB))
+                    .map(job -> admin.getJob(job).getStatus().getRecentEpochsList().stream()
+                            .filter(epoch -> epoch.getScheduledCloseUnixMs() * 1_000 >= plan.getMeasureStartMicros()
+                                    && epoch.getScheduledCloseUnixMs() * 1_000 <= plan.getLoadEndMicros())
+                            .toList())
+                    .toList());
         } catch (AdminException e) {
-            return 0;
+            return RecentEpochs.fromTimelines(List.of());
         }
-    }
-
-    private double measureInlineBytesPerSecond(RunPlan plan, String job) {
-        List<EpochTimeline> epochs = admin.getJob(job).getStatus().getRecentEpochsList().stream()
-                .filter(epoch -> epoch.getScheduledCloseUnixMs() * 1_000 >= plan.getMeasureStartMicros()
-                        && epoch.getScheduledCloseUnixMs() * 1_000 <= plan.getLoadEndMicros())
-                .toList();
-        if (epochs.size() < 2) {
-            return 0;
-        }
-        long elapsedMillis = epochs.get(epochs.size() - 1).getScheduledCloseUnixMs()
-                - epochs.get(0).getScheduledCloseUnixMs();
-        return epochs.stream().skip(1).mapToLong(EpochTimeline::getInlineBytes).sum()
-                * 1e3
-                / Math.max(1, elapsedMillis);
     }
 
     /** Returns the healthy statuses among all that this object has read. */

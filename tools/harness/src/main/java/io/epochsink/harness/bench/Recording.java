@@ -5,6 +5,7 @@ import io.epochsink.harness.check.Violation;
 import io.epochsink.harness.history.CommitCall;
 import io.epochsink.harness.history.InjectedFault;
 import io.epochsink.harness.history.Observation;
+import io.epochsink.harness.measure.EpochSteps;
 import io.epochsink.harness.measure.ResourceUsage;
 import io.epochsink.harness.measure.StorageUsage;
 import io.epochsink.harness.reader.SnapshotRecorder.RecordedSnapshot;
@@ -26,6 +27,7 @@ public record Recording(
         List<InjectedFault> faults,
         ResourceUsage usage,
         StorageUsage storageUsage,
+        List<EpochSteps.Sample> stepSamples,
         List<Path> coordinatorGcLogs,
         Set<HealthyStatus> healthyStatuses,
         List<Violation> violations,

@@ -1,6 +1,7 @@
 package io.epochsink.harness.bench;
 
 import io.epochsink.harness.check.Violation;
+import io.epochsink.harness.measure.EpochSteps;
 import io.epochsink.harness.measure.Figures.FaultFigures;
 import io.epochsink.harness.measure.Freshness;
 import io.epochsink.harness.measure.Percentiles;
@@ -29,6 +30,7 @@ public record Report(
         Percentiles freshnessBeforeFaultsMs,
         Map<String, Percentiles> floorFreshnessMs,
         Percentiles closeToSavedMs,
+        Map<String, EpochSteps.StepFigures> epochStepsMs,
         Percentiles overheadMs,
         Percentiles overheadBeforeCallMs,
         double maxStallMs,
@@ -105,6 +107,17 @@ public record Report(
                 lines,
                 "cpu cores",
                 String.format(Locale.ROOT, "%.2f of epochsink; %s", totalCpuCores, formatMap(cpuCores, "%.2f", 1)));
+        addLine(
+                lines,
+                "steps ms",
+                epochStepsMs.entrySet().stream()
+                        .map(step -> String.format(
+                                Locale.ROOT,
+                                "%s %.0f (%.0f)",
+                                step.getKey(),
+                                step.getValue().allJobs().p50(),
+                                step.getValue().slowestJob().p50()))
+                        .collect(Collectors.joining("  ")));
         addLine(lines, "peak rss MB", formatMap(rssBytes, "%.0f", 1e6));
         addLine(lines, "second tenth", formatTrend(early));
         addLine(lines, "last tenth", formatTrend(late));

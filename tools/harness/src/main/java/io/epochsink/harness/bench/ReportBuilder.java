@@ -119,6 +119,7 @@ public final class ReportBuilder {
                 figures.getFreshnessBeforeFaults(),
                 computeFloors(),
                 figures.getCloseToSaved(),
+                figures.computeEpochSteps(recording.stepSamples()),
                 figures.getOverhead(0, 1),
                 figures.getOverheadBeforeCall(),
                 figures.getMaxStallMillis(),

@@ -74,9 +74,9 @@ public final class TableWatcher {
     }
 
     private void scanNewSnapshots() {
-        while (scannedCount < snapshots.size()) {
-            observations.add(reader.scanNextSnapshot(snapshots.get(scannedCount++)));
-        }
+        List<RecordedSnapshot> recorded = getSnapshots();
+        reader.scanNextSnapshots(recorded.subList(scannedCount, recorded.size()), observations::add);
+        scannedCount = recorded.size();
     }
 
     /** Picks the next snapshot, and reads it only after the delay. */

@@ -4,6 +4,7 @@ import io.epochsink.harness.history.CommitCall;
 import io.epochsink.harness.history.JobHistory;
 import io.epochsink.harness.history.JobHistory.CommittedEpoch;
 import io.epochsink.harness.history.WriterEvent;
+import io.epochsink.harness.measure.EpochSteps.Step;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.HdrHistogram.Histogram;
 /** Close to saved, and the part of it that is spent outside the catalog call. */
 final class EpochLatencies {
     private final List<Sample> samples = new ArrayList<>();
+    private final List<EpochSteps.Sample> stepSamples = new ArrayList<>();
 
     /** Both parts of the overhead are -1 if a call was in flight at the close. */
     private record Sample(long closeMicros, long totalMicros, long beforeCallMicros, long afterCallMicros) {}
@@ -39,12 +41,31 @@ final class EpochLatencies {
             boolean foundIdle = busy == null || busy.getValue() <= closeMicros;
             long requestMicros =
                     firstRequestMicros.getOrDefault(epoch.epoch(), epoch.call().receivedMicros());
+            long lastReportMicros = epoch.reports().stream()
+                    .mapToLong(WriterEvent::timeMicros)
+                    .max()
+                    .orElse(closeMicros);
+            Map.of(
+                            Step.LAST_REPORT_SENT,
+                            lastReportMicros,
+                            Step.FIRST_CALL_RECEIVED,
+                            requestMicros,
+                            Step.APPLIED,
+                            epoch.call().appliedMicros(),
+                            Step.LAST_WRITER_NOTIFIED,
+                            savedAtMicros)
+                    .forEach((step, micros) ->
+                            stepSamples.add(new EpochSteps.Sample(step, closeMicros, micros - closeMicros)));
             samples.add(new Sample(
                     closeMicros,
                     Math.max(0, savedAtMicros - closeMicros),
                     foundIdle ? Math.max(0, requestMicros - closeMicros) : -1,
                     foundIdle ? Math.max(0, savedAtMicros - epoch.call().repliedMicros()) : -1));
         }
+    }
+
+    void recordSteps(EpochSteps steps) {
+        stepSamples.forEach(steps::addSample);
     }
 
     void recordCloseToSaved(Histogram histogram) {

@@ -70,6 +70,14 @@ public final class Figures {
         return collectLatencies(EpochLatencies::recordCloseToSaved);
     }
 
+    /** {@code coordinatorSamples} have the steps that only the coordinators can observe. */
+    public Map<String, EpochSteps.StepFigures> computeEpochSteps(List<EpochSteps.Sample> coordinatorSamples) {
+        var steps = new EpochSteps();
+        jobs.forEach(job -> job.latencies().recordSteps(steps));
+        coordinatorSamples.forEach(steps::addSample);
+        return steps.computeFigures();
+    }
+
     public Percentiles getOverheadBeforeCall() {
         return collectLatencies(EpochLatencies::recordOverheadBeforeCall);
     }

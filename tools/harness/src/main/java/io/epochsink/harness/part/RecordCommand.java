@@ -2,10 +2,12 @@ package io.epochsink.harness.part;
 
 import io.epochsink.admin.AdminClient;
 import io.epochsink.harness.bench.JobProgress;
+import io.epochsink.harness.bench.RecentEpochs;
 import io.epochsink.harness.check.ReadingCheck.HealthyStatus;
 import io.epochsink.harness.check.Violation;
 import io.epochsink.harness.history.CommitCall;
 import io.epochsink.harness.load.RunPlan;
+import io.epochsink.harness.measure.EpochSteps;
 import io.epochsink.harness.measure.StorageUsage;
 import io.epochsink.harness.reader.SnapshotRecorder;
 import io.epochsink.harness.reader.SnapshotRecorder.RecordedSnapshot;
@@ -64,6 +66,7 @@ public final class RecordCommand implements Callable<Integer> {
             List<Violation> stuckJobs,
             Set<HealthyStatus> healthyStatuses,
             StorageUsage storageUsage,
+            List<EpochSteps.Sample> stepSamples,
             long endMicros) {}
 
     @Override
@@ -79,10 +82,12 @@ public final class RecordCommand implements Callable<Integer> {
                 progress.printUntilLoadEnd(plan, Duration.ofSeconds(10));
                 return progress.waitUntilDrained(plan.scenario().drainTimeout());
             });
+            CompletableFuture<RecentEpochs> recentEpochs =
+                    Threads.startCall("epoch-sampler", () -> progress.readRecentEpochs(plan));
             CompletableFuture<StorageUsage> storageUsage = Threads.startCall(
                     "storage-sampler",
                     () -> StorageUsage.measureUsage(simulator, plan.getMeasureStartMicros(), plan.getLoadEndMicros())
-                            .withInlineBytesPerSecond(progress.measureInlineBytesPerSecond(plan)));
+                            .withInlineBytesPerSecond(recentEpochs.join().inlineBytesPerSecond()));
             List<SnapshotRecorder> recorders = plan.getTables().stream()
                     .map(table -> new SnapshotRecorder(access, table))
                     .toList();
@@ -118,6 +123,7 @@ public final class RecordCommand implements Callable<Integer> {
                             stuckJobs.join(),
                             progress.getHealthyStatuses(),
                             storageUsage.join(),
+                            recentEpochs.join().stepSamples(),
                             endMicros));
             System.out.printf(
                     "%d snapshots, %d stuck jobs%n",

@@ -94,6 +94,7 @@ public final class ReportCommand implements Callable<Integer> {
                         .map(file -> Json.readFile(file, ResourceUsage.class))
                         .reduce(ResourceUsage.NONE, ResourceUsage::addMachine),
                 record.storageUsage(),
+                record.stepSamples(),
                 /* coordinatorGcLogs= */ List.of(),
                 record.healthyStatuses(),
                 record.stuckJobs(),

@@ -63,7 +63,7 @@ public final class ScanCommand implements Callable<Integer> {
                         .filter(snapshot -> snapshot.table().equals(table))
                         .toList();
                 if (!finalOnly) {
-                    snapshots.forEach(snapshot -> observations.add(reader.scanNextSnapshot(snapshot)));
+                    reader.scanNextSnapshots(snapshots, observations::add);
                 }
                 if (!snapshots.isEmpty()) {
                     observations.addAll(reader.scanFinalState(

@@ -3,7 +3,6 @@ package io.epochsink.harness.reader;
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import io.epochsink.harness.history.CommitCall;
 import io.epochsink.harness.history.Observation;
@@ -26,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -48,7 +48,6 @@ import org.apache.iceberg.io.CloseableIterable;
  * each snapshot, not by what the snapshot claims to add, and reads each manifest and each file once.
  */
 public final class SnapshotScanner {
-    private static final int FILES_PER_BATCH = 10_000;
     private static final int MAX_ERROR_COUNT = 10;
     private static final Duration SCHEMA_TIMEOUT = Duration.ofSeconds(30);
 
@@ -117,13 +116,21 @@ public final class SnapshotScanner {
 
     /** {@code referenceCount} exceeds 1 only if a file was committed twice. */
     private static final class LiveFile {
-        final Content content;
+        final CompletableFuture<Content> content;
         final long dataSequenceNumber;
         int referenceCount;
 
-        LiveFile(Content content, long dataSequenceNumber) {
+        LiveFile(CompletableFuture<Content> content, long dataSequenceNumber) {
             this.dataSequenceNumber = dataSequenceNumber;
             this.content = content;
+        }
+    }
+
+    /** A delete file for {@code row} applies to {@code file}, which need not have that row. */
+    private record Deletion(RowId row, LiveFile file) {
+        boolean isEffective() {
+            return OffsetCounts.containsOffset(
+                    file.content.join().rows().getOrDefault(row.job(), new long[0]), row.slice(), row.offset());
         }
     }
 
@@ -146,6 +153,14 @@ public final class SnapshotScanner {
 
     /** Returns the rows of {@code snapshot} minus those of the last snapshot whose manifests could be read. */
     public Observation scanSnapshot(Snapshot snapshot) {
+        return startScan(snapshot).get();
+    }
+
+    /**
+     * Reads the manifests of {@code snapshot}, and starts to read its new files. The result waits for those. Results must
+     * be evaluated once each, in the order of these calls, and later scans may start before that.
+     */
+    Supplier<Observation> startScan(Snapshot snapshot) {
         Map<String, Integer> referenceChanges = new HashMap<>();
         Map<String, DataFile> newFiles = new ConcurrentHashMap<>();
         List<String> errors = new ArrayList<>();
@@ -157,24 +172,26 @@ public final class SnapshotScanner {
             errors.add("cannot read its manifests: " + Throwables.getRootCause(e));
         }
         Schema schema = loadSchema(snapshot);
-        for (List<DataFile> batch : Lists.partition(new ArrayList<>(newFiles.values()), FILES_PER_BATCH)) {
-            List<Content> contents = access.mapInParallel(batch, file -> readFile(file, schema));
-            for (int index = 0; index < batch.size(); index++) {
-                liveFiles.put(
-                        batch.get(index).location(),
-                        new LiveFile(contents.get(index), batch.get(index).dataSequenceNumber()));
-                errors.addAll(contents.get(index).errors());
-            }
-        }
-        return new Observation(
-                kind,
-                tableName,
-                snapshot.snapshotId(),
-                baseSnapshotId,
-                shard.index(),
-                shard.count(),
-                applyReferenceChanges(referenceChanges),
-                errors.stream().limit(MAX_ERROR_COUNT).toList());
+        List<CompletableFuture<Content>> contents = new ArrayList<>();
+        newFiles.forEach((location, file) -> {
+            CompletableFuture<Content> content = access.startRead(() -> readFile(file, schema));
+            contents.add(content);
+            liveFiles.put(location, new LiveFile(content, file.dataSequenceNumber()));
+        });
+        Map<LiveFile, Integer> changesByFile = applyReferenceChanges(referenceChanges);
+        List<Deletion> deletions = listDeletions();
+        return () -> {
+            contents.forEach(content -> errors.addAll(content.join().errors()));
+            return new Observation(
+                    kind,
+                    tableName,
+                    snapshot.snapshotId(),
+                    baseSnapshotId,
+                    shard.index(),
+                    shard.count(),
+                    countRowChanges(changesByFile, deletions),
+                    errors.stream().limit(MAX_ERROR_COUNT).toList());
+        };
     }
 
     private void compareManifests(
@@ -278,41 +295,49 @@ public final class SnapshotScanner {
         }
     }
 
-    private Map<String, long[]> applyReferenceChanges(Map<String, Integer> referenceChanges) {
-        Map<String, OffsetCounts> counts = new HashMap<>();
+    private Map<LiveFile, Integer> applyReferenceChanges(Map<String, Integer> referenceChanges) {
+        Map<LiveFile, Integer> changesByFile = new HashMap<>();
         referenceChanges.values().removeIf(change -> change == 0);
         referenceChanges.forEach((location, change) -> {
             LiveFile file = Objects.requireNonNull(liveFiles.get(location));
-            file.content
-                    .rows()
-                    .forEach((job, runs) -> counts.computeIfAbsent(job, unused -> new OffsetCounts())
-                            .addRuns(runs, change));
+            changesByFile.put(file, change);
             file.referenceCount += change;
             if (file.referenceCount == 0) {
                 liveFiles.remove(location);
             }
         });
+        return changesByFile;
+    }
+
+    private Map<String, long[]> countRowChanges(Map<LiveFile, Integer> changesByFile, List<Deletion> deletions) {
+        Map<String, OffsetCounts> counts = new HashMap<>();
+        changesByFile.forEach((file, change) -> file.content
+                .join()
+                .rows()
+                .forEach((job, runs) -> counts.computeIfAbsent(job, unused -> new OffsetCounts())
+                        .addRuns(runs, change)));
         addRows(counts, deletedRows, 1);
-        deletedRows = findDeletedRows();
+        deletedRows = deletions.stream()
+                .filter(Deletion::isEffective)
+                .map(Deletion::row)
+                .toList();
         addRows(counts, deletedRows, -1);
         Map<String, long[]> rows = new TreeMap<>();
         counts.forEach((job, jobCounts) -> rows.put(job, jobCounts.encodeRuns()));
         return rows;
     }
 
-    private List<RowId> findDeletedRows() {
-        List<RowId> rows = new ArrayList<>();
+    private List<Deletion> listDeletions() {
+        List<Deletion> deletions = new ArrayList<>();
         for (DeleteFile deletes : Iterables.concat(deleteFilesByManifest.values())) {
             RowId row = RowDeletes.getDeletedRow(deletes);
             liveFiles.forEach((location, file) -> {
-                if (RowDeletes.appliesTo(deletes, location, file.dataSequenceNumber)
-                        && OffsetCounts.containsOffset(
-                                file.content.rows().getOrDefault(row.job(), new long[0]), row.slice(), row.offset())) {
-                    rows.add(row);
+                if (RowDeletes.appliesTo(deletes, location, file.dataSequenceNumber)) {
+                    deletions.add(new Deletion(row, file));
                 }
             });
         }
-        return rows;
+        return deletions;
     }
 
     private static void addRows(Map<String, OffsetCounts> counts, List<RowId> rows, int count) {

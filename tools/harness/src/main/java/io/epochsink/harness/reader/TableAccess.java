@@ -90,9 +90,13 @@ public final class TableAccess implements AutoCloseable {
         return callWithRetries(() -> storage.getObject(location));
     }
 
+    <T> CompletableFuture<T> startRead(Supplier<T> read) {
+        return CompletableFuture.supplyAsync(read, readers);
+    }
+
     <T, R> List<R> mapInParallel(List<T> inputs, Function<T, R> function) {
         List<CompletableFuture<R>> results = inputs.stream()
-                .map(input -> CompletableFuture.supplyAsync(() -> function.apply(input), readers))
+                .map(input -> startRead(() -> function.apply(input)))
                 .toList();
         return results.stream().map(CompletableFuture::join).toList();
     }

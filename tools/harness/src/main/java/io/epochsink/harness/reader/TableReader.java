@@ -5,13 +5,20 @@ import io.epochsink.harness.history.Observation.Kind;
 import io.epochsink.harness.load.JobLoad;
 import io.epochsink.harness.reader.SnapshotRecorder.RecordedSnapshot;
 import io.epochsink.harness.reader.SnapshotScanner.Shard;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.iceberg.Table;
 
 /** The scans of one shard of one existing table. */
 public final class TableReader {
+    /** A snapshot that adds one large file occupies one thread, so many are read at once. */
+    private static final int MAX_CONCURRENT_SCANS = 128;
+
     private final TableAccess access;
     private final String tableName;
     private final Table table;
@@ -30,9 +37,16 @@ public final class TableReader {
         this.incrementalScanner = createScanner(table, Kind.INCREMENTAL);
     }
 
-    /** Reads what {@code snapshot} changed since the snapshot of the previous call. Not thread-safe. */
-    public Observation scanNextSnapshot(RecordedSnapshot snapshot) {
-        return incrementalScanner.scanSnapshot(snapshot.parseSnapshot());
+    /** Reads what each snapshot changed since the one before it, in this call or the previous. Not thread-safe. */
+    public void scanNextSnapshots(List<RecordedSnapshot> snapshots, Consumer<Observation> output) {
+        Queue<Supplier<Observation>> scans = new ArrayDeque<>();
+        for (RecordedSnapshot snapshot : snapshots) {
+            scans.add(incrementalScanner.startScan(snapshot.parseSnapshot()));
+            if (scans.size() == MAX_CONCURRENT_SCANS) {
+                output.accept(scans.remove().get());
+            }
+        }
+        scans.forEach(scan -> output.accept(scan.get()));
     }
 
     /** Reads every file of a snapshot that may have been expired and compacted since it was current. */

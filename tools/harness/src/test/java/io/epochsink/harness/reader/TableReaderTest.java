@@ -171,7 +171,11 @@ class TableReaderTest {
                 .map(snapshot -> {
                     var rows = new OffsetCounts();
                     for (TableReader shard : shards) {
-                        shard.scanNextSnapshot(snapshot).rows().values().forEach(runs -> rows.addRuns(runs, 1));
+                        scanSnapshots(shard, List.of(snapshot))
+                                .get(0)
+                                .rows()
+                                .values()
+                                .forEach(runs -> rows.addRuns(runs, 1));
                     }
                     return rows.getRuns();
                 })
@@ -253,7 +257,14 @@ class TableReaderTest {
     }
 
     private List<Observation> scanNewSnapshots() {
-        return recorder.pollSnapshots().stream().map(reader::scanNextSnapshot).toList();
+        return scanSnapshots(reader, recorder.pollSnapshots());
+    }
+
+    private static List<Observation> scanSnapshots(
+            TableReader tableReader, List<SnapshotRecorder.RecordedSnapshot> snapshots) {
+        List<Observation> observations = new ArrayList<>();
+        tableReader.scanNextSnapshots(snapshots, observations::add);
+        return observations;
     }
 
     private List<Run> getRuns(Observation observation) {

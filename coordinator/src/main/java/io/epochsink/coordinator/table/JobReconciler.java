@@ -16,7 +16,9 @@ import io.epochsink.table.api.JobSourceTime;
 import io.epochsink.table.api.TableView;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -201,6 +203,9 @@ final class JobReconciler {
         TableLayout layout = context.getLayout(view, job).toBuilder()
                 .setSchemaRefusal(getValidRefusal())
                 .build();
+        if (canKeepSchema(view, layout, remaining)) {
+            layout = job.getLayout();
+        }
 
         if (invalidatesStagedEpochs(layout)) {
             adoption = new Adoption(context, job);
@@ -220,6 +225,34 @@ final class JobReconciler {
         }
     }
 
+    /** Returns whether {@code layout} only adds columns for which no unsaved record has a value, so that the job needs no round. */
+    private boolean canKeepSchema(TableView view, TableLayout layout, List<PreparedEpoch> remaining) {
+        TableLayout current = job.getLayout();
+        if (layout.getSchemaJson().equals(current.getSchemaJson())
+                || !context.hasStateVersion3
+                || !Jobs.isRunnable(job)
+                || Jobs.findSchemaRequest(job).isPresent()
+                // An update starts a term, and its mappings may name the new columns.
+                || !Jobs.isVerified(job)
+                // A writer of such a job reports an unknown key by stopping, and not in an epoch.
+                || job.getSpec().getBadRecordPolicy() == BadRecordPolicy.BAD_RECORD_POLICY_FAIL
+                || !layout.toBuilder()
+                        .setSchemaJson(current.getSchemaJson())
+                        .build()
+                        .equals(current)) {
+            return false;
+        }
+        return view.findAddedNames(current.getSchemaJson())
+                .filter(names -> remaining.stream().allMatch(epoch -> isUnaffected(epoch, names)))
+                .isPresent();
+    }
+
+    private static boolean isUnaffected(PreparedEpoch epoch, Set<String> addedNames) {
+        return epoch.getListsUnmatchedKeys()
+                && epoch.getUnmatchedKeysList().stream()
+                        .noneMatch(key -> addedNames.contains(key.toLowerCase(Locale.ROOT)));
+    }
+
     /** A refusal holds at least until the job has saved the records that caused it. */
     private String getValidRefusal() {
         String refusal = job.getLayout().getSchemaRefusal();
@@ -233,7 +266,7 @@ final class JobReconciler {
     /**
      * An unsaved epoch may hold records that were sent after a schema change, or a source time from before a reset.
      * Only an adoption records either change, and it discards those epochs. So every prepared epoch has the schema of
-     * the job's layout, and its request asserts that this is still the table's.
+     * the job's layout, and its request asserts the schema with which that was compared.
      */
     private boolean invalidatesStagedEpochs(TableLayout layout) {
         return !layout.getSchemaJson().equals(job.getLayout().getSchemaJson())

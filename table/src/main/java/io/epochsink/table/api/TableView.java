@@ -4,6 +4,7 @@ import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.TableLayout;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /** An immutable state of a table, which may be that it does not exist. No method performs I/O. */
 public interface TableView {
@@ -29,6 +30,11 @@ public interface TableView {
      * @throws InvalidJobException if the table does not exist or the job cannot write to it correctly
      */
     TableLayout getLayout(JobSpec spec);
+
+    /** Returns the names of the optional fields, at any depth and in lower case, that were added since the table had {@code schemaJson}; empty after any other change. */
+    default Optional<Set<String>> findAddedNames(String schemaJson) {
+        return Optional.empty();
+    }
 
     /** Returns the job's source time, or empty if the table records none for this job name. */
     default Optional<JobSourceTime> findSourceTime(String job) {

@@ -12,6 +12,7 @@ import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
 import io.epochsink.table.catalog.StorageConfig;
+import io.epochsink.table.definition.SchemaEvolution;
 import io.epochsink.table.definition.TableChecks;
 import io.epochsink.table.metadata.JobWatermark;
 import io.epochsink.table.metadata.JsonProperties;
@@ -29,6 +30,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SchemaParser;
@@ -45,6 +47,7 @@ public final class LoadedTable implements TableView {
     private final long mainSequenceNumber;
     private final Map<String, JobWatermark> watermarks = new TreeMap<>();
     private final Map<String, String> watermarkErrors = new TreeMap<>();
+    private final Map<String, Optional<Set<String>>> addedNamesBySchema = new ConcurrentHashMap<>();
     private final Supplier<TableLocations> locations;
     private final Supplier<TableVersion> version =
             Suppliers.memoize(() -> TableVersions.describeTable(this, watermarkErrors))::get;
@@ -140,6 +143,12 @@ public final class LoadedTable implements TableView {
         return Rollbacks.findLastOwnAncestor(metadata).flatMap(Summaries::findPublishedEpochs).stream()
                 .mapToLong(epochs -> epochs.getOrDefault(job, 0L))
                 .findFirst();
+    }
+
+    @Override
+    public Optional<Set<String>> findAddedNames(String schemaJson) {
+        return addedNamesBySchema.computeIfAbsent(
+                schemaJson, json -> SchemaEvolution.findAddedNames(SchemaParser.fromJson(json), metadata.schema()));
     }
 
     @Override

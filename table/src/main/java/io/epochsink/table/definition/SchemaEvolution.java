@@ -3,18 +3,23 @@ package io.epochsink.table.definition;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import io.epochsink.table.api.InvalidJobException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.avro.AvroSchemaUtil;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +69,41 @@ public final class SchemaEvolution {
             throw new InvalidJobException(
                     "Cannot change the schema of table %s as a writer requests: %s".formatted(table, e.getMessage()));
         }
+    }
+
+    /** Returns the lower-case names of the optional fields that {@code later} adds to {@code earlier}; empty if it differs in any other way. */
+    public static Optional<Set<String>> findAddedNames(Schema earlier, Schema later) {
+        Set<Integer> addedIds = Set.copyOf(
+                Sets.difference(later.idToName().keySet(), earlier.idToName().keySet()));
+        boolean onlyAdds = earlier.identifierFieldIds().equals(later.identifierFieldIds())
+                && extendsType(earlier.asStruct(), later.asStruct());
+        return onlyAdds
+                ? Optional.of(addedIds.stream()
+                        .map(id -> later.findField(id).name().toLowerCase(Locale.ROOT))
+                        .collect(Collectors.toSet()))
+                : Optional.empty();
+    }
+
+    /** A field that is added before another counts as a move of that one. */
+    private static boolean extendsType(Type earlier, Type later) {
+        if (!earlier.isNestedType() || earlier.typeId() != later.typeId()) {
+            return earlier.equals(later);
+        }
+        List<Types.NestedField> kept = earlier.asNestedType().fields();
+        List<Types.NestedField> fields = later.asNestedType().fields();
+        return kept.size() <= fields.size()
+                && Streams.zip(
+                                kept.stream(),
+                                fields.stream(),
+                                (before, after) -> extendsType(before.type(), after.type())
+                                        && Types.NestedField.from(after)
+                                                .ofType(before.type())
+                                                .build()
+                                                .equals(before))
+                        .allMatch(Boolean::booleanValue)
+                && fields.stream()
+                        .skip(kept.size())
+                        .allMatch(field -> field.isOptional() && field.writeDefault() == null);
     }
 
     private static TableMetadata applyUnion(String table, TableMetadata metadata, Schema requested) {

@@ -79,10 +79,8 @@ public final class EpochWriter {
                 .setStoreState(Ledger.computeState(completeEntry, digest).toByteString())
                 .build();
         uploads.put(Ledger.getEntryLocation(checkpoint), content);
-        PreparedEpoch prepared = PreparedEpoch.newBuilder()
+        PreparedEpoch prepared = epoch.toPreparedEpoch()
                 .setCheckpoint(checkpoint)
-                .setPreviousDigest(epoch.previous().getDigest())
-                .setClosedAtUnixMs(epoch.closedAtUnixMillis())
                 .setManifest(completeEntry.getData().toByteString())
                 .build();
         onEncoded.accept(prepared);

@@ -9,7 +9,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>epochsink-source-schema</artifactId>
-  <description>Avro, Protobuf and JSON schemas: their registry, and the columns that they define</description>
+  <description>Avro, Protobuf and JSON schemas: their registry, and the binding of their fields to columns</description>
 
   <dependencies>
     <dependency>
@@ -18,7 +18,7 @@
     </dependency>
     <dependency>
       <groupId>io.epochsink</groupId>
-      <artifactId>epochsink-runtime</artifactId>
+      <artifactId>epochsink-writer</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.avro</groupId>

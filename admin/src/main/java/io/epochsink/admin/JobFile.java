@@ -7,6 +7,7 @@ import io.epochsink.protocol.v1.Column;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.TimestampUnit;
 import io.epochsink.protocol.v1.UnknownFieldPolicy;
+import io.epochsink.sources.binding.InitialColumns;
 import io.epochsink.sources.events.EventModel;
 import io.epochsink.sources.options.ApplicationOptions;
 import io.epochsink.sources.options.Durations;
@@ -15,7 +16,6 @@ import io.epochsink.sources.options.JsonlOptions;
 import io.epochsink.sources.options.KafkaOptions;
 import io.epochsink.sources.options.SourceOptions;
 import io.epochsink.sources.options.SourceSpecs;
-import io.epochsink.sources.schema.InitialColumns;
 import io.epochsink.sources.schema.SchemaException;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.definition.TableDefinition;
@@ -53,6 +53,7 @@ public final class JobFile {
             "on_bad_record",
             "on_unknown_field",
             "timestamp_unit",
+            "column_timestamp_units",
             "truncate_timestamps",
             "max_snapshots_per_request",
             "event_time_column",
@@ -127,6 +128,12 @@ public final class JobFile {
         find("on_unknown_field")
                 .ifPresent(value -> spec.setUnknownFieldPolicy(value.parseText(JobFile::parseUnknownFieldPolicy)));
         find("timestamp_unit").ifPresent(value -> spec.setTimestampUnit(value.parseText(JobFile::parseTimestampUnit)));
+        find("column_timestamp_units")
+                .map(YamlValue::asMapping)
+                .orElse(Map.of())
+                .forEach((column, unit) -> spec.addColumnTimestampUnitsBuilder()
+                        .setColumn(column)
+                        .setUnit(unit.parseText(JobFile::parseTimestampUnit)));
         find("truncate_timestamps")
                 .ifPresent(value -> spec.setTruncateTimestamps(value.parseText(JobFile::parseBoolean)));
         readSource(spec, defaultStartTime);
@@ -206,7 +213,7 @@ public final class JobFile {
         if (SourceSpecs.parseOptions(spec.getSource()) instanceof KafkaOptions kafka
                 && !kafka.format().schemaTexts().isEmpty()) {
             try {
-                InitialColumns.deriveColumns(kafka, Map.of());
+                InitialColumns.checkSchemaFile(kafka);
             } catch (SchemaException error) {
                 throw source.locateError("source.schema_file: " + error.getMessage());
             }

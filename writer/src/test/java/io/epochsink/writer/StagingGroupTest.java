@@ -16,7 +16,6 @@ import io.epochsink.protocol.v1.StagingStatus;
 import io.epochsink.protocol.v1.StagingStep;
 import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.protocol.v1.WriterMessage;
-import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.writer.ClientFixture.StagedRecord;
 import io.epochsink.writer.record.SchemaChangeException;
 import io.epochsink.writer.staging.BadRecordException;
@@ -195,7 +194,7 @@ class StagingGroupTest implements WriterListener {
     @Test
     void schemaIsRequestedOnceAndTheNextRoundStagesTheSameRecords() {
         var workingStager = fixture.stager;
-        SchemaChangeException change = new SchemaChangeException(DeadLetterTable.SCHEMA);
+        SchemaChangeException change = new SchemaChangeException("schema", "");
         fixture.stager = request -> CompletableFuture.failedFuture(change);
         alignAndAppend(true, 2, 3);
 

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.epochsink.admin.AdminClient;
 import io.epochsink.admin.ConnectionOptions;
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.sources.format.PayloadEncoder;
 import io.epochsink.sources.format.RecordFormats;
 import io.epochsink.sources.kafka.RecordRestorer;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.data.Record;
@@ -103,7 +105,7 @@ public final class ReplayCommand implements Callable<Integer> {
                 ? Map.of()
                 : PropertiesFiles.readProperties("--kafka-properties", kafkaPropertiesFile);
         RecordFormats formats = new RecordFormats(kafkaProperties);
-        PayloadEncoder payloads = formats.createEncoder(source.format());
+
         try (CatalogClient catalog = new CatalogClient(catalogProperties);
                 ObjectStorage storage = ObjectStorage.create(catalogProperties);
                 BatchEncoder encoder = new BatchEncoder(spec, formats);
@@ -112,7 +114,13 @@ public final class ReplayCommand implements Callable<Integer> {
                 CloseableIterable<Record> rows =
                         readRows(new ReplayOperations(catalog, storage, DeadLetterTable.getTableName(spec.getTable()))
                                 .getTable())) {
-            return new Replay(spec, new ReplayOperations(catalog, storage, spec.getTable()), encoder, isDryRun)
+            ReplayOperations table = new ReplayOperations(catalog, storage, spec.getTable());
+            PayloadEncoder payloads = formats.createEncoder(
+                    source,
+                    TableLayout.newBuilder()
+                            .setSchemaJson(SchemaParser.toJson(table.current().schema()))
+                            .build());
+            return new Replay(spec, table, encoder, isDryRun)
                     .replayRows(
                             rows,
                             letter -> restorer == null

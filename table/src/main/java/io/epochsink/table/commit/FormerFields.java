@@ -15,6 +15,7 @@ import org.apache.iceberg.types.Types;
 /** Finds the field names that a table once had, so that writers follow a rename and never add a dropped name again. */
 public final class FormerFields {
     private static final int ROOT_ID = -1;
+    private static final int PARTITION_FIELD_ID = -1;
 
     private FormerFields() {}
 
@@ -23,6 +24,11 @@ public final class FormerFields {
         metadata.schemas().stream()
                 .sorted(Comparator.comparingInt(Schema::schemaId))
                 .forEach(schema -> visitFields(ROOT_ID, schema.asStruct(), idsByName::put));
+        // No new column can have the name of a field of any spec. A layout has the default spec itself.
+        metadata.specs().stream()
+                .filter(spec -> spec.specId() != metadata.defaultSpecId())
+                .flatMap(spec -> spec.fields().stream())
+                .forEach(field -> idsByName.putIfAbsent(createName(ROOT_ID, field.name()), PARTITION_FIELD_ID));
         visitFields(ROOT_ID, metadata.schema().asStruct(), (name, id) -> idsByName.remove(name));
         return idsByName.entrySet().stream()
                 .map(entry ->
@@ -30,15 +36,17 @@ public final class FormerFields {
                 .toList();
     }
 
+    private static FormerField createName(int parentId, String name) {
+        return FormerField.newBuilder()
+                .setParentId(parentId)
+                .setName(name.toLowerCase(Locale.ROOT))
+                .build();
+    }
+
     private static void visitFields(int parentId, Type parent, BiConsumer<FormerField, Integer> visitor) {
         if (parent.isNestedType()) {
             for (Types.NestedField field : parent.asNestedType().fields()) {
-                visitor.accept(
-                        FormerField.newBuilder()
-                                .setParentId(parentId)
-                                .setName(field.name().toLowerCase(Locale.ROOT))
-                                .build(),
-                        field.fieldId());
+                visitor.accept(createName(parentId, field.name()), field.fieldId());
                 visitFields(field.fieldId(), field.type(), visitor);
             }
         }

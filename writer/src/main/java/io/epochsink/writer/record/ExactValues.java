@@ -1,6 +1,7 @@
 package io.epochsink.writer.record;
 
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.TimestampUnit;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
@@ -93,8 +94,17 @@ public final class ExactValues {
                 spec.getTruncateTimestamps());
     }
 
+    static TimestampUnit getTimestampUnit(Field field, JobSpec spec) {
+        for (int index = 0; index < spec.getColumnTimestampUnitsCount(); index++) {
+            if (spec.getColumnTimestampUnits(index).getColumn().equals(field.getPath())) {
+                return spec.getColumnTimestampUnits(index).getUnit();
+            }
+        }
+        return spec.getTimestampUnit();
+    }
+
     private static int getUnitsPerSecond(Field field, JobSpec spec) throws InvalidValueException {
-        return switch (spec.getTimestampUnit()) {
+        return switch (getTimestampUnit(field, spec)) {
             case TIMESTAMP_UNIT_SECONDS -> 1;
             case TIMESTAMP_UNIT_MILLISECONDS -> 1_000;
             case TIMESTAMP_UNIT_MICROSECONDS -> 1_000_000;

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
@@ -23,6 +24,8 @@ public final class Field {
     public final Type type;
     public final int id;
     public final String name;
+    /** Empty if the field has none. */
+    public final String comment;
     /** The position in the parent struct. */
     public final int index;
 
@@ -62,6 +65,7 @@ public final class Field {
         kind = FieldKind.classifyType(type);
         id = field.fieldId();
         name = field.name();
+        comment = Objects.requireNonNullElse(field.doc(), "");
         isRequired = field.isRequired();
         index = position.index();
         path = position.path();
@@ -102,6 +106,27 @@ public final class Field {
     public static Field createRoot(Schema schema) {
         return new Field(
                 NestedField.required(-1, "record", schema.asStruct()), new Position("", 0, 0, 0, 0), new Counters());
+    }
+
+    public boolean isRoot() {
+        return ordinal == 0;
+    }
+
+    /** Returns the field's name in Iceberg's dotted syntax; empty for the root. */
+    public String getPath() {
+        return path;
+    }
+
+    public boolean hasDescendant(Field field) {
+        return field.ordinal >= firstChildOrdinal && field.ordinal < endOrdinal;
+    }
+
+    public @Nullable Field findChild(String childName) {
+        return childrenByName.get(childName);
+    }
+
+    public @Nullable Field findChild(int childId) {
+        return childrenById.get(childId);
     }
 
     /** Returns the number of leaf columns below this field. */

@@ -3,36 +3,52 @@ package io.epochsink.writer.record;
 import com.google.common.base.Utf8;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.UnknownFieldPolicy;
-import io.epochsink.storage.DeadLetterReason;
 import io.epochsink.writer.record.JsonReader.Token;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.Set;
 
-/** Decodes one JSON object to a row, or refuses it as a whole. */
+/** Decodes one JSON document to a row, or refuses it as a whole. Only a value that several columns take is read again. */
 public final class JsonDecoder implements RecordDecoder {
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
-    /** A schema registry's serializer writes a zero byte and a schema id before the JSON. */
-    private static final int REGISTRY_HEADER_BYTES = 5;
 
     private final JsonReader reader = new JsonReader();
     private final JsonScalars scalars;
-    private final boolean ignoresUnknownFields;
-    private @Nullable JsonKeys[] keysByOrdinal = {};
+    private final JsonDestination root;
+    private final UnmatchedKeys unmatchedKeys;
+    private final boolean addsColumns;
 
-    /** All calls of {@link #decodeRecord} must use the same schema. */
-    public JsonDecoder(JobSpec spec) {
-        scalars = new JsonScalars(reader, spec);
-        ignoresUnknownFields = spec.getUnknownFieldPolicy() == UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_IGNORE;
+    /** All calls of {@link #decodeRecord} must pass {@code row}. */
+    public JsonDecoder(JobSpec spec, JsonBinding binding, RowBuilder row, UnmatchedKeys unmatchedKeys) {
+        this.unmatchedKeys = unmatchedKeys;
+        scalars = new JsonScalars(reader, row, spec);
+        root = new JsonDestination(binding, unmatchedKeys, binding.root(), binding.declaration());
+        addsColumns = spec.getUnknownFieldPolicy() == UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN;
+    }
+
+    /** Returns the length of the registry header or byte order mark before the JSON text. */
+    public static int measurePrefix(byte[] bytes, int offset, int length) {
+        int markLength = BYTE_ORDER_MARK.length;
+        boolean hasMark = length >= markLength
+                && bytes[offset] == BYTE_ORDER_MARK[0]
+                && Arrays.equals(bytes, offset, offset + markLength, BYTE_ORDER_MARK, 0, markLength);
+        return hasMark ? markLength : RegistryHeader.measureHeader(bytes, offset, length);
     }
 
     @Override
     public void decodeRecord(byte[] bytes, int offset, int length, RowBuilder row) throws InvalidValueException {
-        reader.startRecord(bytes, offset, length, measurePrefix(bytes, offset, length));
+        int prefixLength = measurePrefix(bytes, offset, length);
+        reader.startRecord(bytes, offset, length, prefixLength);
         try {
             if (reader.countRemainingBytes() == 0) {
                 throw InvalidValueException.ofMalformedRecord("the record is empty");
             }
-            readFields(row.getRoot(), reader.readToken(), row);
+            if (root.column != null && root.column.isRoot()) {
+                checkObject(root.column, reader.readToken());
+                readFields(root, row);
+            } else {
+                readValue(root, reader.readToken(), row);
+            }
             int trailingBytes = reader.countRemainingBytes();
             if (trailingBytes > 0) {
                 throw InvalidValueException.ofMalformedRecord(
@@ -40,105 +56,107 @@ public final class JsonDecoder implements RecordDecoder {
             }
         } catch (InvalidValueException e) {
             // A wrong encoding is the cause of whatever else was found.
-            int prefixLength = measurePrefix(bytes, offset, length);
             throw Utf8.isWellFormed(bytes, offset + prefixLength, length - prefixLength)
                     ? e
                     : InvalidValueException.ofMalformedRecord("the record is not valid UTF-8");
         }
     }
 
-    private static int measurePrefix(byte[] bytes, int offset, int length) {
-        if (length > REGISTRY_HEADER_BYTES && bytes[offset] == 0) {
-            return REGISTRY_HEADER_BYTES;
-        }
-        int markLength = BYTE_ORDER_MARK.length;
-        boolean hasMark = length >= markLength
-                && bytes[offset] == BYTE_ORDER_MARK[0]
-                && Arrays.equals(bytes, offset, offset + markLength, BYTE_ORDER_MARK, 0, markLength);
-        return hasMark ? markLength : 0;
+    @Override
+    public Optional<Set<String>> getUnmatchedKeys() {
+        return unmatchedKeys.getKeys();
     }
 
-    private void readValue(Field field, RowBuilder row) throws InvalidValueException {
-        Token token = reader.readToken();
-        if (token == Token.NULL) {
+    private void readValue(JsonDestination destination, Token token, RowBuilder row) throws InvalidValueException {
+        Field field = destination.column;
+        if (field == null) {
+            readValueWithoutColumn(destination, token, row);
+        } else if (token == Token.NULL) {
             row.writeNull(field);
+        } else if (destination.timeCount != null && token == Token.NUMBER) {
+            scalars.writeTimeCount(field, destination.timeCount);
         } else if (field.children.length == 0) {
-            scalars.writeToken(field, token, row);
+            scalars.writeToken(field, token);
         } else if (field.kind == FieldKind.STRUCT) {
+            checkObject(field, token);
             row.startStruct(field);
-            readFields(field, token, row);
+            readFields(destination, row);
             row.endStruct(field);
         } else if (field.kind == FieldKind.MAP && token == Token.OBJECT) {
-            readMembers(field, row);
+            readMembers(destination, field, row);
         } else {
-            readArray(field, token, row);
+            readArray(destination, field, token, row);
         }
     }
 
-    private void readFields(Field struct, Token token, RowBuilder row) throws InvalidValueException {
+    private void checkObject(Field struct, Token token) throws InvalidValueException {
         if (token != Token.OBJECT) {
             throw scalars.createMismatch(struct, "an object", token);
         }
-        JsonKeys keys = getKeys(struct, row);
-        JsonKeys.Key key = keys.start;
+    }
+
+    private void readFields(JsonDestination object, RowBuilder row) throws InvalidValueException {
+        JsonDestination.Key key = object.start;
         for (boolean isFirst = true; reader.moveToNextItem('}', isFirst); isFirst = false) {
-            key = keys.readKey(key, reader);
-            if (key.field != null) {
-                readValue(key.field, row);
-            } else {
-                skipUnknownField(struct, key.name);
+            key = object.readKey(key, reader);
+            int valueStart = reader.getPosition();
+            Token token = reader.readToken();
+            if (token == Token.NULL && key.nullFailure != null) {
+                throw key.nullFailure;
+            }
+            JsonDestination[] destinations = key.destinations;
+            readValue(destinations[0], token, row);
+            for (int index = 1; index < destinations.length; index++) {
+                reader.rewindTo(valueStart);
+                readValue(destinations[index], reader.readToken(), row);
             }
         }
     }
 
-    /** A null loses nothing, so it is skipped under every policy. */
-    private void skipUnknownField(Field struct, String name) throws InvalidValueException {
-        Token token = reader.readToken();
-        if (token != Token.NULL && !ignoresUnknownFields) {
-            throw new InvalidValueException(
-                    DeadLetterReason.UNKNOWN_FIELD,
-                    struct,
-                    "the table has no field " + InvalidValueException.quoteText(name)
-                            + "; add the column, or set on_unknown_field in the job");
+    /**
+     * A null loses nothing, so it is skipped under every policy. An undeclared array or object without a scalar in it gives
+     * no type to a new column, so {@code add_column} skips it too.
+     */
+    private void readValueWithoutColumn(JsonDestination destination, Token token, RowBuilder row)
+            throws InvalidValueException {
+        Target target = destination.target;
+        if (token == Token.OBJECT && !target.routes().isEmpty()) {
+            readFields(destination, row);
+            return;
         }
-        reader.skipValue(token);
+        boolean hasScalar = reader.skipValue(token);
+        boolean needsColumn = hasScalar || (token != Token.NULL && (!addsColumns || destination.declaration != null));
+        if (needsColumn && !target.ignoresUnknown()) {
+            throw target.createUnknownFieldFailure(Optional.empty());
+        }
     }
 
-    private void readArray(Field list, Token token, RowBuilder row) throws InvalidValueException {
+    private void readArray(JsonDestination array, Field list, Token token, RowBuilder row)
+            throws InvalidValueException {
         if (token != Token.ARRAY) {
             throw scalars.createMismatch(list, list.kind == FieldKind.MAP ? "an object" : "an array", token);
         }
+        JsonDestination element = array.getElement(list);
         row.startList(list);
         for (boolean isFirst = true; reader.moveToNextItem(']', isFirst); isFirst = false) {
             row.startElement(list);
-            readValue(list.children[0], row);
+            readValue(element, reader.readToken(), row);
         }
         row.endList(list);
     }
 
-    private void readMembers(Field map, RowBuilder row) throws InvalidValueException {
+    private void readMembers(JsonDestination object, Field map, RowBuilder row) throws InvalidValueException {
         Field entry = map.children[0];
+        JsonDestination value = object.getMapValue(entry);
         row.startList(map);
         for (boolean isFirst = true; reader.moveToNextItem('}', isFirst); isFirst = false) {
             row.startElement(map);
             row.startStruct(entry);
             reader.readKey();
-            scalars.writeToken(entry.children[0], Token.KEY, row);
-            readValue(entry.children[1], row);
+            scalars.writeToken(entry.children[0], Token.KEY);
+            readValue(value, reader.readToken(), row);
             row.endStruct(entry);
         }
         row.endList(map);
-    }
-
-    private JsonKeys getKeys(Field struct, RowBuilder row) {
-        if (keysByOrdinal.length == 0) {
-            keysByOrdinal = new JsonKeys[row.getRoot().endOrdinal];
-        }
-        JsonKeys keys = keysByOrdinal[struct.ordinal];
-        if (keys == null) {
-            keys = new JsonKeys(struct);
-            keysByOrdinal[struct.ordinal] = keys;
-        }
-        return keys;
     }
 }

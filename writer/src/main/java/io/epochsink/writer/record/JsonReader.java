@@ -135,19 +135,34 @@ final class JsonReader {
         return Arrays.copyOfRange(bytes, start, position);
     }
 
-    /** Validates the rest of the value that {@code token} starts. An object or array becomes the current text. */
-    void skipValue(Token token) throws InvalidValueException {
-        if (token != Token.OBJECT && token != Token.ARRAY) {
-            return;
-        }
+    int getPosition() {
+        return position;
+    }
+
+    /** Returns to the start of the value that was just read. */
+    void rewindTo(int valueStart) {
+        position = valueStart;
+    }
+
+    /**
+     * Validates the rest of the value that {@code token} starts, and returns whether it is or contains a scalar other than
+     * null. An object or array becomes the current text.
+     */
+    boolean skipValue(Token token) throws InvalidValueException {
+        return (token == Token.OBJECT || token == Token.ARRAY) ? skipContainer(token) : token != Token.NULL;
+    }
+
+    private boolean skipContainer(Token token) throws InvalidValueException {
         int start = position - 1;
+        boolean hasScalar = false;
         for (boolean isFirst = true; moveToNextItem(token == Token.OBJECT ? '}' : ']', isFirst); isFirst = false) {
             if (token == Token.OBJECT) {
                 readKey();
             }
-            skipValue(readToken());
+            hasScalar |= skipValue(readToken());
         }
         setText(bytes, start, position);
+        return hasScalar;
     }
 
     /** For the length of a key, two overlapping words cost less than a call of {@link Arrays#equals}. */

@@ -2,9 +2,12 @@ package io.epochsink.writer.record;
 
 import io.epochsink.parquet.ColumnBatch;
 import io.epochsink.parquet.ColumnBuffer;
+import io.epochsink.parquet.ParquetLayout;
 import io.epochsink.storage.DeadLetterReason;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.Map;
+import org.apache.iceberg.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +57,18 @@ public final class RowBuilder {
         rowBytes = 0;
         nextCheckBytes = LARGE_ROW_BYTES;
         clearChildren(root);
+    }
+
+    /** Discards what was written of the current row. */
+    public void restartRow() {
+        batch.rollBackRow();
+        startRow();
+    }
+
+    /** Returns a builder for another schema, whose rows are only checked. A large row of it takes this builder's lock. */
+    public RowBuilder createTrialBuilder(Schema schema) {
+        return new RowBuilder(
+                Field.createRoot(schema), new ColumnBatch(new ParquetLayout(schema, Map.of())), largeRowListener);
     }
 
     /** Completes all columns. The caller then commits or rolls back the row in the batch. */

@@ -4,6 +4,8 @@ import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * Decodes a typed row against the current schema, which may have evolved since the row was
@@ -26,6 +28,14 @@ public final class RowDecoder implements RecordDecoder {
     static final int NULL_TAG = 0;
     static final int END_OF_STRUCT = 0;
 
+    private boolean hasBadRecord;
+
+    /** A row names its columns by id, so only a bad one can have a value for a column that the schema lacks. */
+    @Override
+    public Optional<Set<String>> getUnmatchedKeys() {
+        return hasBadRecord ? Optional.empty() : Optional.of(Set.of());
+    }
+
     @Override
     public void decodeRecord(byte[] bytes, int offset, int length, RowBuilder row) throws InvalidValueException {
         CodedInputStream input = CodedInputStream.newInstance(bytes, offset, length);
@@ -39,6 +49,9 @@ public final class RowDecoder implements RecordDecoder {
             if (!input.isAtEnd()) {
                 throw InvalidValueException.ofMalformedRecord("the typed row has trailing bytes");
             }
+        } catch (InvalidValueException e) {
+            hasBadRecord = true;
+            throw e;
         } catch (IOException | NumberFormatException e) {
             throw InvalidValueException.ofMalformedRecord("the typed row is truncated or malformed");
         }

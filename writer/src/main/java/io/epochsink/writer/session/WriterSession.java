@@ -472,7 +472,8 @@ public final class WriterSession {
                         .setRequestSchema(RequestSchema.newBuilder()
                                 .setWriterId(writerId)
                                 .setRound(round)
-                                .setSchemaJson(change.getSchemaJson())));
+                                .setSchemaJson(change.getSchemaJson())
+                                .setFieldIdentities(change.getFieldIdentities())));
             } else {
                 LOG.error("Writer {} of job {} cannot stage; it reads its source again", writerId, jobName, error);
                 stagingError = "cannot stage: " + Secrets.redactText(error.toString());

@@ -6,6 +6,7 @@ import io.epochsink.writer.record.InvalidValueException;
 import io.epochsink.writer.record.RecordDecoder;
 import io.epochsink.writer.record.RecordLimits;
 import io.epochsink.writer.record.RowBuilder;
+import io.epochsink.writer.record.SchemaChangeException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class InputDecoder {
     /** Above this, a decoder's temporary memory can exceed that of an encoder thread. */
     private static final int LARGE_PAYLOAD_BYTES = 1 << 20;
+    /** Bounds the time that is spent on records that will be decoded again. */
+    private static final int MAX_SCHEMA_CHANGE_RECORD_COUNT = 10_000;
 
     private static final class SliceProgress {
         long recordCount;
@@ -44,6 +47,8 @@ final class InputDecoder {
     private SliceProgress progress = new SliceProgress();
     private int progressSlice = -1;
     private boolean holdsLargeRecordLock;
+    private @Nullable SchemaChangeException schemaChange;
+    private int schemaChangeRecordCount;
 
     InputDecoder(StagingPlan plan, StagingRequest request, EpochDraft draft, Lock largeRecordLock) {
         this.plan = plan;
@@ -65,6 +70,7 @@ final class InputDecoder {
         if (cursor.getSlice() != progressSlice) {
             progressSlice = cursor.getSlice();
             progress = progressBySlice.computeIfAbsent(progressSlice, slice -> new SliceProgress());
+            decoders.values().forEach(decoder -> decoder.startSlice(getSliceName()));
         }
         if (progress.isTruncated) {
             return false;
@@ -82,8 +88,15 @@ final class InputDecoder {
         return !progress.isTruncated;
     }
 
-    /** Moves the remaining rows to the draft, and returns this thread's counts and times, without files. */
+    /**
+     * Moves the remaining rows to the draft, and returns this thread's counts and times, without files.
+     *
+     * @throws SchemaChangeException if a record needs a change of the table
+     */
     StagedEpoch finishDecoding() {
+        if (schemaChange != null) {
+            throw schemaChange;
+        }
         batch.flushRows();
         deadLetters.flushRows();
         Map<Integer, Long> recordCounts = new HashMap<>();
@@ -110,6 +123,14 @@ final class InputDecoder {
                     ? payload.slice(payload.position(), RecordLimits.MAX_REJECTED_PREFIX_BYTES)
                     : getDecoder(cursor.getEncoding()).getRawBytes(payload);
             return tryAddBadRecord(cursor, rawBytes, e.getReason(), row.getRowBytes());
+        } catch (SchemaChangeException change) {
+            // Later records can extend the request, which then costs one round and not one each.
+            batch.getColumns().rollBackRow();
+            schemaChange = change;
+            if (++schemaChangeRecordCount == MAX_SCHEMA_CHANGE_RECORD_COUNT) {
+                throw change;
+            }
+            return true;
         }
         Field eventTimeField = plan.eventTime();
         Object eventTime = eventTimeField == null ? null : row.getValue(eventTimeField);
@@ -136,10 +157,17 @@ final class InputDecoder {
     private RecordDecoder getDecoder(RecordEncoding encoding) {
         RecordDecoder decoder = decoders.get(encoding);
         if (decoder == null) {
-            decoder = plan.createDecoder(encoding);
+            decoder = plan.createDecoder(encoding, row);
+            decoder.startSlice(getSliceName());
             decoders.put(encoding, decoder);
         }
         return decoder;
+    }
+
+    private String getSliceName() {
+        return progressSlice < request.align().getSlicesCount()
+                ? request.align().getSlices(progressSlice).getName()
+                : "";
     }
 
     private boolean tryAddRejectedRecord(RecordCursor cursor) {

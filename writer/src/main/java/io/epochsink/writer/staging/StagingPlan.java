@@ -1,17 +1,23 @@
 package io.epochsink.writer.staging;
 
+import com.google.common.base.Suppliers;
 import io.epochsink.parquet.FileSizeBounds;
 import io.epochsink.parquet.ParquetLayout;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.protocol.v1.UnknownFieldPolicy;
+import io.epochsink.writer.record.ColumnNames;
 import io.epochsink.writer.record.Field;
 import io.epochsink.writer.record.FieldKind;
+import io.epochsink.writer.record.JsonBinding;
 import io.epochsink.writer.record.JsonDecoder;
 import io.epochsink.writer.record.RecordDecoder;
 import io.epochsink.writer.record.RecordDecoderFactory;
+import io.epochsink.writer.record.RowBuilder;
 import io.epochsink.writer.record.RowDecoder;
+import io.epochsink.writer.record.UnmatchedKeys;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
@@ -30,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  */
 record StagingPlan(
         JobSpec spec,
-        Supplier<RecordDecoder> sourceDecoders,
+        Supplier<Function<RowBuilder, RecordDecoder>> sourceDecoders,
+        JsonBinding jsonBinding,
         Field root,
         Partitioner partitioner,
         @Nullable Field eventTime,
@@ -51,7 +58,8 @@ record StagingPlan(
                 TableProperties.WRITE_TARGET_FILE_SIZE_BYTES_DEFAULT);
         return new StagingPlan(
                 spec,
-                () -> decoders.createDecoder(spec, layout),
+                Suppliers.memoize(() -> decoders.prepareDecoders(spec, layout, root))::get,
+                JsonBinding.createPlain(root, new ColumnNames(layout.getFormerFieldsList()), spec),
                 root,
                 new Partitioner(root, PartitionSpecParser.fromJson(schema, layout.getPartitionSpecJson())),
                 findEventTime(schema, root, spec.getEventTimeColumn()),
@@ -65,14 +73,14 @@ record StagingPlan(
     }
 
     /** Returns a decoder for one thread's part of one request. */
-    RecordDecoder createDecoder(RecordEncoding encoding) {
+    RecordDecoder createDecoder(RecordEncoding encoding, RowBuilder row) {
         return switch (encoding) {
             case JSON ->
                 spec.getUnknownFieldPolicy() == UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN
-                        ? sourceDecoders.get()
-                        : new JsonDecoder(spec);
+                        ? sourceDecoders.get().apply(row)
+                        : new JsonDecoder(spec, jsonBinding, row, new UnmatchedKeys());
             case ROW -> new RowDecoder();
-            case SOURCE_DEFINED -> sourceDecoders.get();
+            case SOURCE_DEFINED -> sourceDecoders.get().apply(row);
             case REJECTED -> throw new IllegalArgumentException("Cannot decode a record of encoding " + encoding);
         };
     }

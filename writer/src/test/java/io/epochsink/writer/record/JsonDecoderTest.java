@@ -56,7 +56,11 @@ class JsonDecoderTest {
     private final Random random = new Random(1);
     private final ColumnBatch batch = new ColumnBatch(new ParquetLayout(SCHEMA, Map.of()));
     private final RowBuilder row = new RowBuilder(Field.createRoot(SCHEMA), batch, () -> {});
-    private final JsonDecoder decoder = new JsonDecoder(JobSpec.getDefaultInstance());
+    private final JsonDecoder decoder = new JsonDecoder(
+            JobSpec.getDefaultInstance(),
+            JsonBinding.createPlain(row.getRoot(), new ColumnNames(List.of()), JobSpec.getDefaultInstance()),
+            row,
+            new UnmatchedKeys());
 
     @Test
     void acceptsExactlyWhatJacksonAcceptsWithTheSameValue() throws IOException {

@@ -8,9 +8,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Where a top-level column takes its value from.
+ * Where a column takes its value from.
  *
- * @param path the field names within the record's value, or the name of the header; otherwise empty
+ * @param path the field names within the record's value or key, or the name of the header; otherwise empty
  */
 public record ColumnMapping(String column, Origin origin, List<String> path) {
     public enum Origin {
@@ -24,7 +24,7 @@ public record ColumnMapping(String column, Origin origin, List<String> path) {
     }
 
     private static final Pattern SYNTAX =
-            Pattern.compile("(?i)(value)((?:\\.[^.]+)+)|(header)\\.(.+)|key|timestamp|topic|partition|offset");
+            Pattern.compile("(?i)(value|key)((?:\\.[^.]+)+)|(header)\\.(.+)|key|timestamp|topic|partition|offset");
 
     static Optional<ColumnMapping> parseMapping(String column, String text) {
         Matcher match = SYNTAX.matcher(text);
@@ -33,7 +33,9 @@ public record ColumnMapping(String column, Origin origin, List<String> path) {
         }
         if (match.group(1) != null) {
             return Optional.of(new ColumnMapping(
-                    column, Origin.VALUE, Splitter.on('.').omitEmptyStrings().splitToList(match.group(2))));
+                    column,
+                    Origin.valueOf(match.group(1).toUpperCase(Locale.ROOT)),
+                    Splitter.on('.').omitEmptyStrings().splitToList(match.group(2))));
         }
         return Optional.of(
                 match.group(3) != null

@@ -59,7 +59,7 @@ public record FormatOptions(
                 .forEach((column, text) -> mappings.add(ColumnMapping.parseMapping(column, text)
                         .orElseThrow(() -> reader.createError(
                                 "mapping." + column,
-                                "expected value.PATH, header.NAME, key, timestamp, topic, partition or offset, found \""
+                                "expected value.PATH, header.NAME, key, key.PATH, timestamp, topic, partition or offset, found \""
                                         + text + "\""))));
         return new FormatOptions(
                 format,
@@ -70,7 +70,25 @@ public record FormatOptions(
                 List.copyOf(mappings));
     }
 
-    /** Returns whether the writer library decodes the records by itself. */
+    /** Returns the prefix {@code :.CONTEXT:} of a subject, or the empty string for one of the default context. */
+    public static String getContext(String subject) {
+        return subject.startsWith(":.") ? subject.substring(0, subject.indexOf(':', 1) + 1) : "";
+    }
+
+    /** Returns the keys of the mappings that release 0.2.0 refuses, or reads as plain field names. */
+    List<String> listVersion3Options() {
+        return mappings.stream()
+                .filter(mapping -> mapping.origin() == ColumnMapping.Origin.KEY
+                        ? !mapping.path().isEmpty()
+                        : format != Format.JSON
+                                && mapping.origin() == ColumnMapping.Origin.VALUE
+                                && mapping.path().stream()
+                                        .anyMatch(name -> name.startsWith("#") || name.startsWith("=")))
+                .map(mapping -> "mapping." + mapping.column())
+                .toList();
+    }
+
+    /** Returns whether a payload is a record's JSON text, whose keys are not mapped. */
     public boolean isPlainJson() {
         return format == Format.JSON && mappings.isEmpty();
     }

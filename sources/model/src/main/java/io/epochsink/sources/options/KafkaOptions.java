@@ -71,7 +71,29 @@ public record KafkaOptions(
 
     @Override
     public Predicate<String> createSliceFilter() {
-        return name -> topics.contains(name.substring(0, Math.max(0, name.lastIndexOf('-'))));
+        return name -> topics.contains(getTopicOfSlice(name));
+    }
+
+    @Override
+    public List<String> listVersion3Options() {
+        return format.listVersion3Options();
+    }
+
+    public static String getTopicOfSlice(String sliceName) {
+        return sliceName.substring(0, Math.max(0, sliceName.lastIndexOf('-')));
+    }
+
+    /** Returns the registry subject of the values of {@code topic}. {@code schema_subject} is that of a job with one topic. */
+    public String getValueSubject(String topic) {
+        return format.subject().filter(subject -> topics.size() == 1).orElse(getContext() + topic + "-value");
+    }
+
+    public String getKeySubject(String topic) {
+        return getContext() + topic + "-key";
+    }
+
+    private String getContext() {
+        return FormatOptions.getContext(format.subject().orElse(""));
     }
 
     private static List<String> readTopics(OptionReader reader, String key) {

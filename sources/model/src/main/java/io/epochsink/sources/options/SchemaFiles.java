@@ -10,11 +10,14 @@ import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
-/** Reads a job's schema file, and the {@code .proto} files that it imports. */
-final class SchemaFiles {
+/** Reads a job's schema file, and the files that it imports or refers to. */
+public final class SchemaFiles {
     private static final int MAX_FILE_BYTES = 1 << 20;
     private static final Pattern IMPORT =
             Pattern.compile("\\bimport\\s+(?:public\\s+|weak\\s+)?[\"']([^\"']+\\.proto)[\"']\\s*;");
+
+    /** A JSON Schema's reference to a relative path. */
+    private static final Pattern REFERENCE = Pattern.compile("\"\\$ref\"\\s*:\\s*\"([^\"#:/\\\\][^\"#:\\\\]*)[#\"]");
 
     private final Map<String, String> textsByName = new LinkedHashMap<>();
     private final Set<String> visitedNames = new HashSet<>();
@@ -32,6 +35,12 @@ final class SchemaFiles {
         return files.textsByName;
     }
 
+    /** Returns the name of the text at {@code relativePath} from the one named {@code referrerName}. */
+    public static String resolveName(String referrerName, String relativePath) {
+        return com.google.common.io.Files.simplifyPath(
+                referrerName.substring(0, referrerName.lastIndexOf('/') + 1) + relativePath);
+    }
+
     private void addFile(String name, Path file) throws IOException {
         if (!visitedNames.add(name)) {
             return;
@@ -47,6 +56,12 @@ final class SchemaFiles {
                     addFile(match.group(1), root.resolve(match.group(1)));
                     break;
                 }
+            }
+        }
+        for (MatchResult match : REFERENCE.matcher(text).results().toList()) {
+            Path referenced = file.resolveSibling(match.group(1));
+            if (Files.isRegularFile(referenced)) {
+                addFile(resolveName(name, match.group(1)), referenced);
             }
         }
         textsByName.put(name, text);

@@ -2,35 +2,39 @@ package io.epochsink.sources.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.epochsink.sources.binding.Binding;
 import io.epochsink.sources.schema.AvroSchema;
 import io.epochsink.writer.record.Field;
 import io.epochsink.writer.record.FieldKind;
 import io.epochsink.writer.record.InvalidValueException;
 import io.epochsink.writer.record.RowBuilder;
+import io.epochsink.writer.record.TimeCount;
+import io.epochsink.writer.record.ValueConverter;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Compiles an Avro schema and a table's columns into a tree of readers. The recursion follows columns and mappings, so
- * it ends for a recursive schema too. A type that does not fit its column refuses only the records that have a value of it.
- */
+/** Compiles an Avro schema and its binding into a tree of readers that write straight to the columns. */
 final class AvroCompiler {
+    private static final Schema MAP_KEY = Schema.create(Schema.Type.STRING);
+
     private final ByteReader input;
     private final AvroInput avro;
     private final RowBuilder row;
-    private final ScalarWriter scalars;
+    private final ValueConverter converter;
 
-    AvroCompiler(ByteReader input, RowBuilder row, ScalarWriter scalars) {
+    AvroCompiler(ByteReader input, RowBuilder row, ValueConverter converter) {
         this.input = input;
         this.avro = new AvroInput(input);
         this.row = row;
-        this.scalars = scalars;
+        this.converter = converter;
     }
 
-    ValueReader compileRoot(Schema type, Target root) throws InvalidValueException {
-        ValueReader reader = compileType(type, root);
+    ValueReader compileRoot(Schema type, Binding binding) {
+        ValueReader reader = compileValue(type, binding);
         return () -> {
             avro.startRecord();
             reader.readValue();
@@ -41,49 +45,41 @@ final class AvroCompiler {
         };
     }
 
-    private ValueReader compileType(Schema type, Target target) throws InvalidValueException {
-        Field column = target.column();
-        if (type.getType() == Schema.Type.UNION) {
-            return compileUnion(type, target);
+    private ValueReader compileValue(Schema type, Binding binding) {
+        if (binding instanceof Binding.Column whole) {
+            return compileWholeValue(type, whole.type().timeCount(), whole.column());
         }
-        if (type.getType() == Schema.Type.NULL && !target.path().isEmpty()) {
-            return column == null ? () -> {} : () -> row.writeNull(column);
+        if (binding instanceof Binding.Branches branches) {
+            return compileUnion(type, branches);
         }
-        if (type.getType() == Schema.Type.RECORD
-                && (target.hasKind(FieldKind.STRUCT) || !target.routes().isEmpty())) {
-            return compileRecord(type, target);
+        if (binding instanceof Binding.Fields fields) {
+            List<Schema> types = type.getType() == Schema.Type.MAP
+                    ? List.of(MAP_KEY, type.getValueType())
+                    : type.getFields().stream().map(Schema.Field::schema).toList();
+            ValueReader[] readers = new ValueReader[types.size()];
+            Arrays.setAll(
+                    readers,
+                    index -> compileValue(types.get(index), fields.fields().get(index)));
+            return ValueReader.ofSequence(readers);
         }
-        if (column == null) {
-            return () -> {
-                target.checkDroppable();
-                avro.skipValue(type, 0);
-            };
+        if (binding instanceof Binding.InStruct nested) {
+            return ValueReader.ofStruct(row, nested.struct(), compileValue(type, nested.content()));
         }
-        return switch (type.getType()) {
-            case RECORD -> compileOpaqueRecord(type, column);
-            case ARRAY -> compileArray(type, target, column);
-            case MAP -> compileMap(type, target, column);
-            default -> compileScalar(type, column);
-        };
-    }
-
-    private ValueReader compileRecord(Schema record, Target target) throws InvalidValueException {
-        ValueReader[] fields = new ValueReader[record.getFields().size()];
-        for (Schema.Field field : record.getFields()) {
-            fields[field.pos()] = compileField(field.schema(), target.resolveField(field.name(), field.aliases()));
+        if (binding instanceof Binding.Items items) {
+            Schema itemType = type.getType() == Schema.Type.ARRAY ? type.getElementType() : type;
+            return compileItems(items.column(), compileValue(itemType, items.item()));
         }
-        return wrapInStruct(target.getEnclosingStruct(), () -> {
-            for (ValueReader field : fields) {
-                field.readValue();
-            }
-        });
-    }
-
-    private ValueReader compileField(Schema type, List<Target> targets) throws InvalidValueException {
-        ValueReader reader = compileType(type, targets.get(0));
-        return targets.size() == 1
-                ? reader
-                : combineReaders(reader, compileField(type, targets.subList(1, targets.size())));
+        if (binding instanceof Binding.Copies copies) {
+            return copies.bindings().stream()
+                    .map(copy -> compileValue(type, copy))
+                    .reduce(this::combineReaders)
+                    .orElseThrow();
+        }
+        if (binding instanceof Binding.NotNull required) {
+            return compileNotNull(type, required);
+        }
+        InvalidValueException failure = ((Binding.NoColumn) binding).failure();
+        return failure == null ? () -> avro.skipValue(type, 0) : ValueReader.ofFailure(failure);
     }
 
     /** Returns a reader that gives one value to both readers. */
@@ -96,71 +92,26 @@ final class AvroCompiler {
         };
     }
 
-    private ValueReader wrapInStruct(@Nullable Field struct, ValueReader content) {
-        return struct == null
-                ? content
-                : () -> {
-                    row.startStruct(struct);
-                    content.readValue();
-                    row.endStruct(struct);
-                };
+    private ValueReader compileNotNull(Schema type, Binding.NotNull required) {
+        List<Schema> branches = AvroSchema.listBranches(type);
+        return combineReaders(
+                () -> {
+                    if (branches.get(type.isUnion() ? avro.readIndex(branches.size()) : 0)
+                            .isNullable()) {
+                        throw required.failure();
+                    }
+                },
+                compileValue(type, required.value()));
     }
 
-    private ValueReader compileOpaqueRecord(Schema record, Field column) {
-        if (record.getFields().isEmpty()) {
-            return () -> scalars.writeBoolean(column, true);
-        }
-        return column.kind != FieldKind.BINARY
-                ? compileMismatch(record, column)
-                : () -> {
-                    int start = input.position;
-                    avro.skipValue(record, 0);
-                    row.writeBytes(column, input.bytes, start, input.position - start);
-                };
-    }
-
-    private ValueReader compileUnion(Schema union, Target target) throws InvalidValueException {
-        Field column = target.column();
-        boolean hasMembers = false;
-        List<Schema> members = AvroSchema.listNonNullBranches(union);
-        for (Schema member : members) {
-            hasMembers |=
-                    column != null && column.findChildIgnoringCase(AvroSchema.getMemberName(member, members)) != null;
-        }
-        ValueReader[] branches = new ValueReader[union.getTypes().size()];
-        for (int index = 0; index < branches.length; index++) {
-            Schema branch = union.getTypes().get(index);
-            if (hasMembers && branch.getType() != Schema.Type.NULL) {
-
-                branches[index] = wrapInStruct(
-                        target.getEnclosingStruct(),
-                        compileField(
-                                branch, target.resolveField(AvroSchema.getMemberName(branch, members), List.of())));
-            } else {
-                branches[index] = compileType(branch, target);
-            }
-        }
-        return () -> branches[avro.readIndex(branches.length)].readValue();
-    }
-
-    /** A map column takes an array of records with the fields key and value, as Kafka Connect writes non-string keys. */
-    private ValueReader compileArray(Schema array, Target target, Field column) throws InvalidValueException {
-        return column.kind == FieldKind.LIST || column.kind == FieldKind.MAP
-                ? compileItems(column, compileType(array.getElementType(), target.withColumn(column.children[0])))
-                : compileMismatch(array, column);
-    }
-
-    private ValueReader compileMap(Schema map, Target target, Field column) throws InvalidValueException {
-        if (column.kind != FieldKind.MAP) {
-            return compileMismatch(map, column);
-        }
-        Field entry = column.children[0];
-        ValueReader key = compileScalar(Schema.create(Schema.Type.STRING), entry.children[0]);
-        ValueReader value = compileType(map.getValueType(), target.withColumn(entry.children[1]));
-        return compileItems(column, wrapInStruct(entry, () -> {
-            key.readValue();
-            value.readValue();
-        }));
+    private ValueReader compileUnion(Schema type, Binding.Branches union) {
+        Field nullColumn = union.nullColumn();
+        ValueReader nullReader = nullColumn == null ? () -> {} : () -> row.writeNull(nullColumn);
+        Iterator<Binding> members = union.members().iterator();
+        ValueReader[] branches = AvroSchema.listBranches(type).stream()
+                .map(branch -> branch.isNullable() ? nullReader : compileValue(branch, members.next()))
+                .toArray(ValueReader[]::new);
+        return type.isUnion() ? () -> branches[avro.readIndex(branches.length)].readValue() : branches[0];
     }
 
     private ValueReader compileItems(Field list, ValueReader element) {
@@ -175,58 +126,78 @@ final class AvroCompiler {
         };
     }
 
-    private ValueReader compileScalar(Schema type, Field column) {
+    private ValueReader compileWholeValue(Schema type, @Nullable TimeCount timeCount, Field column) {
         return switch (type.getType()) {
-            case BOOLEAN -> () -> scalars.writeBoolean(column, input.bytes[input.skipBytes(1)] == 1);
-            case INT, LONG -> compileInteger(AvroSchema.getLogicalTypeName(type), column);
-            case FLOAT -> () -> scalars.writeFloatingPoint(column, Float.intBitsToFloat(input.readFixed32()));
-            case DOUBLE -> () -> scalars.writeFloatingPoint(column, Double.longBitsToDouble(input.readFixed64()));
+            case BOOLEAN -> () -> converter.writeBoolean(column, input.bytes[input.skipBytes(1)] == 1);
+            case INT, LONG ->
+                timeCount == null
+                        ? () -> converter.writeInteger(column, input.readSignedVarint())
+                        : () -> converter.writeTimeCount(column, input.readSignedVarint(), timeCount);
+            case FLOAT -> () -> converter.writeFloatingPoint(column, Float.intBitsToFloat(input.readFixed32()));
+            case DOUBLE -> () -> converter.writeFloatingPoint(column, Double.longBitsToDouble(input.readFixed64()));
             case STRING ->
                 () -> {
                     int start = input.skipBytes(input.readSignedVarint());
-                    scalars.writeText(column, input.bytes, start, input.position - start);
+                    converter.writeText(column, input.bytes, start, input.position - start);
                 };
-            case BYTES, FIXED ->
-                () -> {
-                    int start = avro.skipContent(type);
-                    if (type.getLogicalType() instanceof LogicalTypes.Decimal decimal) {
-                        scalars.writeUnscaled(column, input.bytes, start, input.position - start, decimal.getScale());
-                    } else {
-                        scalars.writeBinary(column, input.bytes, start, input.position - start);
-                    }
-                };
+            case BYTES, FIXED -> compileBytes(type, column);
             case ENUM -> {
                 byte[][] symbols = type.getEnumSymbols().stream()
                         .map(symbol -> symbol.getBytes(UTF_8))
                         .toArray(byte[][]::new);
                 yield () -> {
                     byte[] symbol = symbols[avro.readIndex(symbols.length)];
-                    scalars.writeText(column, symbol, 0, symbol.length);
+                    converter.writeText(column, symbol, 0, symbol.length);
                 };
             }
+            case RECORD -> compileOpaqueRecord(type, column);
             default -> compileMismatch(type, column);
         };
     }
 
-    private ValueReader compileInteger(String logicalType, Field column) {
-        int unitsPerSecond =
-                logicalType.endsWith("millis") ? 1_000 : logicalType.endsWith("micros") ? 1_000_000 : 1_000_000_000;
-        if (logicalType.contains("timestamp-")) {
-            boolean hasZone = !logicalType.startsWith("local-");
-            return () -> scalars.writeEpochCount(column, input.readSignedVarint(), unitsPerSecond, hasZone);
+    private ValueReader compileBytes(Schema type, Field column) {
+        if (type.getLogicalType() instanceof LogicalTypes.BigDecimal && column.kind != FieldKind.BINARY) {
+            return () -> readBigDecimal(column);
         }
-        if (logicalType.startsWith("time-")) {
-            return () -> scalars.writeTime(column, input.readSignedVarint(), unitsPerSecond);
+        return () -> {
+            int start = avro.skipContent(type);
+            if (type.getLogicalType() instanceof LogicalTypes.Decimal decimal) {
+                converter.writeUnscaled(column, input.bytes, start, input.position - start, decimal.getScale());
+            } else {
+                converter.writeBinary(column, input.bytes, start, input.position - start);
+            }
+        };
+    }
+
+    /** Its bytes hold the unscaled value as bytes, and then the scale. */
+    private void readBigDecimal(Field column) throws InvalidValueException {
+        long length = input.readSignedVarint();
+        long end = input.position + length;
+        int start = input.skipBytes(input.readSignedVarint());
+        converter.writeUnscaled(column, input.bytes, start, input.position - start, input.readSignedVarint());
+        if (input.position != end) {
+            throw InvalidValueException.ofMalformedRecord(
+                    "the record does not match its schema: a big-decimal has a wrong length");
         }
-        return logicalType.equals("date")
-                ? () -> scalars.writeDate(column, input.readSignedVarint())
-                : () -> scalars.writeInteger(column, input.readSignedVarint());
+    }
+
+    /** A boolean column shows that the record is present, and a binary one takes its encoding. */
+    private ValueReader compileOpaqueRecord(Schema record, Field column) {
+        return column.kind != FieldKind.BINARY && column.kind != FieldKind.BOOLEAN
+                ? compileMismatch(record, column)
+                : () -> {
+                    int start = input.position;
+                    avro.skipValue(record, 0);
+                    if (column.kind == FieldKind.BOOLEAN) {
+                        row.writeBoolean(column, true);
+                    } else {
+                        row.writeBytes(column, input.bytes, start, input.position - start);
+                    }
+                };
     }
 
     private static ValueReader compileMismatch(Schema type, Field column) {
-        return () -> {
-            throw ScalarWriter.createMismatch(
-                    column, "an Avro " + type.getType().getName());
-        };
+        return ValueReader.ofFailure(ValueConverter.createMismatch(
+                column, "an Avro " + type.getType().getName()));
     }
 }

@@ -12,11 +12,13 @@ final class ByteReader {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     byte[] bytes = {};
+    int start;
     int position;
     int end;
 
     void startRecord(byte[] recordBytes, int offset, int length) {
         bytes = recordBytes;
+        start = offset;
         position = offset;
         end = offset + length;
     }
@@ -50,12 +52,12 @@ final class ByteReader {
 
     /** Returns the index of the first skipped byte. */
     int skipBytes(long length) throws InvalidValueException {
-        int start = position;
-        if (length < 0 || length > end - start) {
+        int first = position;
+        if (length < 0 || length > end - first) {
             throw InvalidValueException.ofMalformedRecord("the record does not match its schema: a value has " + length
-                    + " bytes, but " + (end - start) + " remain");
+                    + " bytes, but " + (end - first) + " remain");
         }
         position += (int) length;
-        return start;
+        return first;
     }
 }

@@ -1,17 +1,42 @@
 package io.epochsink.sources.format;
 
 import io.epochsink.sources.options.FormatOptions;
-import io.epochsink.sources.schema.RecordSchema;
+import io.epochsink.sources.options.KafkaOptions;
+import io.epochsink.sources.options.SourceOptions;
+import io.epochsink.sources.schema.RegisteredSchema;
+import io.epochsink.sources.schema.SchemaId;
 import io.epochsink.sources.schema.SchemaRegistry;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where the schemas of a job's records come from. JSON needs none to be decoded.
+ * Where the schemas of a job's records come from. JSON can be decoded without one.
  *
- * @param registry null unless each value names its schema
- * @param schema null unless all values have the job's schema file
+ * @param registry null unless keys and values name their schemas
+ * @param fileSchema null unless all values have the job's schema file
  */
 record JobFormat(
-        FormatOptions options,
+        SourceOptions source,
         @Nullable SchemaRegistry registry,
-        @Nullable RecordSchema schema) {}
+        @Nullable RegisteredSchema fileSchema) {
+    FormatOptions options() {
+        return source.format();
+    }
+
+    boolean isJson() {
+        return options().format() == FormatOptions.Format.JSON;
+    }
+
+    /** Returns the topic of a slice; empty unless the source is Kafka. */
+    String getTopic(String sliceName) {
+        if (!(source instanceof KafkaOptions kafka)) {
+            return "";
+        }
+        return kafka.topics().size() == 1 ? kafka.topics().get(0) : KafkaOptions.getTopicOfSlice(sliceName);
+    }
+
+    SchemaRegistry.Key createRegistryKey(SchemaId id, String topic, RecordPart part) {
+        KafkaOptions kafka = (KafkaOptions) source;
+        String subject = part == RecordPart.KEY ? kafka.getKeySubject(topic) : kafka.getValueSubject(topic);
+        return new SchemaRegistry.Key(id, subject, options().format());
+    }
+}

@@ -6,6 +6,9 @@ import com.google.protobuf.Descriptors.OneofDescriptor;
 import com.google.protobuf.WireFormat;
 import io.epochsink.writer.record.InvalidValueException;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Where the fields of one Protobuf message occur in a record. Columns need each field once and whole, but the encoding
@@ -21,6 +24,7 @@ final class MessageIndex {
     private final Descriptor message;
     private final boolean ignoresUnknown;
     private final FieldDescriptor[] fields;
+    private final Map<Integer, Integer> extensionIndexesByNumber = new HashMap<>();
     private final int[] firstOccurrences;
     private final int[] lastOccurrences;
     /** Linked lists: an occurrence is the index of its tag's position, which the field's next occurrence follows. */
@@ -28,11 +32,17 @@ final class MessageIndex {
 
     private int usedLength;
 
-    MessageIndex(ByteReader input, Descriptor message, boolean ignoresUnknown) {
+    MessageIndex(
+            ByteReader input, Descriptor message, List<FieldDescriptor> fieldsAndExtensions, boolean ignoresUnknown) {
         this.input = input;
         this.message = message;
         this.ignoresUnknown = ignoresUnknown;
-        fields = message.getFields().toArray(FieldDescriptor[]::new);
+        fields = fieldsAndExtensions.toArray(FieldDescriptor[]::new);
+        for (int index = 0; index < fields.length; index++) {
+            if (fields[index].isExtension()) {
+                extensionIndexesByNumber.put(fields[index].getNumber(), index);
+            }
+        }
         firstOccurrences = new int[fields.length];
         lastOccurrences = new int[fields.length];
     }
@@ -57,14 +67,15 @@ final class MessageIndex {
             int number = WireFormat.getTagFieldNumber(tag);
             int wireType = WireFormat.getTagWireType(tag);
             readBits(number == 0 ? -1 : wireType);
-            FieldDescriptor field = expectedIndex < fields.length && fields[expectedIndex].getNumber() == number
-                    ? fields[expectedIndex]
-                    : message.findFieldByNumber(number);
+            int index = expectedIndex < fields.length && fields[expectedIndex].getNumber() == number
+                    ? expectedIndex
+                    : findFieldIndex(number);
+            FieldDescriptor field = index < 0 ? null : fields[index];
             if (field != null
                     && (wireType == field.getLiteType().getWireType()
                             || (wireType == WireFormat.WIRETYPE_LENGTH_DELIMITED && field.isPackable()))) {
-                addOccurrence(field, tagPosition);
-                expectedIndex = field.getIndex() + 1;
+                addOccurrence(index, tagPosition);
+                expectedIndex = index + 1;
             } else if (!ignoresUnknown) {
                 throw InvalidValueException.ofMalformedRecord(
                         "the record does not match its schema: message %s has no field %d of wire type %d"
@@ -113,15 +124,19 @@ final class MessageIndex {
         return firstOccurrences[fieldIndex] == NO_OCCURRENCE ? 0 : readBits(seekValue(lastOccurrences[fieldIndex]));
     }
 
-    private void addOccurrence(FieldDescriptor field, int tagPosition) {
-        int index = field.getIndex();
+    private int findFieldIndex(int number) {
+        FieldDescriptor field = message.findFieldByNumber(number);
+        return field != null ? field.getIndex() : extensionIndexesByNumber.getOrDefault(number, -1);
+    }
+
+    private void addOccurrence(int index, int tagPosition) {
         if (usedLength == occurrences.length) {
             occurrences = Arrays.copyOf(occurrences, 2 * usedLength);
         }
         occurrences[usedLength] = tagPosition;
         occurrences[usedLength + 1] = NO_OCCURRENCE;
         if (firstOccurrences[index] == NO_OCCURRENCE) {
-            OneofDescriptor oneof = field.getContainingOneof();
+            OneofDescriptor oneof = fields[index].getContainingOneof();
             for (int member = 0; oneof != null && member < oneof.getFieldCount(); member++) {
                 firstOccurrences[oneof.getField(member).getIndex()] = NO_OCCURRENCE;
             }

@@ -2,18 +2,20 @@ package io.epochsink.sources.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.epochsink.sources.format.SchemaResolver.Outcome;
 import io.epochsink.sources.options.ColumnMapping;
-import io.epochsink.sources.schema.SchemaRegistry;
 import io.epochsink.storage.DeadLetterReason;
 import io.epochsink.writer.Payload;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.util.ByteBuffers;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
@@ -28,57 +30,57 @@ import org.jspecify.annotations.Nullable;
 public final class PayloadEncoder {
     static final int NULL_LENGTH = -1;
 
-    /** Spares the partition a pause and another fetch if the registry answers promptly. */
-    private static final Duration INLINE_WAIT = Duration.ofMillis(20);
-
     private final JobFormat format;
     private final boolean isPlainJson;
     private final List<ColumnMapping> metadata;
-    private long resolvedSchemaId = Long.MIN_VALUE;
-    private boolean isWaiting;
-    private volatile Optional<String> registryError = Optional.empty();
+    private final Set<String> decodedKeyColumns;
+    private final SchemaResolver keySchemas;
+    private final SchemaResolver valueSchemas;
 
-    PayloadEncoder(JobFormat format) {
+    PayloadEncoder(JobFormat format, Schema table, Duration maxRegistryLag) {
         this.format = format;
-        this.isPlainJson = format.options().isPlainJson();
-        this.metadata = format.options().listMetadataMappings();
+        isPlainJson = format.options().isPlainJson() && format.registry() == null && format.fileSchema() == null;
+        metadata = format.options().listMetadataMappings();
+        decodedKeyColumns = metadata.stream()
+                .filter(mapping -> isDecodedKey(mapping, table.findType(mapping.column())))
+                .map(ColumnMapping::column)
+                .collect(Collectors.toSet());
+        keySchemas = new SchemaResolver(format, RecordPart.KEY, maxRegistryLag);
+        valueSchemas = new SchemaResolver(format, RecordPart.VALUE, maxRegistryLag);
+    }
+
+    /** A binary or fixed column takes a whole key as it is, whatever its first bytes are. */
+    static boolean isDecodedKey(ColumnMapping mapping, @Nullable Type columnType) {
+        return mapping.origin() == ColumnMapping.Origin.KEY
+                && columnType != null
+                && (!mapping.path().isEmpty()
+                        || !Set.of(Type.TypeID.BINARY, Type.TypeID.FIXED).contains(columnType.typeId()));
     }
 
     /** Returns why the latest record waits for its schema. Any thread may call it. */
     public Optional<String> findError() {
-        return registryError;
+        return valueSchemas.findError().or(keySchemas::findError);
     }
 
     /** Returns null if the record must be offered again later, because its schema is not known yet. */
     public @Nullable Payload tryEncodeRecord(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
-        ByteBuffer value = record.value().hasArray()
-                ? record.value()
-                : ByteBuffer.allocate(record.value().remaining())
-                        .put(record.value().duplicate())
-                        .flip();
+        ByteBuffer value = getContent(record, RecordPart.VALUE);
         int start = value.arrayOffset() + value.position();
         byte[] bytes = value.array();
         int length = value.remaining();
         if (isPlainJson) {
             return Payload.ofJson(bytes, start, length);
         }
-        SchemaRegistry registry = format.registry();
-        if (registry != null
-                && RegistryHeader.isPresent(bytes, start, length)
-                && RegistryHeader.readSchemaId(bytes, start) != resolvedSchemaId) {
-            Optional<String> rejection = resolveSchema(
-                    registry, RegistryHeader.readSchemaId(bytes, start), Instant.ofEpochMilli(record.timestamp()));
-            if (rejection.isPresent() || isWaiting) {
-                return rejection
-                        .map(reason ->
-                                Payload.ofRejected(DeadLetterReason.UNUSABLE_SCHEMA, reason, bytes, start, length))
-                        .orElse(null);
-            }
+        Outcome outcome = resolveSchemas(record, value, false);
+        if (!outcome.isResolved()) {
+            return outcome.rejection()
+                    .map(reason -> Payload.ofRejected(DeadLetterReason.UNUSABLE_SCHEMA, reason, bytes, start, length))
+                    .orElse(null);
         }
         if (metadata.isEmpty() || length > Payload.MAX_BYTES) {
             return Payload.ofSourceDefined(bytes, start, length);
         }
-        byte[] payload = prependMetadata(record, bytes, start, length);
+        byte[] payload = prependMetadata(record, value);
         return payload.length > Payload.MAX_BYTES
                 ? Payload.ofRejected(
                         DeadLetterReason.OVERSIZED_RECORD,
@@ -89,50 +91,37 @@ public final class PayloadEncoder {
                 : Payload.ofSourceDefined(payload, 0, payload.length);
     }
 
-    /** Returns why records of schema {@code id} are bad records, if they are. */
-    private Optional<String> resolveSchema(SchemaRegistry registry, int id, Instant recordTime) {
-        SchemaRegistry.Request request = registry.requestSchema(id);
-        CompletableFuture<Boolean> outcome = request.schema().handle((schema, error) -> error == null);
-        boolean isResolved = isWaiting
-                ? outcome.getNow(false)
-                : outcome.completeOnTimeout(false, INLINE_WAIT.toMillis(), TimeUnit.MILLISECONDS)
-                        .join();
-        Optional<String> rejection =
-                request.findPermanentFailure(recordTime).map(failure -> "schema " + id + ": " + failure.getMessage());
-        isWaiting = !isResolved && rejection.isEmpty();
-        if (isResolved) {
-            resolvedSchemaId = id;
-        }
-        registryError = isWaiting
-                ? request.findFailure()
-                        .map(failure -> "Waiting for schema " + id + ": " + failure.getMessage())
-                        .or(() -> registryError)
-                : Optional.empty();
-        return rejection;
-    }
-
     /**
      * Blocks until the record's schema is known, and returns the bytes of its source-defined payload; nothing if the registry
      * lacks that schema. Throws if the registry is unavailable.
      */
     public Optional<byte[]> encodeRecord(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
-        byte[] value = new byte[record.value().remaining()];
-        record.value().duplicate().get(value);
-        if (format.registry() != null && RegistryHeader.isPresent(value, 0, value.length)) {
-            SchemaRegistry.Request request = format.registry().requestSchema(RegistryHeader.readSchemaId(value, 0));
-            if (request.schema().handle((schema, error) -> error != null).join()) {
-                if (request.findPermanentFailure(Instant.EPOCH).isPresent()) {
-                    return Optional.empty();
-                }
-                throw request.findFailure().orElseThrow();
-            }
-        }
-        return Optional.of(prependMetadata(record, value, 0, value.length));
+        ByteBuffer value = getContent(record, RecordPart.VALUE);
+        return resolveSchemas(record, value, true).isResolved()
+                ? Optional.of(prependMetadata(record, value))
+                : Optional.empty();
     }
 
-    private byte[] prependMetadata(ConsumerRecord<ByteBuffer, ByteBuffer> record, byte[] bytes, int start, int length) {
+    private Outcome resolveSchemas(ConsumerRecord<ByteBuffer, ByteBuffer> record, ByteBuffer value, boolean blocks) {
+        Outcome outcome = valueSchemas.resolveSchema(value, record, blocks);
+        return outcome.isResolved() && !decodedKeyColumns.isEmpty() && record.key() != null
+                ? keySchemas.resolveSchema(getContent(record, RecordPart.KEY), record, blocks)
+                : outcome;
+    }
+
+    /** Returns the key or value in an array, starting with the id of its schema if it has one. */
+    private ByteBuffer getContent(ConsumerRecord<ByteBuffer, ByteBuffer> record, RecordPart part) {
+        ByteBuffer content = part == RecordPart.KEY ? record.key() : record.value();
+        if (format.registry() != null) {
+            content = part.inlineSchemaId(
+                    content, record.headers(), format.options().format());
+        }
+        return content.hasArray() ? content : ByteBuffer.wrap(ByteBuffers.toByteArray(content));
+    }
+
+    private byte[] prependMetadata(ConsumerRecord<ByteBuffer, ByteBuffer> record, ByteBuffer value) {
         @Nullable ByteBuffer[] items = new ByteBuffer[metadata.size()];
-        long sizeBytes = length;
+        long sizeBytes = value.remaining();
         for (int index = 0; index < items.length; index++) {
             ByteBuffer item = getMetadata(metadata.get(index), record);
             items[index] = item;
@@ -148,14 +137,16 @@ public final class PayloadEncoder {
                 output.putInt(item.remaining()).put(item.duplicate());
             }
         }
-        output.put(bytes, start, length);
+        output.put(value.duplicate());
         return payload;
     }
 
-    private static @Nullable ByteBuffer getMetadata(
-            ColumnMapping mapping, ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+    private @Nullable ByteBuffer getMetadata(ColumnMapping mapping, ConsumerRecord<ByteBuffer, ByteBuffer> record) {
         return switch (mapping.origin()) {
-            case KEY -> record.key();
+            case KEY ->
+                record.key() != null && decodedKeyColumns.contains(mapping.column())
+                        ? getContent(record, RecordPart.KEY)
+                        : record.key();
             case TOPIC -> ByteBuffer.wrap(record.topic().getBytes(UTF_8));
             case PARTITION -> encodeNumber(record.partition());
             case OFFSET -> encodeNumber(record.offset());

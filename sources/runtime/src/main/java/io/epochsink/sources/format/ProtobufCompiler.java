@@ -1,44 +1,55 @@
 package io.epochsink.sources.format;
 
 import static io.epochsink.sources.format.MessageIndex.NO_OCCURRENCE;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
-import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import io.epochsink.sources.binding.Binding;
+import io.epochsink.sources.format.ProtobufScalars.BitsWriter;
 import io.epochsink.sources.schema.ProtobufSchema;
+import io.epochsink.sources.schema.WellKnownMessage;
 import io.epochsink.writer.record.Field;
 import io.epochsink.writer.record.FieldKind;
 import io.epochsink.writer.record.InvalidValueException;
 import io.epochsink.writer.record.RowBuilder;
+import io.epochsink.writer.record.ValueConverter;
 import java.io.ByteArrayOutputStream;
-import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
-/** Compiles a Protobuf message type and a table's columns into a tree of writers, as {@link AvroCompiler} does. */
-@SuppressWarnings("UnnecessaryLongToIntConversion") // Protobuf truncates the varint of a 32-bit field.
+/** Compiles a Protobuf message type and its binding into a tree of readers, as {@link AvroCompiler} does. */
+@SuppressWarnings("UnnecessaryLongToIntConversion") // The bits of a delimited value are its length.
 final class ProtobufCompiler {
-    /** Takes a result of {@link MessageIndex#readBits}. A delimited value ends at the input's position. */
-    private interface BitsWriter {
-        void writeBits(long bits) throws InvalidValueException;
-    }
-
     /** {@code content} writes the fields that were added to {@code index}. */
     private record MessageWriter(MessageIndex index, ValueReader content) {}
 
     private final ByteReader input;
     private final RowBuilder row;
-    private final ScalarWriter scalars;
+    private final ProtobufScalars scalars;
+    private final ProtobufSchema schema;
+    private final boolean ignoresUnknown;
+    private final boolean removesRepeatedKeys;
 
-    ProtobufCompiler(ByteReader input, RowBuilder row, ScalarWriter scalars) {
-        this.input = input;
+    /** Unless it {@code removesRepeatedKeys}, which costs a pass over each map, the row refuses a repeated key. */
+    ProtobufCompiler(
+            ProtobufScalars scalars,
+            RowBuilder row,
+            ProtobufSchema schema,
+            boolean ignoresUnknown,
+            boolean removesRepeatedKeys) {
+        this.input = scalars.input();
         this.row = row;
         this.scalars = scalars;
+        this.schema = schema;
+        this.ignoresUnknown = ignoresUnknown;
+        this.removesRepeatedKeys = removesRepeatedKeys;
     }
 
-    ValueReader compileRoot(Descriptor type, Target root) throws InvalidValueException {
-        BitsWriter writer = createDelimitedWriter(compileMessage(type, root));
+    ValueReader compileRoot(Descriptor type, Binding binding) {
+        BitsWriter writer = createDelimitedWriter(compileMessage(type, binding));
         return () -> {
             int length = input.end - input.position;
             input.skipBytes(length);
@@ -64,72 +75,59 @@ final class ProtobufCompiler {
         index.addFields(end);
     }
 
-    private MessageWriter compileMessage(Descriptor type, Target target) throws InvalidValueException {
-        MessageIndex index = new MessageIndex(input, type, target.ignoresUnknown());
-        Field column = target.column();
-        if (column == null || column.kind == FieldKind.STRUCT) {
-            return new MessageWriter(index, compileFields(type, index, target));
-        }
-        if (ProtobufSchema.isWrapper(type)) {
-            return new MessageWriter(index, compileField(type.getFields().get(0), index, target));
-        }
-        if (ProtobufSchema.isTimestamp(type)) {
-            return new MessageWriter(
-                    index,
-                    () -> scalars.writeTimestamp(column, index.readLastBits(0), (int) index.readLastBits(1), true));
-        }
-        return new MessageWriter(index, () -> {
-            if (!type.getFields().isEmpty()) {
-                throw ScalarWriter.createMismatch(column, "the message " + type.getFullName());
-            }
-            scalars.writeBoolean(column, true);
-        });
+    private MessageWriter compileMessage(Descriptor type, Binding binding) {
+        MessageIndex index = new MessageIndex(input, type, schema.listFields(type), ignoresUnknown);
+        return new MessageWriter(index, compileContent(type, index, binding));
     }
 
-    private ValueReader compileFields(Descriptor type, MessageIndex index, Target target) throws InvalidValueException {
-        List<ValueReader> readers = new ArrayList<>();
-        for (FieldDescriptor field : type.getFields()) {
-            for (Target fieldTarget :
-                    target.resolveField(field.getName(), List.of(ProtobufSchema.formatComment(field)))) {
-                readers.add(compileField(field, index, fieldTarget));
-            }
+    private ValueReader compileContent(Descriptor type, MessageIndex index, Binding binding) {
+        if (binding instanceof Binding.InStruct nested) {
+            return ValueReader.ofStruct(row, nested.struct(), compileContent(type, index, nested.content()));
         }
-        ValueReader[] fields = readers.toArray(ValueReader[]::new);
-        Field struct = target.getEnclosingStruct();
-        return () -> {
-            if (struct != null) {
-                row.startStruct(struct);
-            }
-            for (ValueReader field : fields) {
-                field.readValue();
-            }
-            if (struct != null) {
-                row.endStruct(struct);
-            }
-        };
+        if (binding instanceof Binding.Fields bindings) {
+            List<FieldDescriptor> fields = schema.listFields(type);
+            ValueReader[] readers = new ValueReader[fields.size()];
+            Arrays.setAll(
+                    readers,
+                    fieldIndex -> compileField(
+                            fields.get(fieldIndex),
+                            fieldIndex,
+                            index,
+                            bindings.fields().get(fieldIndex)));
+            return ValueReader.ofSequence(readers);
+        }
+        if (binding instanceof Binding.Copies copies) {
+            return ValueReader.ofSequence(copies.bindings().stream()
+                    .map(copy -> compileContent(type, index, copy))
+                    .toArray(ValueReader[]::new));
+        }
+        return binding instanceof Binding.Column whole
+                ? scalars.compileMessage(type, index, whole.column())
+                : compileNoColumn((Binding.NoColumn) binding);
     }
 
-    private ValueReader compileField(FieldDescriptor field, MessageIndex index, Target target)
-            throws InvalidValueException {
-        Field column = target.column();
-        int fieldIndex = field.getIndex();
-        if (column != null && field.isRepeated()) {
-            return compileRepeated(field, index, target, column);
+    private static ValueReader compileNoColumn(Binding.NoColumn binding) {
+        InvalidValueException failure = binding.failure();
+        return failure == null ? () -> {} : ValueReader.ofFailure(failure);
+    }
+
+    private ValueReader compileField(FieldDescriptor field, int fieldIndex, MessageIndex index, Binding binding) {
+        if (binding instanceof Binding.Copies copies) {
+            return ValueReader.ofSequence(copies.bindings().stream()
+                    .map(copy -> compileField(field, fieldIndex, index, copy))
+                    .toArray(ValueReader[]::new));
         }
-        ValueReader reader;
-        if (!field.isRepeated()
-                && isDecodedMessage(field, target)
-                && (column != null || !target.routes().isEmpty())) {
-            reader = compileMergedMessage(compileMessage(field.getMessageType(), target), index, fieldIndex);
-        } else if (column == null) {
-            reader = target::checkDroppable;
-        } else if (field.getType() == FieldDescriptor.Type.MESSAGE) {
-            reader = () -> row.writeBytes(column, concatenateOccurrences(index, fieldIndex));
-        } else {
-            BitsWriter writer = compileScalar(field, column);
-            reader = () -> writer.writeBits(index.readLastBits(fieldIndex));
+        if (binding instanceof Binding.NotNull required) {
+            ValueReader value = compileField(field, fieldIndex, index, required.value());
+            return () -> {
+                if (index.getFirstOccurrence(fieldIndex) == NO_OCCURRENCE) {
+                    throw required.failure();
+                }
+                value.readValue();
+            };
         }
-        if (column != null
+        ValueReader reader = compileOccurrences(field, fieldIndex, index, binding);
+        if (!(binding instanceof Binding.NoColumn)
                 && (!field.hasPresence()
                         || field.getContainingType().getOptions().getMapEntry())) {
             // The encoding omits a default value, and all its bits are 0.
@@ -142,10 +140,35 @@ final class ProtobufCompiler {
         };
     }
 
+    private ValueReader compileOccurrences(FieldDescriptor field, int fieldIndex, MessageIndex index, Binding binding) {
+        if (binding instanceof Binding.NoColumn none) {
+            return compileNoColumn(none);
+        }
+        if (binding instanceof Binding.Items items) {
+            return compileRepeated(field, fieldIndex, index, items);
+        }
+        if (!(binding instanceof Binding.Column whole) || (isDecodedMessage(field, whole) && !field.isRepeated())) {
+            return compileMergedMessage(compileMessage(field.getMessageType(), binding), index, fieldIndex);
+        }
+        if (field.isRepeated()) {
+            return () -> {
+                if (index.getFirstOccurrence(fieldIndex) != NO_OCCURRENCE) {
+                    throw ValueConverter.createMismatch(whole.column(), "a repeated field");
+                }
+            };
+        }
+        if (field.getType() == FieldDescriptor.Type.MESSAGE) {
+            return () -> row.writeBytes(whole.column(), concatenateOccurrences(index, fieldIndex));
+        }
+        BitsWriter writer = scalars.compileScalar(field, whole.column());
+        return () -> writer.writeBits(index.readLastBits(fieldIndex));
+    }
+
     /** A binary column takes a message in its encoding. */
-    private static boolean isDecodedMessage(FieldDescriptor field, Target target) {
+    private static boolean isDecodedMessage(FieldDescriptor field, Binding.Column whole) {
         return field.getType() == FieldDescriptor.Type.MESSAGE
-                && (!target.hasKind(FieldKind.BINARY) || ProtobufSchema.isWrapper(field.getMessageType()));
+                && (whole.column().kind != FieldKind.BINARY
+                        || WellKnownMessage.classifyMessage(field.getMessageType()) == WellKnownMessage.WRAPPER);
     }
 
     private byte[] concatenateOccurrences(MessageIndex index, int fieldIndex) throws InvalidValueException {
@@ -175,23 +198,19 @@ final class ProtobufCompiler {
         };
     }
 
-    private ValueReader compileRepeated(FieldDescriptor field, MessageIndex index, Target target, Field list)
-            throws InvalidValueException {
-        if (list.kind != FieldKind.LIST && list.kind != FieldKind.MAP) {
-            return () -> {
-                if (index.getFirstOccurrence(field.getIndex()) != NO_OCCURRENCE) {
-                    throw ScalarWriter.createMismatch(list, "a repeated field");
-                }
-            };
+    private ValueReader compileRepeated(
+            FieldDescriptor field, int fieldIndex, MessageIndex index, Binding.Items items) {
+        Field list = items.column();
+        BitsWriter element = items.item() instanceof Binding.Column whole && !isDecodedMessage(field, whole)
+                ? scalars.compileScalar(field, whole.column())
+                : createDelimitedWriter(compileMessage(field.getMessageType(), items.item()));
+        if (field.isMapField() && removesRepeatedKeys) {
+            return compileLastEntries(field.getMessageType(), fieldIndex, index, list, element);
         }
-        Target elementTarget = target.withColumn(list.children[0]);
-        BitsWriter element = isDecodedMessage(field, elementTarget)
-                ? createDelimitedWriter(compileMessage(field.getMessageType(), elementTarget))
-                : compileScalar(field, list.children[0]);
         int elementWireType = field.getLiteType().getWireType();
         return () -> {
             row.startList(list);
-            for (int occurrence = index.getFirstOccurrence(field.getIndex());
+            for (int occurrence = index.getFirstOccurrence(fieldIndex);
                     occurrence != NO_OCCURRENCE;
                     occurrence = index.getNextOccurrence(occurrence)) {
                 if (index.seekValue(occurrence) == elementWireType) {
@@ -202,6 +221,35 @@ final class ProtobufCompiler {
                 }
             }
             row.endList(list);
+        };
+    }
+
+    /** Of the entries with one key, the last counts. */
+    private ValueReader compileLastEntries(
+            Descriptor entryType, int fieldIndex, MessageIndex index, Field map, BitsWriter entry) {
+        MessageIndex entryIndex = new MessageIndex(input, entryType, entryType.getFields(), true);
+        boolean hasStringKeys = entryType.getFields().get(0).getType() == FieldDescriptor.Type.STRING;
+        return () -> {
+            Map<Object, Integer> occurrencesByKey = new LinkedHashMap<>();
+            for (int occurrence = index.getFirstOccurrence(fieldIndex);
+                    occurrence != NO_OCCURRENCE;
+                    occurrence = index.getNextOccurrence(occurrence)) {
+                entryIndex.startMessage();
+                addDelimitedFields(entryIndex, index.readBits(index.seekValue(occurrence)));
+                long bits = entryIndex.readLastBits(0);
+                entryIndex.releaseMemory();
+                occurrencesByKey.put(
+                        hasStringKeys
+                                ? ByteBuffer.wrap(input.bytes, input.position - (int) bits, (int) bits)
+                                : Long.valueOf(bits),
+                        occurrence);
+            }
+            row.startList(map);
+            for (int occurrence : occurrencesByKey.values()) {
+                row.startElement(map);
+                entry.writeBits(index.readBits(index.seekValue(occurrence)));
+            }
+            row.endList(map);
         };
     }
 
@@ -216,32 +264,5 @@ final class ProtobufCompiler {
         if (input.position > end) {
             throw new InvalidValueException(list, "a packed element ends after its field");
         }
-    }
-
-    private BitsWriter compileScalar(FieldDescriptor field, Field column) {
-        return switch (field.getType()) {
-            case BOOL -> bits -> scalars.writeBoolean(column, bits != 0);
-            case INT32, SFIXED32 -> bits -> scalars.writeInteger(column, (int) bits);
-            case INT64, SFIXED64 -> bits -> scalars.writeInteger(column, bits);
-            case UINT32, FIXED32 -> bits -> scalars.writeInteger(column, Integer.toUnsignedLong((int) bits));
-            case UINT64, FIXED64 -> bits -> scalars.writeUnsigned(column, bits);
-            case SINT32 -> bits -> scalars.writeInteger(column, CodedInputStream.decodeZigZag32((int) bits));
-            case SINT64 -> bits -> scalars.writeInteger(column, CodedInputStream.decodeZigZag64(bits));
-            case FLOAT -> bits -> scalars.writeFloatingPoint(column, Float.intBitsToFloat((int) bits));
-            case DOUBLE -> bits -> scalars.writeFloatingPoint(column, Double.longBitsToDouble(bits));
-            case STRING ->
-                length -> scalars.writeText(column, input.bytes, input.position - (int) length, (int) length);
-            case BYTES, MESSAGE, GROUP ->
-                length -> scalars.writeBinary(column, input.bytes, input.position - (int) length, (int) length);
-            case ENUM ->
-                bits -> {
-                    EnumValueDescriptor symbol = field.getEnumType().findValueByNumber((int) bits);
-                    if (symbol != null && column.kind == FieldKind.STRING) {
-                        row.writeBytes(column, symbol.getName().getBytes(UTF_8));
-                    } else {
-                        scalars.writeInteger(column, (int) bits);
-                    }
-                };
-        };
     }
 }

@@ -4,75 +4,88 @@ import com.google.common.cache.CacheBuilder;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.TableLayout;
-import io.epochsink.sources.options.ColumnMapping;
+import io.epochsink.sources.binding.TableBinder;
 import io.epochsink.sources.options.FormatOptions;
+import io.epochsink.sources.options.SourceOptions;
 import io.epochsink.sources.options.SourceSpecs;
 import io.epochsink.sources.schema.RecordSchema;
+import io.epochsink.sources.schema.RegisteredSchema;
+import io.epochsink.sources.schema.SchemaHistory;
 import io.epochsink.sources.schema.SchemaRegistry;
 import io.epochsink.sources.spi.SourceException;
+import io.epochsink.writer.record.Field;
 import io.epochsink.writer.record.RecordDecoder;
 import io.epochsink.writer.record.RecordDecoderFactory;
+import io.epochsink.writer.record.RowBuilder;
 import java.net.URI;
-import java.util.List;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 
 /** The schemas and registries of one process, shared by its sources and its decoders. It is thread-safe. */
 public final class RecordFormats implements RecordDecoderFactory {
+    private static final Duration MAX_REGISTRY_LAG = Duration.ofSeconds(30);
+
     private final Map<String, String> clientProperties;
+    private final Duration maxRegistryLag;
     private final Map<URI, SchemaRegistry> registries = new ConcurrentHashMap<>();
-    private final Map<FormatOptions, JobFormat> formats = CacheBuilder.newBuilder()
+    private final Map<SourceOptions, JobFormat> formats = CacheBuilder.newBuilder()
             .maximumSize(Limits.MAX_JOBS)
-            .<FormatOptions, JobFormat>build()
+            .<SourceOptions, JobFormat>build()
             .asMap();
 
     /** {@code clientProperties} are the Kafka client properties, which hold the registries' credentials. */
     public RecordFormats(Map<String, String> clientProperties) {
-        this.clientProperties = Map.copyOf(clientProperties);
+        this(clientProperties, MAX_REGISTRY_LAG);
     }
 
-    /** Throws {@link SourceException} if the table lacks a mapped column, which would make every record a bad record. */
+    /** A record is a bad record once the registry has lacked its schema for {@code maxRegistryLag}. */
+    RecordFormats(Map<String, String> clientProperties, Duration maxRegistryLag) {
+        this.clientProperties = Map.copyOf(clientProperties);
+        this.maxRegistryLag = maxRegistryLag;
+    }
+
+    /** Throws {@link SourceException} if the table lacks a mapped column, or its field identities cannot be read. */
     public static void checkMappedColumns(JobSpec spec, TableLayout layout) {
-        List<ColumnMapping> mappings =
-                SourceSpecs.parseOptions(spec.getSource()).format().mappings();
-        Schema schema = mappings.isEmpty() ? new Schema() : SchemaParser.fromJson(layout.getSchemaJson());
-        for (ColumnMapping mapping : mappings) {
-            if (schema.asStruct().field(mapping.column()) == null) {
-                throw new SourceException("source.mapping names the column " + mapping.column() + ", which table "
-                        + spec.getTable() + " lacks");
-            }
+        SourceOptions source = SourceSpecs.parseOptions(spec.getSource());
+        if (!source.format().mappings().isEmpty()
+                || !layout.getFieldIdentities().isEmpty()) {
+            TableBinder.findLayoutError(spec, source, layout).ifPresent(error -> {
+                throw new SourceException(error);
+            });
         }
     }
 
     @Override
-    public RecordDecoder createDecoder(JobSpec spec, TableLayout layout) {
-        return new SourceDecoder(
-                spec,
-                layout,
-                getFormat(SourceSpecs.parseOptions(spec.getSource()).format()));
+    public Function<RowBuilder, RecordDecoder> prepareDecoders(JobSpec spec, TableLayout layout, Field root) {
+        JobBindings bindings =
+                new JobBindings(spec, getFormat(SourceSpecs.parseOptions(spec.getSource())), layout, root);
+        return row -> new SourceDecoder(bindings, row);
     }
 
-    public PayloadEncoder createEncoder(FormatOptions options) {
-        return new PayloadEncoder(getFormat(options));
+    /** The columns of {@code layout} decide which keys are decoded with a schema. */
+    public PayloadEncoder createEncoder(SourceOptions source, TableLayout layout) {
+        Schema table =
+                source.format().mappings().isEmpty() ? new Schema() : SchemaParser.fromJson(layout.getSchemaJson());
+        return new PayloadEncoder(getFormat(source), table, maxRegistryLag);
     }
 
-    private JobFormat getFormat(FormatOptions options) {
-        return formats.computeIfAbsent(options, this::createFormat);
+    private JobFormat getFormat(SourceOptions source) {
+        return formats.computeIfAbsent(source, this::createFormat);
     }
 
-    private JobFormat createFormat(FormatOptions options) {
-        if (options.format() == FormatOptions.Format.JSON) {
-            return new JobFormat(options, null, null);
-        }
-        if (options.registryUrl().isPresent()) {
-            return new JobFormat(
-                    options,
-                    registries.computeIfAbsent(
-                            options.registryUrl().get(), url -> new SchemaRegistry(url, clientProperties)),
-                    null);
-        }
-        return new JobFormat(options, null, RecordSchema.parseSchema(options.format(), options.schemaTexts()));
+    private JobFormat createFormat(SourceOptions source) {
+        FormatOptions options = source.format();
+        SchemaRegistry registry = options.registryUrl()
+                .map(url -> registries.computeIfAbsent(url, unused -> new SchemaRegistry(url, clientProperties)))
+                .orElse(null);
+        RegisteredSchema fileSchema = registry != null || options.schemaTexts().isEmpty()
+                ? null
+                : new RegisteredSchema(
+                        RecordSchema.parseSchema(options.format(), options.schemaTexts()), SchemaHistory.UNKNOWN);
+        return new JobFormat(source, registry, fileSchema);
     }
 }

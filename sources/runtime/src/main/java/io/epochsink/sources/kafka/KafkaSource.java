@@ -74,8 +74,8 @@ final class KafkaSource implements Source {
             if (previous != null) {
                 previous.stop();
             }
-            PartitionSlice added =
-                    new PartitionSlice(writer, slice, options, fingerprints, formats.createEncoder(options.format()));
+            PartitionSlice added = new PartitionSlice(
+                    writer, slice, options, fingerprints, formats.createEncoder(options, assignment.layout()));
             slicesByIndex.put(slice.getSlice(), added);
             if (added.tryInheritPosition(previous)) {
                 startFetching(added);

@@ -53,7 +53,15 @@ public final class RecordRestorer implements AutoCloseable {
         if (!polledRecords.containsKey(offset)) {
             pollRecords(consumer, partition, offset);
         }
-        return Optional.ofNullable(polledRecords.get(offset)).filter(record -> value.equals(record.value()));
+        return Optional.ofNullable(polledRecords.get(offset)).filter(record -> endsWith(value, record.value()));
+    }
+
+    /** A dead letter has a schema id before its value if the record had that id in a header. */
+    private static boolean endsWith(ByteBuffer rawBytes, @Nullable ByteBuffer value) {
+        return value != null
+                && value.remaining() <= rawBytes.remaining()
+                && rawBytes.slice(rawBytes.limit() - value.remaining(), value.remaining())
+                        .equals(value);
     }
 
     @Override

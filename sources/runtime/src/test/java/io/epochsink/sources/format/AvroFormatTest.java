@@ -3,7 +3,6 @@ package io.epochsink.sources.format;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.kafkabroker.FakeRegistry;
-import io.epochsink.protocol.v1.FormerField;
 import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -137,17 +137,24 @@ class AvroFormatTest {
     void requestsNewFieldsAndWideningsButNoNameThatTheTableOnceHad() throws IOException {
         Schema schema = parseRecord("""
             {"name": "grams", "aliases": ["weight"], "type": "long"},
-            {"name": "erased", "type": "int"},
+            {"name": "erased", "type": ["null", "int"]},
             {"name": "stops", "type": {"type": "array", "items": {"type": "record", "name": "S", "fields": [
               {"name": "km", "type": "double"}, {"name": "tags", "type": {"type": "map", "values": "int"}}]}}}""");
-        FormatFixture fixture = createFixture(schema, Map.of(), "weight int", "stops list<struct<km: float>>");
-        fixture.formerFields.add(FormerField.newBuilder()
-                .setParentId(-1)
-                .setName("erased")
-                .setFieldId(99)
-                .build());
+        FormatFixture fixture =
+                createFixture(schema, Map.of(), "weight int", "erased int", "stops list<struct<km: float>>");
+        fixture.spec.setUnknownFieldPolicy(UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN);
+        fixture.table.updateSchema(update -> update.deleteColumn("erased"));
+        GenericRecord stop =
+                new GenericData.Record(schema.getField("stops").schema().getElementType());
+        stop.put(0, 0.1);
+        stop.put(1, Map.of());
 
-        assertThat(fixture.listRequestedColumns(new byte[3]))
+        assertThat(fixture.stageValues(
+                                encodeFields(schema, 1L << 40, null, List.of(stop)),
+                                encodeFields(schema, 1L, 1, List.of()))
+                        .reasons())
+                .containsOnlyKeys(1L);
+        assertThat(fixture.table.listLeafColumns())
                 .containsExactlyInAnyOrder(
                         "weight long",
                         "stops.element.km double",
@@ -180,14 +187,15 @@ class AvroFormatTest {
                     formatRecord("{\"name\": \"size\", \"type\": \"Size\"}, " + idField),
                     "Size");
 
-            FormatFixture.Result result = new FormatFixture(
-                            directory, Map.of("format", "avro", "schema_registry_url", registry.getUrl()))
-                    .stageValues(List.of(
-                            FakeRegistry.prependHeader(oldId, new byte[] {6}),
-                            FakeRegistry.prependHeader(newId, new byte[] {2, 8}),
-                            FakeRegistry.prependHeader(99, new byte[1]),
-                            FakeRegistry.prependHeader(protobufId, new byte[1]),
-                            new byte[] {6}));
+            FormatFixture fixture =
+                    new FormatFixture(directory, Map.of("format", "avro", "schema_registry_url", registry.getUrl()));
+            fixture.formats = new RecordFormats(FakeRegistry.CLIENT_PROPERTIES, Duration.ofMillis(1));
+            FormatFixture.Result result = fixture.stageValues(List.of(
+                    FakeRegistry.prependHeader(oldId, new byte[] {6}),
+                    FakeRegistry.prependHeader(newId, new byte[] {2, 8}),
+                    FakeRegistry.prependHeader(99, new byte[1]),
+                    FakeRegistry.prependHeader(protobufId, new byte[1]),
+                    new byte[] {6}));
 
             assertThat(result.rows()).containsExactly(Map.of("id", 3), Map.of("size", "L", "id", 4));
             assertThat(result.reasons().get(2L)).startsWith("schema 99: the schema registry has no");

@@ -1,23 +1,20 @@
 package io.epochsink.sources.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsink.kafkabroker.FakeRegistry;
 import io.epochsink.protocol.StagedFileNames;
 import io.epochsink.protocol.v1.Align;
-import io.epochsink.protocol.v1.FormerField;
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.StagedFile;
-import io.epochsink.protocol.v1.TableLayout;
-import io.epochsink.protocol.v1.UnknownFieldPolicy;
+import io.epochsink.sources.binding.InitialColumns;
 import io.epochsink.sources.options.KafkaOptions;
 import io.epochsink.sources.options.SourceSpecs;
-import io.epochsink.sources.schema.InitialColumns;
 import io.epochsink.storage.DeadLetterTable;
-import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.writer.Payload;
 import io.epochsink.writer.PayloadCursor;
 import io.epochsink.writer.record.SchemaChangeException;
@@ -29,6 +26,7 @@ import io.epochsink.writer.staging.StagingRequest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,17 +36,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.data.parquet.GenericParquetReaders;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.parquet.Parquet;
-import org.apache.iceberg.types.TypeUtil;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** Stages Kafka records of one job as Parquet files, and reads those with Iceberg's own reader. */
@@ -56,26 +52,51 @@ final class FormatFixture {
     /** {@code reasons} and {@code rawValues} describe the dead letters, by offset. */
     record Result(List<Object> rows, Map<Long, String> reasons, Map<Long, ByteBuffer> rawValues) {}
 
+    private static final int MAX_REQUEST_COUNT = 3;
+
+    private final String jobUuid = UUID.randomUUID().toString();
     final JobSpec.Builder spec = JobSpec.newBuilder().setName("parcels").setTable("test.parcels");
-    private final RecordFormats formats = new RecordFormats(FakeRegistry.CLIENT_PROPERTIES);
+    RecordFormats formats = new RecordFormats(FakeRegistry.CLIENT_PROPERTIES);
     private final Path directory;
     private final KafkaOptions options;
-    final List<FormerField> formerFields = new ArrayList<>();
+    final EvolvingTable table;
+    /** Of the records that are staged. */
+    String topic;
+
     private int epoch;
 
     /** Without {@code columns}, each of the form {@code NAME TYPE}, the table is derived from the source's schema. */
     FormatFixture(Path directory, Map<String, Object> sourceKeys, String... columns) {
+        this(directory, sourceKeys, null, columns);
+    }
+
+    private FormatFixture(
+            Path directory, Map<String, Object> sourceKeys, EvolvingTable existingTable, String[] columns) {
         this.directory = directory;
         ObjectNode source = new ObjectMapper().valueToTree(sourceKeys);
-        spec.setSource(
-                SourceSpecs.resolveSpec(source.put("type", "kafka").put("topic", "parcels"), directory, Instant.EPOCH));
+        source.putIfAbsent("topic", source.textNode("parcels"));
+        spec.setSource(SourceSpecs.resolveSpec(source.put("type", "kafka"), directory, Instant.EPOCH));
         options = (KafkaOptions) SourceSpecs.parseOptions(spec.getSource());
         for (String column : columns) {
             spec.addColumnsBuilder().setName(column.split(" ", 2)[0]).setType(column.split(" ", 2)[1]);
         }
-        if (columns.length == 0) {
+        if (columns.length == 0 && existingTable == null) {
             spec.addAllColumns(InitialColumns.deriveColumns(options, FakeRegistry.CLIENT_PROPERTIES));
         }
+        table = existingTable == null ? new EvolvingTable(spec.build()) : existingTable;
+        topic = options.topics().get(0);
+    }
+
+    /** Returns a job in another process, with the same table and policies. */
+    FormatFixture addJob(String name, Map<String, Object> sourceKeys) {
+        FormatFixture job = new FormatFixture(directory, sourceKeys, table, new String[0]);
+        job.spec.setName(name).setUnknownFieldPolicy(spec.getUnknownFieldPolicy());
+        return job;
+    }
+
+    /** Returns this job after {@code job update}. */
+    FormatFixture replaceSource(Map<String, Object> sourceKeys) {
+        return addJob(spec.getName(), sourceKeys);
     }
 
     /** Returns {@code value} truncated, or with one byte replaced. */
@@ -93,43 +114,64 @@ final class FormatFixture {
                 .toList();
     }
 
-    /** Returns the leaf columns, as {@code PATH TYPE}, of the schema that {@code value} requests under add_column. */
-    List<String> listRequestedColumns(byte[] value) {
-        spec.setUnknownFieldPolicy(UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN);
-        Throwable error = catchThrowable(() -> stageValues(List.of(value)));
-        assertThat(error).hasCauseInstanceOf(SchemaChangeException.class);
-        Schema schema = SchemaParser.fromJson(((SchemaChangeException) error.getCause()).getSchemaJson());
-        return TypeUtil.indexById(schema.asStruct()).values().stream()
-                .filter(field -> field.type().isPrimitiveType())
-                .map(field -> schema.findColumnName(field.fieldId()) + " " + field.type())
-                .toList();
+    /** Returns the rows of {@code values}, none of which may be a dead letter. */
+    List<Object> listRows(byte[]... values) throws IOException {
+        Result result = stageValues(values);
+        assertThat(result.reasons).isEmpty();
+        return result.rows;
+    }
+
+    /** Returns why {@code value} is a dead letter. */
+    String getReason(byte[] value) throws IOException {
+        Result result = stageValues(value);
+        assertThat(result.rows).isEmpty();
+        return result.reasons.get(0L);
+    }
+
+    Result stageValues(byte[]... values) throws IOException {
+        return stageValues(List.of(values));
     }
 
     Result stageValues(List<byte[]> values) throws IOException {
         return stageRecords(values.stream()
-                .map(value -> new ConsumerRecord<ByteBuffer, ByteBuffer>("parcels", 0, 0, null, ByteBuffer.wrap(value)))
+                .map(value -> new ConsumerRecord<ByteBuffer, ByteBuffer>(topic, 0, 0, null, ByteBuffer.wrap(value)))
                 .toList());
     }
 
+    /** Stages the records again after each change of the table that they request. */
     Result stageRecords(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) throws IOException {
-        Schema schema = TableDefinition.parse(spec.build()).schema();
+        for (int requestCount = 0; ; requestCount++) {
+            assertThat(requestCount).as("requests for one epoch").isLessThanOrEqualTo(MAX_REQUEST_COUNT);
+            try {
+                return stageOnce(records);
+            } catch (CompletionException e) {
+                if (!(e.getCause() instanceof SchemaChangeException request)) {
+                    throw e;
+                }
+                table.applyRequest(spec.getName(), request);
+            }
+        }
+    }
+
+    private Result stageOnce(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) throws IOException {
+        Schema schema = table.metadata.schema();
         Align align = Align.newBuilder()
-                .setJobUuid("uuid")
+                .setJobUuid(jobUuid)
                 .setSpec(spec)
-                .setLayout(TableLayout.newBuilder()
-                        .addAllFormerFields(formerFields)
-                        .setSchemaJson(SchemaParser.toJson(schema))
-                        .setPartitionSpecJson(PartitionSpecParser.toJson(PartitionSpec.unpartitioned()))
+                .addSlices(Slice.newBuilder().setName(topic + "-0"))
+                .setLayout(table.createLayout(spec.getName())
                         .setDataLocation(directory.toString())
                         .setDeadLetterDataLocation(directory.toString()))
                 .build();
+        PayloadEncoder encoder = formats.createEncoder(options, align.getLayout());
         List<Payload> payloads = records.stream()
-                .map(formats.createEncoder(options.format())::tryEncodeRecord)
+                .map(record -> Objects.requireNonNullElseGet(
+                        encoder.tryEncodeRecord(record),
+                        () -> await().pollInSameThread()
+                                .pollInterval(Duration.ofMillis(5))
+                                .atMost(Duration.ofMinutes(2))
+                                .until(() -> encoder.tryEncodeRecord(record), Objects::nonNull)))
                 .toList();
-        if (payloads.stream().anyMatch(Objects::isNull)) {
-            // A schema is still being fetched.
-            return stageRecords(records);
-        }
         StagedEpoch staged;
         try (ParquetEpochStager stager = ParquetEpochStager.create(Map.of(), formats)) {
             StagingInput input = new StagingInput(payloads.size(), 1 << 20, () -> new PayloadCursor(payloads));
@@ -150,7 +192,7 @@ final class FormatFixture {
 
     private void readFiles(List<StagedFile> files, Schema schema, Consumer<Record> consumer) throws IOException {
         for (StagedFile file : files) {
-            String location = StagedFileNames.getStagingLocation(directory.toString(), "uuid") + file.getName();
+            String location = StagedFileNames.getStagingLocation(directory.toString(), jobUuid) + file.getName();
             try (CloseableIterable<Record> rows = Parquet.read(org.apache.iceberg.Files.localInput(location))
                     .project(schema)
                     .createReaderFunc(fileSchema -> GenericParquetReaders.buildReader(schema, fileSchema))

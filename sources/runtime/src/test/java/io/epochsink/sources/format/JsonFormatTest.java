@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.kafkabroker.FakeRegistry;
+import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -142,9 +143,11 @@ class JsonFormatTest {
     @Test
     void infersTheTypesOfNewKeysUpToTheColumnLimit() throws IOException {
         FormatFixture fixture = new FormatFixture(directory, Map.of(), "id long");
-        assertThat(fixture.listRequestedColumns(
-                        "{\"ID\": 1, \"none\": null, \"_file\": 1, \"stops\": [{\"km\": 1}, {\"km\": 1.5, \"late\": true}]}"
-                                .getBytes(UTF_8)))
+        fixture.spec.setUnknownFieldPolicy(UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN);
+        fixture.stageValues(
+                "{\"ID\": 1, \"none\": null, \"stops\": [{\"km\": 1}, {\"km\": 1.5, \"late\": true}]}".getBytes(UTF_8),
+                "{\"_file\": 1}".getBytes(UTF_8));
+        assertThat(fixture.table.listLeafColumns())
                 .containsExactlyInAnyOrder("id long", "stops.element.km double", "stops.element.late boolean");
 
         String wide = IntStream.range(0, 1_000)

@@ -2,10 +2,12 @@ package io.epochsink.sources.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.graph.Traverser;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
@@ -22,8 +24,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -91,14 +95,20 @@ class ProtobufFormatTest {
                 .toAbsolutePath();
         FormatFixture fixture = new FormatFixture(
                 directory, Map.of("format", "protobuf", "schema_file", file.toString(), "message", "JobState"));
-        assertThat(fixture.spec.getColumnsList())
-                .isEqualTo(new ProtobufSchema(StateProto.getDescriptor())
-                        .deriveRowType(Optional.of("epochsink.v1.JobState"))
-                        .listColumns(List.of()));
+        Map<String, String> descriptors = new LinkedHashMap<>();
+        for (FileDescriptor each :
+                Traverser.forGraph(FileDescriptor::getDependencies).depthFirstPostOrder(StateProto.getDescriptor())) {
+            descriptors.put(
+                    each.getName(),
+                    Base64.getEncoder().encodeToString(each.toProto().toByteArray()));
+        }
+        FormatFixture compiled = new FormatFixture(
+                directory, Map.of("format", "protobuf", "schema_texts", descriptors, "message", "JobState"));
+        assertThat(fixture.listColumns()).isNotEmpty().isEqualTo(compiled.listColumns());
     }
 
     @Test
-    void renamedFieldsKeepTheColumnsOfTheirNumbers() throws IOException {
+    void fieldThatTakesAnothersNameKeepsItsColumnOnlyByAMapping() throws IOException {
         try (FakeRegistry registry = new FakeRegistry(true)) {
             registry.registerSchema(
                     "parcels-value", "PROTOBUF", "syntax = 'proto3'; message M { int32 a = 1; int32 b = 2; }");
@@ -108,8 +118,16 @@ class ProtobufFormatTest {
             int id = registry.registerSchema(
                     "parcels-value", "PROTOBUF", "syntax = 'proto3'; message M { int32 b = 1; int32 c = 2; }");
 
-            assertThat(fixture.stageValues(List.of(FakeRegistry.prependHeader(id, new byte[] {0, 8, 1, 16, 2})))
-                            .rows())
+            byte[] value = FakeRegistry.prependHeader(id, new byte[] {0, 8, 1, 16, 2});
+            assertThat(fixture.getReason(value)).contains("a: value.#1", "b: value.b");
+            assertThat(fixture.replaceSource(Map.of(
+                                    "format",
+                                    "protobuf",
+                                    "schema_registry_url",
+                                    registry.getUrl(),
+                                    "mapping",
+                                    Map.of("a", "value.#1")))
+                            .listRows(value))
                     .containsExactly(Map.of("a", 1, "b", 2));
         }
     }
@@ -184,7 +202,7 @@ class ProtobufFormatTest {
 
     private static Message createMessage(Descriptor type, Random random) {
         DynamicMessage.Builder message = DynamicMessage.newBuilder(type);
-        if (ProtobufSchema.isTimestamp(type)) {
+        if (type.getFullName().equals("google.protobuf.Timestamp")) {
             return message.setField(type.findFieldByNumber(1), (long) random.nextInt())
                     .setField(type.findFieldByNumber(2), random.nextInt(1_000_000) * 1_000)
                     .build();
@@ -223,11 +241,11 @@ class ProtobufFormatTest {
 
     private static Object convertMessage(Message message) {
         List<FieldDescriptor> fields = message.getDescriptorForType().getFields();
-        if (ProtobufSchema.isTimestamp(message.getDescriptorForType())) {
+        if (message.getDescriptorForType().getFullName().equals("google.protobuf.Timestamp")) {
             return Instant.ofEpochSecond((Long) getField(message, 0), (Integer) getField(message, 1))
                     .atOffset(ZoneOffset.UTC);
         }
-        if (ProtobufSchema.isWrapper(message.getDescriptorForType())) {
+        if (message.getDescriptorForType().getFile().getName().equals("google/protobuf/wrappers.proto")) {
             return getField(message, 0);
         }
         Map<Object, Object> converted = new HashMap<>();

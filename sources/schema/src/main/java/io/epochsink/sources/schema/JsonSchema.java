@@ -2,33 +2,38 @@ package io.epochsink.sources.schema;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.collect.Sets;
 import io.epochsink.sources.options.FormatOptions;
+import io.epochsink.sources.options.SchemaFiles;
+import io.epochsink.sources.schema.SourceType.Scalar;
+import io.epochsink.sources.schema.SourceType.Struct;
 import java.io.IOException;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/**
- * A JSON Schema. It only defines the columns of a new table; records are checked against the table.
- *
- * @param documents the schemas that a {@code $ref} can name
- */
-record JsonSchema(JsonNode root, Map<String, JsonNode> documents) implements RecordSchema {
+/** A JSON Schema. It gives the types of new columns and the units of times; records are checked against the table. */
+record JsonSchema(SourceType recordType) implements RecordSchema {
     /** A string column also takes the JSON text of an object or array whose type is open or recursive. */
-    private static final ColumnType STRING = ColumnType.ofName("string");
+    private static final Scalar STRING = Scalar.ofName("string");
+    /** Definitions that refer to one another can expand exponentially. */
+    private static final int MAX_TYPE_COUNT = 50_000;
+
+    private static final int MAX_REFERENCE_DEPTH = 64;
 
     static JsonSchema parseTexts(Map<String, String> texts) throws IOException {
-        Map<String, JsonNode> documents = new LinkedHashMap<>();
+        Converter converter = new Converter();
         ObjectMapper mapper = new ObjectMapper();
         for (Map.Entry<String, String> text : texts.entrySet()) {
-            documents.put(text.getKey(), mapper.readTree(text.getValue()));
+            converter.documents.put(text.getKey(), mapper.readTree(text.getValue()));
         }
-        return new JsonSchema(List.copyOf(documents.values()).get(documents.size() - 1), documents);
+        return new JsonSchema(converter
+                .convertReference("#", List.copyOf(texts.keySet()).get(texts.size() - 1))
+                .orElse(STRING));
     }
 
     @Override
@@ -37,68 +42,111 @@ record JsonSchema(JsonNode root, Map<String, JsonNode> documents) implements Rec
     }
 
     @Override
-    public ColumnType deriveRowType(Optional<String> messageName) {
-        return convertType(root, new HashSet<>(List.of(root)));
+    public SourceType deriveRecordType(Optional<String> messageName) {
+        return recordType;
     }
 
-    private ColumnType convertType(JsonNode type, Set<JsonNode> enclosing) {
-        if (type.has("$ref")) {
-            return convertReference(type.get("$ref").asText(), enclosing);
-        }
-        List<JsonNode> branches = Stream.of("oneOf", "anyOf", "allOf")
-                .flatMap(key -> type.path(key).valueStream())
-                .filter(branch -> !branch.path("type").asText().equals("null"))
-                .toList();
-        if (branches.size() == 1 && !type.has("type")) {
-            return convertType(branches.get(0), enclosing);
-        }
-        String name = type.path("type").isArray()
-                ? type.get("type")
-                        .valueStream()
-                        .map(JsonNode::asText)
-                        .filter(text -> !text.equals("null"))
-                        .collect(Collectors.joining(" "))
-                : type.path("type").asText("object");
-        return switch (name) {
-            case "boolean" -> ColumnType.ofName("boolean");
-            case "integer" -> ColumnType.ofName("long");
-            case "number" -> ColumnType.ofName("double");
-            case "array" -> ColumnType.ofList(convertType(type.path("items"), enclosing));
-            case "object" -> convertObject(type, enclosing);
-            default ->
-                switch (type.path("format").asText()) {
-                    case "date-time" -> ColumnType.ofName("timestamptz");
-                    case "date", "uuid" -> ColumnType.ofName(type.get("format").asText());
-                    default -> STRING;
-                };
-        };
-    }
+    /** Each method returns nothing for a schema that names no type, such as one that only lists required keys. */
+    private static final class Converter {
+        private final Map<String, JsonNode> documents = new LinkedHashMap<>();
+        private final Set<JsonNode> enclosingSchemas = Sets.newIdentityHashSet();
+        private int typeCount;
 
-    private ColumnType convertReference(String reference, Set<JsonNode> enclosing) {
-        String[] parts = reference.split("#", 2);
-        JsonNode document = parts[0].isEmpty() ? root : documents.get(parts[0]);
-        String pointer = parts.length == 1 ? "" : parts[1];
-        if (document == null
-                || !(pointer.isEmpty() || pointer.startsWith("/"))
-                || document.at(pointer).isMissingNode()) {
-            throw new SchemaException(SchemaException.Reason.INVALID, "cannot resolve $ref " + reference);
+        /** A value satisfies the schema's own keywords, its reference, all of {@code allOf}, and one alternative. */
+        private Optional<SourceType> convertSchema(JsonNode schema, String documentName) {
+            if (++typeCount > MAX_TYPE_COUNT || enclosingSchemas.size() > MAX_REFERENCE_DEPTH) {
+                throw new IllegalArgumentException("it expands to more than " + MAX_TYPE_COUNT + " types or "
+                        + MAX_REFERENCE_DEPTH + " nested references");
+            }
+            List<Optional<SourceType>> parts = new ArrayList<>();
+            if (schema.path("$ref").isTextual()) {
+                parts.add(convertReference(schema.get("$ref").asText(), documentName));
+            }
+            schema.path("allOf").forEach(part -> parts.add(convertSchema(part, documentName)));
+            JsonNode names = schema.path("type");
+            parts.add(mergeAlternatives((names.isArray() ? names.valueStream() : Stream.of(names))
+                    .map(name -> convertNamedType(name.asText("object"), schema, documentName))));
+            parts.add(mergeAlternatives(Stream.of("oneOf", "anyOf")
+                    .flatMap(key -> schema.path(key).valueStream())
+                    .map(branch -> convertSchema(branch, documentName))));
+            return parts.stream()
+                    .flatMap(Optional::stream)
+                    .reduce((first, second) -> first instanceof Struct && second instanceof Struct
+                            ? JsonTypes.overlayType(first, second)
+                            : first);
         }
-        JsonNode target = document.at(pointer);
-        if (!enclosing.add(target)) {
-            return STRING;
-        }
-        ColumnType converted = new JsonSchema(document, documents).convertType(target, enclosing);
-        enclosing.remove(target);
-        return converted;
-    }
 
-    private ColumnType convertObject(JsonNode type, Set<JsonNode> enclosing) {
-        Map<String, ColumnType> fields = new LinkedHashMap<>();
-        type.path("properties").forEachEntry((name, property) -> fields.put(name, convertType(property, enclosing)));
-        if (!fields.isEmpty()) {
-            return ColumnType.ofStruct(fields);
+        private static Optional<SourceType> mergeAlternatives(Stream<Optional<SourceType>> alternatives) {
+            return alternatives.flatMap(Optional::stream).reduce(JsonTypes::mergeTypes);
         }
-        JsonNode values = type.path("additionalProperties");
-        return values.isEmpty() ? STRING : ColumnType.ofMap(STRING, convertType(values, enclosing));
+
+        /** Kafka Connect writes the name of a logical type as the title. */
+        private Optional<SourceType> convertNamedType(String name, JsonNode schema, String documentName) {
+            String title = schema.path("title").asText();
+            return switch (name) {
+                case "null" -> Optional.empty();
+                case "object" -> convertObject(schema, documentName);
+                case "array" ->
+                    Optional.of(new SourceType.ListOf(
+                            convertSchema(schema.path("items"), documentName).orElse(STRING)));
+                case "boolean" -> Optional.of(Scalar.ofName("boolean"));
+                case "integer" ->
+                    Optional.of(ConnectTypes.findIntegerType(title).orElse(Scalar.ofName("long")));
+                case "number" -> Optional.of(Scalar.ofName("double"));
+                default ->
+                    Optional.of(
+                            switch (schema.path("format").asText()) {
+                                case "date-time" -> Scalar.ofName("timestamptz");
+                                case "date", "uuid" ->
+                                    Scalar.ofName(schema.get("format").asText());
+                                default -> ConnectTypes.getStringType(title);
+                            });
+            };
+        }
+
+        private Optional<SourceType> convertReference(String reference, String documentName) {
+            String[] parts = reference.split("#", 2);
+            String targetName = parts[0].isEmpty() ? documentName : findDocumentName(parts[0], documentName);
+            JsonNode document = documents.get(targetName);
+            String pointer = parts.length == 1 ? "" : parts[1];
+            if (document == null
+                    || !(pointer.isEmpty() || pointer.startsWith("/"))
+                    || document.at(pointer).isMissingNode()) {
+                throw new IllegalArgumentException("cannot resolve $ref " + reference);
+            }
+            JsonNode target = document.at(pointer);
+            if (!enclosingSchemas.add(target)) {
+                return Optional.of(STRING);
+            }
+            Optional<SourceType> converted = convertSchema(target, targetName);
+            enclosingSchemas.remove(target);
+            return converted;
+        }
+
+        /** A reference is the name of a registry's reference, the {@code $id} of a document, or a relative path. */
+        private String findDocumentName(String location, String referrerName) {
+            return documents.entrySet().stream()
+                    .filter(document -> document.getKey().equals(location)
+                            || document.getValue().path("$id").asText().equals(location))
+                    .map(Map.Entry::getKey)
+                    .findFirst()
+                    .filter(name -> !documents.containsKey(SchemaFiles.resolveName(referrerName, location)))
+                    .orElse(SchemaFiles.resolveName(referrerName, location));
+        }
+
+        private Optional<SourceType> convertObject(JsonNode schema, String documentName) {
+            Map<String, SourceType> fields = new LinkedHashMap<>();
+            schema.path("properties")
+                    .forEachEntry((name, property) -> fields.put(
+                            name, convertSchema(property, documentName).orElse(STRING)));
+            if (!fields.isEmpty()) {
+                return Optional.of(Struct.ofProperties(fields));
+            }
+            JsonNode values = schema.path("additionalProperties");
+            return values.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(new SourceType.MapOf(
+                            STRING, convertSchema(values, documentName).orElse(STRING)));
+        }
     }
 }

@@ -1,70 +1,143 @@
 package io.epochsink.sources.schema;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import io.epochsink.sources.schema.SourceType.ListOf;
+import io.epochsink.sources.schema.SourceType.Scalar;
+import io.epochsink.sources.schema.SourceType.Struct;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Infers the type of a JSON record that has no schema. */
+/** Infers the type of a JSON record from all its values. A null, and an array or object without a scalar, has none. */
 public final class JsonTypes {
-    private static final ColumnType STRING = ColumnType.ofName("string");
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .disable(JsonFactory.Feature.CHARSET_DETECTION)
+            .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+            .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+            .build();
+    private static final Scalar STRING = Scalar.ofName("string");
+    private static final Scalar BOOLEAN = Scalar.ofName("boolean");
+    private static final Scalar LONG = Scalar.ofName("long");
+    private static final Scalar BIG_INTEGER = Scalar.ofName("decimal(38,0)");
+    private static final Scalar DOUBLE = Scalar.ofName("double");
     private static final int MAX_DEPTH = 30;
-    private static final int MAX_FIELD_COUNT = 1_000;
-    /** Bounds the time for a long array. Later elements do not contribute fields. */
-    private static final int MAX_SAMPLE_COUNT = 100;
+    /** Bounds the memory for one record. */
+    private static final int MAX_PATH_COUNT = 20_000;
+
+    private int pathCount;
+
+    /** The values that occur at one path. */
+    private static final class Occurrences {
+        @Nullable
+        SourceType scalar;
+
+        @Nullable
+        Occurrences elements;
+
+        final Map<String, Occurrences> properties = new LinkedHashMap<>();
+
+        Optional<SourceType> computeType() {
+            Map<String, SourceType> fields = new LinkedHashMap<>();
+            properties.forEach((name, values) -> values.computeType().ifPresent(type -> fields.put(name, type)));
+            return Stream.of(
+                            Optional.ofNullable(scalar),
+                            Optional.ofNullable(elements)
+                                    .flatMap(Occurrences::computeType)
+                                    .<SourceType>map(ListOf::new),
+                            Optional.<SourceType>ofNullable(fields.isEmpty() ? null : Struct.ofProperties(fields)))
+                    .flatMap(Optional::stream)
+                    .reduce(JsonTypes::mergeTypes);
+        }
+    }
 
     private JsonTypes() {}
 
-    /** Passes the value at the parser's token, and returns its type; null for a null. */
-    public static @Nullable ColumnType inferType(JsonParser parser) throws IOException {
-        if (parser.getParsingContext().getNestingDepth() > MAX_DEPTH || !parser.hasCurrentToken()) {
-            throw new IOException("The record is empty, or has more than " + MAX_DEPTH + " levels");
+    /** Returns nothing if the text is invalid, has no scalar, or exceeds the limits of depth and distinct keys. */
+    public static Optional<SourceType> inferType(byte[] bytes, int start, int length) {
+        // A copy, so that its symbol table is released with the record.
+        try (JsonParser parser = JSON.copy().createParser(bytes, start, length)) {
+            Occurrences root = new Occurrences();
+            parser.nextToken();
+            new JsonTypes().addValue(parser, root);
+            return root.computeType();
+        } catch (IOException hasNoType) {
+            return Optional.empty();
         }
+    }
+
+    /** Returns {@code declared}, extended by the keys that only {@code other} has. */
+    public static SourceType overlayType(SourceType declared, SourceType other) {
+        return mergeParts(declared, other, JsonTypes::overlayType).orElse(declared);
+    }
+
+    /** Returns the type of a column that holds values of both types. A string column holds any value's JSON text. */
+    static SourceType mergeTypes(SourceType first, SourceType second) {
+        if (first.equals(second) || (first.equals(LONG) && (second.equals(DOUBLE) || second.equals(BIG_INTEGER)))) {
+            return second;
+        }
+        return second.equals(LONG)
+                ? mergeTypes(LONG, first)
+                : mergeParts(first, second, JsonTypes::mergeTypes).orElse(STRING);
+    }
+
+    private static Optional<SourceType> mergeParts(
+            SourceType first, SourceType second, BinaryOperator<SourceType> merge) {
+        if (first instanceof ListOf firstList && second instanceof ListOf secondList) {
+            return Optional.of(new ListOf(merge.apply(firstList.element(), secondList.element())));
+        }
+        if (first instanceof Struct firstStruct && second instanceof Struct secondStruct) {
+            Map<String, SourceType> fields = new LinkedHashMap<>();
+            firstStruct.getFields().forEach(field -> fields.put(field.name(), field.type()));
+            secondStruct.getFields().forEach(field -> fields.merge(field.name(), field.type(), merge));
+            return Optional.of(Struct.ofProperties(fields));
+        }
+        return Optional.empty();
+    }
+
+    private void addValue(JsonParser parser, Occurrences values) throws IOException {
+        if (!parser.hasCurrentToken()
+                || parser.getParsingContext().getNestingDepth() > MAX_DEPTH
+                || pathCount > MAX_PATH_COUNT) {
+            throw new IOException(
+                    "The record is empty, or has more than " + MAX_DEPTH + " levels or " + MAX_PATH_COUNT + " keys");
+        }
+        JsonToken token = parser.currentToken();
+        if (token == JsonToken.START_OBJECT) {
+            for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+                parser.nextToken();
+                addValue(parser, values.properties.computeIfAbsent(name, unused -> createOccurrences()));
+            }
+        } else if (token == JsonToken.START_ARRAY) {
+            Occurrences elements = values.elements == null ? createOccurrences() : values.elements;
+            values.elements = elements;
+            while (parser.nextToken() != JsonToken.END_ARRAY) {
+                addValue(parser, elements);
+            }
+        } else if (token != JsonToken.VALUE_NULL) {
+            values.scalar =
+                    values.scalar == null ? classifyScalar(parser) : mergeTypes(values.scalar, classifyScalar(parser));
+        }
+    }
+
+    private Occurrences createOccurrences() {
+        pathCount++;
+        return new Occurrences();
+    }
+
+    private static Scalar classifyScalar(JsonParser parser) throws IOException {
         return switch (parser.currentToken()) {
-            case VALUE_NULL -> null;
-            case VALUE_TRUE, VALUE_FALSE -> ColumnType.ofName("boolean");
-            case VALUE_NUMBER_INT ->
-                ColumnType.ofName(
-                        parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER ? "decimal(38,0)" : "long");
-            case VALUE_NUMBER_FLOAT -> ColumnType.ofName("double");
-            case START_OBJECT -> inferObject(parser);
-            case START_ARRAY -> inferArray(parser);
+            case VALUE_TRUE, VALUE_FALSE -> BOOLEAN;
+            case VALUE_NUMBER_INT -> parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER ? BIG_INTEGER : LONG;
+            case VALUE_NUMBER_FLOAT -> DOUBLE;
             default -> STRING;
         };
-    }
-
-    private static ColumnType inferObject(JsonParser parser) throws IOException {
-        Map<String, ColumnType> fields = new LinkedHashMap<>();
-        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-            parser.nextToken();
-            ColumnType type = inferType(parser);
-            if (type != null && fields.size() <= MAX_FIELD_COUNT) {
-                fields.put(name, type);
-            }
-        }
-        return fields.isEmpty() ? STRING : ColumnType.ofStruct(fields);
-    }
-
-    private static ColumnType inferArray(JsonParser parser) throws IOException {
-        ColumnType merged = null;
-        for (int count = 0; parser.nextToken() != JsonToken.END_ARRAY; count++) {
-            ColumnType type = count < MAX_SAMPLE_COUNT ? inferType(parser) : null;
-            parser.skipChildren();
-            if (type != null) {
-                merged = merged == null ? type : mergeTypes(merged, type);
-            }
-        }
-        return ColumnType.ofList(merged == null ? STRING : merged);
-    }
-
-    private static ColumnType mergeTypes(ColumnType first, ColumnType second) {
-        if (first.isStruct() && second.isStruct()) {
-            Map<String, ColumnType> fields = new LinkedHashMap<>(first.fields());
-            second.fields().forEach((name, type) -> fields.merge(name, type, JsonTypes::mergeTypes));
-            return ColumnType.ofStruct(fields);
-        }
-        return first.text().equals("long") && second.text().equals("double") ? second : first;
     }
 }

@@ -1,40 +1,48 @@
 package io.epochsink.sources.schema;
 
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import io.epochsink.sources.options.FormatOptions;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import io.epochsink.sources.schema.SourceType.Member;
+import io.epochsink.sources.schema.SourceType.Scalar;
+import io.epochsink.sources.schema.SourceType.Struct;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A {@code .proto} file. */
-public record ProtobufSchema(FileDescriptor file) implements RecordSchema {
-    public static final String COMMENT_PREFIX = "Protobuf field ";
+public final class ProtobufSchema implements RecordSchema {
+    private final FileDescriptor file;
+    private final ImmutableListMultimap<Descriptor, FieldDescriptor> extensionsByMessage;
 
-    /** Returns the comment of the field's column, by which the field finds it after either is renamed. */
-    public static String formatComment(FieldDescriptor field) {
-        return COMMENT_PREFIX + field.getNumber() + " of "
-                + field.getContainingType().getFullName();
+    public ProtobufSchema(FileDescriptor file) {
+        this.file = file;
+        extensionsByMessage = Streams.stream(
+                        Traverser.forGraph(FileDescriptor::getDependencies).breadthFirst(file))
+                .flatMap(each -> Stream.concat(
+                        each.getExtensions().stream(),
+                        streamMessages(each).flatMap(message -> message.getExtensions().stream())))
+                .collect(ImmutableListMultimap.toImmutableListMultimap(
+                        FieldDescriptor::getContainingType, field -> field));
     }
 
-    public static boolean isTimestamp(Descriptor message) {
-        return message.getFullName().equals("google.protobuf.Timestamp");
-    }
-
-    /** Returns whether {@code message} is one of {@code google.protobuf.Int32Value} and its relatives. */
-    public static boolean isWrapper(Descriptor message) {
-        return message.getFile().getName().equals("google/protobuf/wrappers.proto");
+    public List<Descriptor> listTopLevelMessages() {
+        return file.getMessageTypes();
     }
 
     /** Returns the message with this name, with or without its package, or else the file's first. */
     public Descriptor getMessage(Optional<String> name) {
-        return file.getMessageTypes().stream()
-                .flatMap(ProtobufSchema::streamMessages)
+        return streamMessages(file)
                 .filter(message -> name.isEmpty()
                         || List.of(name.get(), file.getPackage() + "." + name.get())
                                 .contains(message.getFullName()))
@@ -43,56 +51,109 @@ public record ProtobufSchema(FileDescriptor file) implements RecordSchema {
                         SchemaException.Reason.INVALID, "the schema has no message " + name.orElse("at all")));
     }
 
+    /** Returns the top-level message with this unqualified name, or else the only nested one. */
+    public Optional<Descriptor> findMessageBySimpleName(String name) {
+        List<Descriptor> matches = streamMessages(file)
+                .filter(message -> message.getName().equals(name))
+                .toList();
+        return matches.stream()
+                .filter(message -> matches.size() == 1 || message.getContainingType() == null)
+                .findFirst();
+    }
+
+    /** Returns the message's fields, and then its extensions in this file and its imports, as in its {@link Struct}. */
+    public List<FieldDescriptor> listFields(Descriptor message) {
+        return Stream.concat(message.getFields().stream(), extensionsByMessage.get(message).stream())
+                .toList();
+    }
+
     @Override
     public FormatOptions.Format getFormat() {
         return FormatOptions.Format.PROTOBUF;
     }
 
     @Override
-    public ColumnType deriveRowType(Optional<String> messageName) {
-        return convertMessage(getMessage(messageName), new HashSet<>());
+    public SourceType deriveRecordType(Optional<String> messageName) {
+        return convertMessage(getMessage(messageName), new HashMap<>());
     }
 
-    private static Stream<Descriptor> streamMessages(Descriptor message) {
-        return Stream.concat(
-                Stream.of(message), message.getNestedTypes().stream().flatMap(ProtobufSchema::streamMessages));
+    @Override
+    public List<SourceType> listRecordTypes() {
+        Map<Descriptor, Struct> structs = new HashMap<>();
+        return streamMessages(file)
+                .<SourceType>map(message -> convertMessage(message, structs))
+                .toList();
     }
 
-    /** No column type is recursive, so a message inside itself keeps its Protobuf encoding. */
-    private static ColumnType convertMessage(Descriptor message, Set<Descriptor> enclosing) {
-        if (isTimestamp(message)) {
-            return ColumnType.ofName("timestamptz");
-        }
-        if (isWrapper(message)) {
-            return convertField(message.getFields().get(0), enclosing);
-        }
-        if (!enclosing.add(message)) {
-            return ColumnType.ofName("binary");
-        }
-        Map<String, ColumnType> fields = new LinkedHashMap<>();
-        message.getFields()
-                .forEach(field -> fields.put(
-                        field.getName(), convertField(field, enclosing).withComment(formatComment(field))));
-        enclosing.remove(message);
-        return ColumnType.ofStruct(fields);
+    private static Stream<Descriptor> streamMessages(FileDescriptor file) {
+        return Streams.stream(Traverser.forTree(Descriptor::getNestedTypes).depthFirstPreOrder(file.getMessageTypes()));
     }
 
-    private static ColumnType convertField(FieldDescriptor field, Set<Descriptor> enclosing) {
+    private Struct convertMessage(Descriptor message, Map<Descriptor, Struct> structs) {
+        Struct struct = structs.get(message);
+        return struct != null ? struct : createStruct(message, null, structs);
+    }
+
+    private Struct createStruct(Descriptor message, @Nullable Scalar scalarForm, Map<Descriptor, Struct> structs) {
+        Struct struct = new Struct(message.getFullName(), Set.of(), scalarForm);
+        structs.put(message, struct);
+        for (FieldDescriptor field : listFields(message)) {
+            struct.addField(new Member(field.getName(), field.getNumber(), Set.of(), convertField(field, structs)));
+        }
+        return struct;
+    }
+
+    private SourceType convertField(FieldDescriptor field, Map<Descriptor, Struct> structs) {
         if (field.isMapField()) {
             List<FieldDescriptor> entry = field.getMessageType().getFields();
-            return ColumnType.ofMap(convertField(entry.get(0), enclosing), convertField(entry.get(1), enclosing));
+            if (entry.size() != 2
+                    || entry.get(0).getNumber() != 1
+                    || entry.stream().anyMatch(FieldDescriptor::isRepeated)) {
+                throw new SchemaException(
+                        SchemaException.Reason.INVALID,
+                        "the entry of map " + field.getFullName() + " is not a key and a value");
+            }
+            return new SourceType.MapOf(convertField(entry.get(0), structs), convertField(entry.get(1), structs));
         }
-        ColumnType type = switch (field.getType()) {
-            case MESSAGE, GROUP -> convertMessage(field.getMessageType(), enclosing);
-            case BOOL -> ColumnType.ofName("boolean");
-            case INT32, SINT32, SFIXED32 -> ColumnType.ofName("int");
-            case INT64, SINT64, SFIXED64, UINT32, FIXED32 -> ColumnType.ofName("long");
-            case UINT64, FIXED64 -> ColumnType.ofName("decimal(20,0)");
-            case FLOAT -> ColumnType.ofName("float");
-            case DOUBLE -> ColumnType.ofName("double");
-            case STRING, ENUM -> ColumnType.ofName("string");
-            case BYTES -> ColumnType.ofName("binary");
+        SourceType type;
+        if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
+            Scalar scalarForm = findScalarForm(field);
+            type = scalarForm == null
+                    ? convertMessage(field.getMessageType(), structs)
+                    : createStruct(field.getMessageType(), scalarForm, structs);
+        } else {
+            type = convertScalar(field);
+        }
+        return field.isRepeated() ? new SourceType.ListOf(type) : type;
+    }
+
+    /** A time of day stays a struct, which Spark can read. */
+    private static @Nullable Scalar findScalarForm(FieldDescriptor field) {
+        return switch (WellKnownMessage.classifyMessage(field.getMessageType())) {
+            case WRAPPER -> convertScalar(field.getMessageType().getFields().get(0));
+            case TIMESTAMP -> Scalar.ofName("timestamptz");
+            case DATE -> Scalar.ofName("date");
+            case BINARY_DECIMAL -> Scalar.ofDecimal(getParameter(field, "precision"), getParameter(field, "scale"));
+            case TIME_OF_DAY, NONE -> null;
         };
-        return field.isRepeated() ? ColumnType.ofList(type) : type;
+    }
+
+    private static int getParameter(FieldDescriptor field, String name) {
+        String text = FieldParameters.decodeOptions(field.getOptions()).getOrDefault(name, "");
+        return Objects.requireNonNullElse(Ints.tryParse(text), -1);
+    }
+
+    private static Scalar convertScalar(FieldDescriptor field) {
+        return Scalar.ofName(
+                switch (field.getType()) {
+                    case BOOL -> "boolean";
+                    case INT32, SINT32, SFIXED32 -> "int";
+                    case INT64, SINT64, SFIXED64, UINT32, FIXED32 -> "long";
+                    case UINT64, FIXED64 -> "decimal(20,0)";
+                    case FLOAT -> "float";
+                    case DOUBLE -> "double";
+                    case STRING, ENUM -> "string";
+                    case BYTES, MESSAGE, GROUP -> "binary";
+                });
     }
 }

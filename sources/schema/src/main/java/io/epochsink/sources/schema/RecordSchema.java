@@ -3,6 +3,7 @@ package io.epochsink.sources.schema;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
 import io.epochsink.sources.options.FormatOptions;
 import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -28,8 +29,13 @@ public sealed interface RecordSchema permits AvroSchema, ProtobufSchema, JsonSch
         }
     }
 
-    /** Returns the struct that holds every value of a record. {@code messageName} applies only to Protobuf. */
-    ColumnType deriveRowType(Optional<String> messageName);
+    /** Returns the type of a record. {@code messageName} applies only to Protobuf. */
+    SourceType deriveRecordType(Optional<String> messageName);
+
+    /** Returns every type that a record with this schema can have. */
+    default List<SourceType> listRecordTypes() {
+        return List.of(deriveRecordType(Optional.empty()));
+    }
 
     FormatOptions.Format getFormat();
 }

@@ -7,6 +7,8 @@ public final class SchemaException extends RuntimeException {
     public enum Reason {
         /** The registry gave no valid answer, so a later request can succeed. */
         UNAVAILABLE,
+        /** The registry refused the credentials, which an operator can repair. */
+        UNAUTHORIZED,
         /** The registry answered that it has no such schema. */
         NOT_FOUND,
         INVALID
@@ -14,7 +16,7 @@ public final class SchemaException extends RuntimeException {
 
     private final Reason reason;
 
-    SchemaException(Reason reason, String message) {
+    public SchemaException(Reason reason, String message) {
         super(message);
         this.reason = reason;
     }

@@ -1,0 +1,99 @@
+package io.epochsink.sources.format;
+
+import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.protocol.v1.UnknownFieldPolicy;
+import io.epochsink.sources.binding.RecordBinding;
+import io.epochsink.storage.DeadLetterReason;
+import io.epochsink.writer.record.InvalidValueException;
+import io.epochsink.writer.record.RowBuilder;
+import io.epochsink.writer.record.SchemaChangeException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.iceberg.SchemaParser;
+
+/**
+ * Finds the change of the table that one decoder's records need. It decodes each record on the changed schema first, so a
+ * record that would still be a bad record changes nothing.
+ */
+final class ChangePlanner {
+    private static final int MAX_TRIAL_COUNT = 4;
+    /** A trial keeps the buffers of its largest row. */
+    private static final int MAX_RETAINED_ROW_BYTES = 64 << 10;
+
+    private record Trial(PayloadReader reader, RowBuilder row) {}
+
+    private final JobBindings current;
+    private final RowBuilder row;
+    private final Map<TableLayout, Trial> trialsByLayout = new HashMap<>();
+    /** With the changes that the records so far need. */
+    private TableLayout requestedLayout;
+
+    ChangePlanner(JobBindings current, RowBuilder row) {
+        this.current = current;
+        this.row = row;
+        requestedLayout = current.layout;
+    }
+
+    /** Returns whether a change of the table's schema could remove {@code failure}. */
+    boolean isRemediable(InvalidValueException failure) {
+        return current.spec.getUnknownFieldPolicy() == UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN
+                && failure.getType() != DeadLetterReason.MALFORMED_RECORD;
+    }
+
+    /**
+     * Returns the request for this record and all earlier ones.
+     *
+     * @throws InvalidValueException if no change makes the record a row
+     */
+    SchemaChangeException planChange(String topic, byte[] bytes, int offset, int length) throws InvalidValueException {
+        TableLayout layout = requestedLayout;
+        // Each step adds columns, widens one or stores identities, and none can be repeated.
+        for (Optional<TableLayout> next = Optional.of(layout);
+                next.isPresent();
+                next = findNextLayout(layout, topic, bytes, offset, length)) {
+            layout = next.get();
+        }
+        requestedLayout = layout;
+        return new SchemaChangeException(
+                getIfChanged(layout.getSchemaJson(), current.layout.getSchemaJson()),
+                getIfChanged(layout.getFieldIdentities(), current.layout.getFieldIdentities()));
+    }
+
+    /** Returns nothing if the record is a row in {@code layout}, and needs no more. */
+    private Optional<TableLayout> findNextLayout(TableLayout layout, String topic, byte[] bytes, int offset, int length)
+            throws InvalidValueException {
+        if (trialsByLayout.size() > MAX_TRIAL_COUNT) {
+            trialsByLayout.clear();
+        }
+        Trial trial = trialsByLayout.computeIfAbsent(layout, this::createTrial);
+        try {
+            trial.row.restartRow();
+            trial.reader.setTopic(topic);
+            RecordBinding binding = trial.reader.readPayload(bytes, offset, length);
+            trial.row.endRow();
+            return binding == null ? Optional.empty() : binding.findNextLayout();
+        } catch (InvalidValueException failure) {
+            if (!isRemediable(failure)) {
+                throw failure;
+            }
+            RecordBinding binding =
+                    trial.reader.findLastBinding(bytes, offset + length).orElseThrow(() -> failure);
+            return Optional.of(binding.findRemedy(failure).orElseThrow(() -> binding.explainFailure(failure)));
+        } finally {
+            if (trial.row.getRowBytes() > MAX_RETAINED_ROW_BYTES) {
+                trialsByLayout.remove(layout);
+            }
+        }
+    }
+
+    private Trial createTrial(TableLayout layout) {
+        RowBuilder trialRow = row.createTrialBuilder(SchemaParser.fromJson(layout.getSchemaJson()));
+        JobBindings bindings = new JobBindings(current.spec, current.format, layout, trialRow.getRoot());
+        return new Trial(new PayloadReader(bindings, trialRow), trialRow);
+    }
+
+    private static String getIfChanged(String requested, String existing) {
+        return requested.equals(existing) ? "" : requested;
+    }
+}

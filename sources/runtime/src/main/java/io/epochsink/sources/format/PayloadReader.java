@@ -1,0 +1,195 @@
+package io.epochsink.sources.format;
+
+import io.epochsink.protocol.v1.UnknownFieldPolicy;
+import io.epochsink.sources.binding.Binding;
+import io.epochsink.sources.binding.RecordBinding;
+import io.epochsink.sources.format.JobBindings.WriterSchema;
+import io.epochsink.sources.options.ColumnMapping;
+import io.epochsink.sources.options.FormatOptions.Format;
+import io.epochsink.sources.schema.AvroSchema;
+import io.epochsink.sources.schema.JsonTypes;
+import io.epochsink.sources.schema.ProtobufSchema;
+import io.epochsink.sources.schema.SchemaHistory;
+import io.epochsink.sources.schema.SourceType;
+import io.epochsink.writer.record.Field;
+import io.epochsink.writer.record.FieldKind;
+import io.epochsink.writer.record.InvalidValueException;
+import io.epochsink.writer.record.JsonBinding;
+import io.epochsink.writer.record.JsonDecoder;
+import io.epochsink.writer.record.RowBuilder;
+import io.epochsink.writer.record.TimeCount;
+import io.epochsink.writer.record.UnmatchedKeys;
+import io.epochsink.writer.record.ValueConverter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the payloads of {@link PayloadEncoder} into the rows of one row builder, whose schema it never changes. */
+final class PayloadReader {
+    /**
+     * The reader of the values with one schema.
+     *
+     * @param binding null for JSON, whose keys are resolved as they occur
+     * @param jsonType null unless a JSON Schema declares it
+     */
+    private record CompiledValue(
+            ValueReader reader,
+            @Nullable RecordBinding binding,
+            @Nullable SourceType jsonType) {}
+
+    /** {@code metadata} has a reader for each item before the value. */
+    private record TopicReaders(ReaderSelector<CompiledValue> values, List<ValueReader> metadata) {}
+
+    private final JobBindings bindings;
+    private final RowBuilder row;
+    private final ValueConverter converter;
+    private final ByteReader input = new ByteReader();
+    private final UnmatchedKeys unmatchedKeys = new UnmatchedKeys();
+    private final Map<String, TopicReaders> readersByTopic = new HashMap<>();
+    private String topic = "";
+    private @Nullable TopicReaders readers;
+    private @Nullable CompiledValue lastValue;
+    private int valueStart;
+    private boolean removesRepeatedKeys;
+
+    PayloadReader(JobBindings bindings, RowBuilder row) {
+        this.bindings = bindings;
+        this.row = row;
+        converter = new ValueConverter(row, bindings.spec);
+    }
+
+    void setTopic(String newTopic) {
+        topic = newTopic;
+        readers = null;
+    }
+
+    UnmatchedKeys getUnmatchedKeys() {
+        return unmatchedKeys;
+    }
+
+    /** Returns the binding of the record's schema, or null for JSON. */
+    @Nullable
+    RecordBinding readPayload(byte[] bytes, int offset, int length) throws InvalidValueException {
+        try {
+            return readItems(bytes, offset, offset + length);
+        } catch (InvalidValueException e) {
+            Field column = e.getField();
+            if (removesRepeatedKeys
+                    || column == null
+                    || column.kind != FieldKind.MAP
+                    || bindings.format.options().format() != Format.PROTOBUF) {
+                throw e;
+            }
+            removesRepeatedKeys = true;
+            readersByTopic.clear();
+            readers = null;
+            row.restartRow();
+            return readItems(bytes, offset, offset + length);
+        }
+    }
+
+    /** Returns the binding of the payload that was just read, in {@code bytes} up to {@code end}, if its type is known. */
+    Optional<RecordBinding> findLastBinding(byte[] bytes, int end) {
+        CompiledValue value = lastValue;
+        if (value == null || value.binding != null) {
+            return Optional.ofNullable(value).map(CompiledValue::binding);
+        }
+        int start = valueStart + JsonDecoder.measurePrefix(bytes, valueStart, end - valueStart);
+        SourceType declared = value.jsonType;
+        Optional<SourceType> inferred = JsonTypes.inferType(bytes, start, end - start);
+        return (declared == null ? inferred : Optional.of(JsonTypes.overlayType(declared, inferred.orElse(declared))))
+                .map(type -> bindings.binder.bindRecord(type, topic, SchemaHistory.UNKNOWN));
+    }
+
+    private @Nullable RecordBinding readItems(byte[] bytes, int start, int end) throws InvalidValueException {
+        if (readers == null) {
+            readers = readersByTopic.computeIfAbsent(topic, this::createReaders);
+        }
+        TopicReaders current = readers;
+        lastValue = null;
+        input.startRecord(bytes, start, end - start);
+        for (int index = 0; index < current.metadata.size(); index++) {
+            int length = input.readFixed32();
+            if (length != PayloadEncoder.NULL_LENGTH) {
+                int itemStart = input.skipBytes(length);
+                input.startRecord(bytes, itemStart, length);
+                current.metadata.get(index).readValue();
+                input.startRecord(bytes, itemStart + length, end - itemStart - length);
+            }
+        }
+        valueStart = input.position;
+        input.startRecord(bytes, valueStart, end - valueStart);
+        CompiledValue value = current.values.selectReader(input);
+        lastValue = value;
+        value.reader.readValue();
+        return value.binding;
+    }
+
+    private TopicReaders createReaders(String topicName) {
+        return new TopicReaders(
+                new ReaderSelector<>(bindings.format, topicName, RecordPart.VALUE, this::compileValue),
+                bindings.format.options().listMetadataMappings().stream()
+                        .map(this::compileMetadata)
+                        .toList());
+    }
+
+    private CompiledValue compileValue(@Nullable WriterSchema schema) {
+        if (schema == null || bindings.format.isJson()) {
+            // A schema that declares no properties leaves every key to inference.
+            SourceType declared =
+                    schema != null && schema.deriveType() instanceof SourceType.Struct object ? object : null;
+            return new CompiledValue(compileJson(bindings.binder.bindJsonValue(declared)), null, declared);
+        }
+        RecordBinding binding = bindings.getBinding(schema);
+        if (binding.hasInexactName()) {
+            unmatchedKeys.markUnknown();
+        }
+        return new CompiledValue(compileBinary(schema, binding.getRoot()), binding, null);
+    }
+
+    private ValueReader compileMetadata(ColumnMapping mapping) {
+        Field column = bindings.binder.getColumn(mapping);
+        ValueReader text = () -> converter.writeText(column, input.bytes, input.position, input.end - input.position);
+        if (PayloadEncoder.isDecodedKey(mapping, column.type)) {
+            ReaderSelector<ValueReader> keys = new ReaderSelector<>(
+                    bindings.format,
+                    topic,
+                    RecordPart.KEY,
+                    schema -> schema == null && mapping.path().isEmpty() && column.type.isPrimitiveType()
+                            ? text
+                            : compileKey(mapping, schema));
+            return () -> keys.selectReader(input).readValue();
+        }
+        return switch (mapping.origin()) {
+            case TIMESTAMP -> () -> converter.writeTimeCount(column, input.readFixed64(), TimeCount.INSTANT_MILLIS);
+            case PARTITION, OFFSET -> () -> converter.writeInteger(column, input.readFixed64());
+            default -> text;
+        };
+    }
+
+    private ValueReader compileKey(ColumnMapping mapping, @Nullable WriterSchema schema) {
+        return schema == null || schema.registered().schema().getFormat() == Format.JSON
+                ? compileJson(bindings.binder.bindJsonKey(mapping, schema == null ? null : schema.deriveType()))
+                : compileBinary(schema, bindings.binder.bindKey(mapping, schema.deriveType()));
+    }
+
+    private ValueReader compileJson(JsonBinding binding) {
+        JsonDecoder decoder = new JsonDecoder(bindings.spec, binding, row, unmatchedKeys);
+        return () -> decoder.decodeRecord(input.bytes, input.start, input.end - input.start, row);
+    }
+
+    private ValueReader compileBinary(WriterSchema schema, Binding binding) {
+        if (schema.registered().schema() instanceof ProtobufSchema protobuf) {
+            boolean ignoresUnknown =
+                    bindings.spec.getUnknownFieldPolicy() == UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_IGNORE;
+            return new ProtobufCompiler(
+                            new ProtobufScalars(input, converter), row, protobuf, ignoresUnknown, removesRepeatedKeys)
+                    .compileRoot(Objects.requireNonNull(schema.message()), binding);
+        }
+        return new AvroCompiler(input, row, converter)
+                .compileRoot(((AvroSchema) schema.registered().schema()).schema(), binding);
+    }
+}

@@ -1,0 +1,113 @@
+package io.epochsink.sources.format;
+
+import io.epochsink.sources.schema.SchemaException;
+import io.epochsink.sources.schema.SchemaId;
+import io.epochsink.sources.schema.SchemaRegistry;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/** Fetches the schema of each key or value of one partition before its record is logged, so that staging need not wait. */
+final class SchemaResolver {
+    /** Spares the partition a pause and another fetch if the registry answers promptly. */
+    private static final Duration INLINE_WAIT = Duration.ofMillis(20);
+    /** Corrupt records have many unknown ids, and each would otherwise hold its partition for the whole lag. */
+    private static final int LATER_ID_SPEEDUP = 30;
+
+    /** The schema is cached unless the record {@code isWaiting} or has a {@code rejection}. */
+    record Outcome(boolean isWaiting, Optional<String> rejection) {
+        static final Outcome RESOLVED = new Outcome(false, Optional.empty());
+
+        boolean isResolved() {
+            return !isWaiting && rejection.isEmpty();
+        }
+    }
+
+    private final JobFormat format;
+    private final RecordPart part;
+    private final Duration maxRegistryLag;
+    private byte[] resolvedHeader = {};
+    private String resolvedTopic = "";
+    private boolean isWaiting;
+    /** A record from before this time was in the partition during a whole lag in which the registry lacked an id. */
+    private long verifiedUntilUnixMs = Long.MIN_VALUE;
+
+    private long verificationTimeNanos;
+    private volatile Optional<String> registryError = Optional.empty();
+
+    /** {@code maxRegistryLag} is how long a replica of the registry can lack a schema that a producer has registered. */
+    SchemaResolver(JobFormat format, RecordPart part, Duration maxRegistryLag) {
+        this.format = format;
+        this.part = part;
+        this.maxRegistryLag = maxRegistryLag;
+    }
+
+    /** Returns why the latest record waits for its schema. Any thread may call it. */
+    Optional<String> findError() {
+        return registryError;
+    }
+
+    /** If it {@code blocks}, it takes the registry's first answer, and throws if there is none. */
+    Outcome resolveSchema(ByteBuffer content, ConsumerRecord<?, ?> record, boolean blocks) {
+        SchemaRegistry registry = format.registry();
+        byte[] bytes = content.array();
+        int start = content.arrayOffset() + content.position();
+        int end = start + part.measureHeader(bytes, start, content.remaining());
+        if (registry == null
+                || end == start
+                || (Arrays.equals(bytes, start, end, resolvedHeader, 0, resolvedHeader.length)
+                        && resolvedTopic.equals(record.topic()))) {
+            return Outcome.RESOLVED;
+        }
+        SchemaId id = SchemaId.readId(bytes, start, end - start);
+        SchemaRegistry.Request request = registry.requestSchema(format.createRegistryKey(id, record.topic(), part));
+        boolean isResolved = awaitSchema(request, blocks);
+        Optional<SchemaException> failure =
+                isResolved ? Optional.empty() : findPermanentFailure(request, record.timestamp(), blocks);
+        isWaiting = !isResolved && failure.isEmpty();
+        if (isWaiting && blocks) {
+            throw request.findFailure().orElseThrow();
+        }
+        registryError = isWaiting
+                ? request.findFailure()
+                        .map(error -> "Waiting for schema " + id.text() + ": " + error.getMessage())
+                        .or(() -> registryError)
+                : Optional.empty();
+        // A JSON value can be decoded without its schema.
+        if (isResolved || (!isWaiting && part == RecordPart.VALUE && format.isJson())) {
+            resolvedHeader = Arrays.copyOfRange(bytes, start, end);
+            resolvedTopic = record.topic();
+            return Outcome.RESOLVED;
+        }
+        return new Outcome(isWaiting, failure.map(error -> "schema " + id.text() + ": " + error.getMessage()));
+    }
+
+    private boolean awaitSchema(SchemaRegistry.Request request, boolean blocks) {
+        CompletableFuture<Boolean> outcome = request.schema().handle((schema, error) -> error == null);
+        if (blocks || outcome.isDone()) {
+            return outcome.join();
+        }
+        return !isWaiting
+                && outcome.completeOnTimeout(false, INLINE_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+                        .join();
+    }
+
+    private Optional<SchemaException> findPermanentFailure(
+            SchemaRegistry.Request request, long recordUnixMs, boolean blocks) {
+        Optional<SchemaException> failure = request.findPermanentFailure(blocks ? Duration.ZERO : maxRegistryLag);
+        boolean followsUnknownId = recordUnixMs < verifiedUntilUnixMs
+                && System.nanoTime() - verificationTimeNanos < maxRegistryLag.toNanos();
+        if (failure.isEmpty() && followsUnknownId) {
+            failure = request.findPermanentFailure(maxRegistryLag.dividedBy(LATER_ID_SPEEDUP));
+        }
+        if (failure.isPresent() && failure.get().getReason() == SchemaException.Reason.NOT_FOUND) {
+            verifiedUntilUnixMs = System.currentTimeMillis() - maxRegistryLag.toMillis();
+            verificationTimeNanos = System.nanoTime();
+        }
+        return failure;
+    }
+}

@@ -1,0 +1,200 @@
+package io.epochsink.sources.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.protocol.v1.UnknownFieldPolicy;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A field keeps its column while schemas change, and never takes another field's. */
+class FieldIdentityTest extends RegistryTest {
+    private static final String CARD =
+            "{'type': 'record', 'name': 'Card', 'fields': [{'name': 'cents', 'type': 'int'}]}";
+    private static final String BANK = CARD.replace("Card", "Bank");
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void renumberedFieldIsADeadLetterUntilAMappingDecides(boolean hasHistory) throws IOException {
+        Producer first = registerProtobuf("message Event { int32 id = 1; string sender = 2; string city = 3; }");
+        FormatFixture job = createJob("protobuf", Map.of(), "id int", "sender string", "city string");
+        setHistoryAvailable(hasHistory);
+        job.stageValues(first.encodeRecord("id: 1"));
+        Producer second = registerProtobuf("message Event { int32 id = 1; string city = 2; }");
+
+        assertThat(job.getReason(second.encodeRecord("city: 'Leeds'")))
+                .contains("city: value.city", "sender: value.#2")
+                .endsWith("[ambiguous_field]");
+        assertThat(job.replaceSource(createSource("protobuf", Map.of("city", "value.city")))
+                        .listRows(
+                                second.encodeRecord("city: 'Leeds'"), first.encodeRecord("sender: 'Ann' city: 'York'")))
+                .containsExactly(Map.of("id", 0, "city", "Leeds"), Map.of("id", 0, "sender", "Ann", "city", "York"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void numberHoldsOnlyWithinItsTopic(boolean hasHistory) throws IOException {
+        Producer payments = registerProtobuf("message Event { int32 amount_cents = 2; }");
+        FormatFixture paymentJob = createJob("protobuf", Map.of());
+        setHistoryAvailable(hasHistory);
+        subject = "weights-value";
+        Producer weights = registerProtobuf("message Event { int32 grams = 2; }");
+
+        assertThat(paymentJob
+                        .addJob("weights", createSource("protobuf", Map.of()))
+                        .listRows(weights.encodeRecord("grams: 7")))
+                .containsExactly(Map.of("grams", 7));
+        assertThat(paymentJob.listRows(payments.encodeRecord("amount_cents: 5")))
+                .containsExactly(Map.of("amount_cents", 5));
+    }
+
+    @Test
+    void topicsOfOneJobHaveSeparateNumbers() throws IOException {
+        Producer payments = registerProtobuf("message Event { int32 amount_cents = 2; }");
+        subject = "weights-value";
+        Producer weights = registerProtobuf("message Event { int32 grams = 2; }");
+        Map<String, Object> source = createSource("protobuf", Map.of());
+        source.put("topic", List.of("parcels", "weights"));
+        FormatFixture job = new FormatFixture(directory, source);
+        job.spec.setUnknownFieldPolicy(UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN);
+
+        assertThat(job.listRows(payments.encodeRecord("amount_cents: 5"))).containsExactly(Map.of("amount_cents", 5));
+        job.topic = "weights";
+        assertThat(job.listRows(weights.encodeRecord("grams: 7"))).containsExactly(Map.of("grams", 7));
+    }
+
+    @Test
+    void commentWithoutATopicHoldsForEachSubjectWhoseHistoryHasIt() throws IOException {
+        registerProtobuf("message Event { int32 amount = 2; }");
+        Producer renamed = registerProtobuf("message Event { int32 amount_cents = 2; }");
+        FormatFixture job = createJob("protobuf", Map.of(), "amount int comment 'Protobuf field 2 of Event'");
+        subject = "weights-value";
+        Producer weights = registerProtobuf("message Event { int32 grams = 2; }");
+
+        assertThat(job.listRows(renamed.encodeRecord("amount_cents: 5"))).containsExactly(Map.of("amount", 5));
+        assertThat(job.addJob("weights", createSource("protobuf", Map.of())).listRows(weights.encodeRecord("grams: 7")))
+                .containsExactly(Map.of("grams", 7));
+        registry.forbidSubjects();
+        subject = "parcels-value";
+        assertThat(job.addJob("unproven", createSource("protobuf", Map.of()))
+                        .getReason(renamed.encodeRecord("amount_cents: 5")))
+                .endsWith("[ambiguous_field]");
+    }
+
+    @Test
+    void nameWithANewNumberIsADeadLetter() throws IOException {
+        registerProtobuf("message Event { int32 amount = 2; }");
+        FormatFixture job = createJob("protobuf", Map.of());
+        byte[] value = registerProtobuf("message Event { reserved 2; int32 amount = 5; }")
+                .encodeRecord("amount: 9");
+
+        assertThat(job.getReason(value)).contains("amount: value.amount").endsWith("[ambiguous_field]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void mappingFollowsARenamedFieldButNotARenumberedOne(boolean hasHistory) throws IOException {
+        Producer first = registerProtobuf("message Event { int32 amount = 1; int32 tax = 2; }");
+        FormatFixture job = createJob("protobuf", Map.of("cents", "value.amount"), "cents int");
+        job.spec.setUnknownFieldPolicy(UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_IGNORE);
+        setHistoryAvailable(hasHistory);
+        job.stageValues(first.encodeRecord("amount: 1"));
+
+        assertThat(job.listRows(
+                        registerProtobuf("message Event { int32 total = 1; }").encodeRecord("total: 2")))
+                .containsExactly(Map.of("cents", 2));
+        byte[] renumbered = registerProtobuf("message Event { int32 tax = 1; }").encodeRecord("tax: 3");
+        assertThat(job.getReason(renumbered)).contains("#1", "=amount").endsWith("[ambiguous_field]");
+        assertThat(job.replaceSource(createSource("protobuf", Map.of("cents", "value.#1")))
+                        .listRows(renumbered))
+                .containsExactly(Map.of("cents", 3));
+        assertThat(job.replaceSource(createSource("protobuf", Map.of("cents", "value.=amount")))
+                        .listRows(renumbered))
+                .containsExactly(Map.of());
+    }
+
+    @Test
+    void earlierAvroNameFillsTheColumnOfItsSuccessor() throws IOException {
+        Producer first = registerAvro("{'name': 'amount', 'type': 'int'}");
+        Producer second = registerAvro("{'name': 'amount_cents', 'aliases': ['amount'], 'type': 'int'}");
+
+        assertThat(createJob("avro", Map.of())
+                        .listRows(first.encodeRecord("{'amount': 1}"), second.encodeRecord("{'amount_cents': 2}")))
+                .containsExactly(Map.of("amount_cents", 1), Map.of("amount_cents", 2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void avroFieldKeepsItsColumnAfterItsAliasIsDropped(boolean hasHistory) throws IOException {
+        registerAvro("{'name': 'amount', 'type': 'int'}");
+        FormatFixture job = createJob("avro", Map.of());
+        setHistoryAvailable(hasHistory);
+        job.stageValues(registerAvro("{'name': 'cents', 'aliases': ['amount'], 'type': 'int'}")
+                .encodeRecord("{'cents': 1}"));
+
+        assertThat(job.listRows(registerAvro("{'name': 'cents', 'type': 'int'}").encodeRecord("{'cents': 2}")))
+                .containsExactly(Map.of("amount", 2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void unionThatGainsARecordKeepsTheColumnsOfItsFirst(boolean hasHistory) throws IOException {
+        Producer first = registerAvro("{'name': 'pay', 'type': ['null', " + CARD + "]}");
+        FormatFixture job = createJob("avro", Map.of());
+        setHistoryAvailable(hasHistory);
+        if (!hasHistory) {
+            job.stageValues(first.encodeRecord("{'pay': null}"));
+        }
+        Producer second = registerAvro("{'name': 'pay', 'type': ['null', " + BANK + ", " + CARD + "]}");
+
+        assertThat(job.listRows(
+                        second.encodeRecord("{'pay': {'Bank': {'cents': 1}}}"),
+                        second.encodeRecord("{'pay': {'Card': {'cents': 2}}}")))
+                .containsExactly(
+                        Map.of("pay", Map.of("as_Bank", Map.of("cents", 1))), Map.of("pay", Map.of("cents", 2)));
+    }
+
+    @Test
+    void columnOfAnotherJobDoesNotTakeARenamedField() throws IOException {
+        registerProtobuf("message Event { int32 weight = 1; }");
+        FormatFixture job = createJob("protobuf", Map.of());
+        byte[] value = registerProtobuf("message Event { int32 mass = 1; }").encodeRecord("mass: 4");
+        job.stageValues(value);
+        job.table.updateSchema(update -> update.addColumn("mass", Types.IntegerType.get()));
+
+        assertThat(job.listRows(value)).containsExactly(Map.of("weight", 4));
+    }
+
+    @Test
+    void mappingOfAFieldThatNoVersionHasIsADeadLetter() throws IOException {
+        Producer first = registerAvro("{'name': 'id', 'type': 'int'}");
+        Producer second = registerAvro("{'name': 'after', 'type': " + CARD + "}");
+        FormatFixture job = createJob("avro", Map.of("amount", "value.after.cnets"), "id int", "amount int");
+        job.spec.setUnknownFieldPolicy(UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_IGNORE);
+
+        assertThat(job.getReason(second.encodeRecord("{'after': {'cents': 1}}")))
+                .contains("after.cnets", "source.mapping.amount");
+        assertThat(job.replaceSource(createSource("avro", Map.of("amount", "value.after.cents")))
+                        .listRows(first.encodeRecord("{'id': 1}")))
+                .containsExactly(Map.of("id", 1));
+    }
+
+    @Test
+    void jsonKeyFollowsARenamedColumnUnderEveryPolicy() throws IOException {
+        FormatFixture job = new FormatFixture(directory, Map.of(), "amount int");
+        job.spec.setUnknownFieldPolicy(UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_IGNORE);
+        job.table.updateSchema(update -> update.renameColumn("amount", "cents"));
+
+        assertThat(job.stageValues(encodeLines("{'amount': 3}")).rows()).containsExactly(Map.of("cents", 3));
+    }
+
+    private void setHistoryAvailable(boolean hasHistory) {
+        if (!hasHistory) {
+            registry.forbidSubjects();
+        }
+    }
+}

@@ -1,0 +1,227 @@
+package io.epochsink.sources.binding;
+
+import com.google.common.collect.Iterables;
+import io.epochsink.sources.schema.SourceType.Member;
+import io.epochsink.storage.DeadLetterReason;
+import io.epochsink.writer.record.ColumnNames;
+import io.epochsink.writer.record.Field;
+import io.epochsink.writer.record.InvalidValueException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the columns that the fields of one record or message fill without a mapping. It refuses to choose between two. */
+final class ColumnMatcher {
+    /** A field that has filled {@code column}. {@code name} is empty if only the column's comment says so. */
+    private record Claim(int number, String name, Field column) {}
+
+    private final ColumnNames names;
+    private final KnownFields known;
+    private final Field struct;
+    /** The mapping syntax of the enclosing value, with a trailing dot. */
+    private final String origin;
+
+    private final List<Claim> claims = new ArrayList<>();
+    /** From comments without a topic, which no history confirms or refutes. */
+    private final List<Claim> unprovenClaims = new ArrayList<>();
+
+    /** {@code path} is that of the record or message, and {@code struct} is its column. */
+    ColumnMatcher(ColumnNames names, TopicFields topic, KnownFields known, String path, Field struct)
+            throws InvalidValueException {
+        this.names = names;
+        this.known = known;
+        this.struct = struct;
+        origin = path.isEmpty() ? "value." : "value." + path + ".";
+        for (FieldIdentity identity : known.stored) {
+            Field column = identity.column() == null ? null : names.findColumn(struct, identity.column());
+            if (column != null) {
+                claims.add(new Claim(identity.number(), identity.name(), column));
+            }
+        }
+        for (Field column : struct.children) {
+            NumberComment comment = NumberComment.parseComment(column.comment).orElse(null);
+            if (comment != null && comment.messageName().equals(known.struct.getName())) {
+                addComment(comment, column, topic);
+            }
+        }
+    }
+
+    /** Returns whether a field of the record or message has filled one of the struct's columns. */
+    boolean hasFilledAColumn() {
+        return !claims.isEmpty();
+    }
+
+    /** Returns null if the field has no column. Throws if its identity and its name disagree. */
+    @Nullable
+    Field findColumn(Member field) throws InvalidValueException {
+        return field.number() == 0 ? findByAliases(field) : findByNumber(field);
+    }
+
+    /** Like {@link #findColumn}, but returns null for an ambiguous field. */
+    @Nullable
+    Field findUnambiguousColumn(Member field) {
+        try {
+            return findColumn(field);
+        } catch (InvalidValueException ambiguity) {
+            return null;
+        }
+    }
+
+    InvalidValueException createSharedColumnFailure(Member first, Member second, Field column) {
+        return createFailure("the fields %s and %s both belong to column %s; choose one with source.mapping, as in %s"
+                .formatted(first.name(), second.name(), column.getPath(), formatMapping(column, first)));
+    }
+
+    /** A comment without a topic holds for each topic whose history has its number under the column's name. */
+    private void addComment(NumberComment comment, Field column, TopicFields topic) throws InvalidValueException {
+        Claim claim = new Claim(comment.number(), "", column);
+        if (comment.topic().isEmpty()
+                ? findByNames(known.listNames(comment.number())).contains(column)
+                : comment.topic().equals(topic.topic)) {
+            claims.add(claim);
+        } else if (comment.topic().isEmpty() && !topic.hasHistory) {
+            unprovenClaims.add(claim);
+        }
+    }
+
+    private @Nullable Field findByNumber(Member field) throws InvalidValueException {
+        Set<Field> numbered = listColumns(claims, claim -> claim.number == field.number());
+        if (numbered.size() == 1
+                && claims.stream()
+                        .anyMatch(claim -> claim.number == field.number() && claim.name.equals(field.name()))) {
+            // A column that another job has added under the field's name since then does not take it.
+            return Iterables.getOnlyElement(numbered);
+        }
+        Field named = findByName(field.name());
+        if (named != null && numbered.isEmpty() && claims.stream().anyMatch(claim -> claim.column.equals(named))) {
+            throw createFailure(
+                    "field %s has number %d, but column %s belongs to another number; decide with source.mapping: %s, or NEW_COLUMN: %s#%d"
+                            .formatted(
+                                    field.name(),
+                                    field.number(),
+                                    named.getPath(),
+                                    formatMapping(named, field),
+                                    origin,
+                                    field.number()));
+        }
+        Field column = selectColumn(field, numbered, named);
+        Set<Field> doubtful = numbered.isEmpty()
+                ? listColumns(unprovenClaims, claim -> claim.number == field.number())
+                : named == null && !known.hasOneNumber(field.name()) ? numbered : Set.of();
+        if (!doubtful.isEmpty()) {
+            Field other = doubtful.iterator().next();
+            throw createFailure(
+                    "field %s has the number of column %s, but may be another field; decide with source.mapping: %s, or %s"
+                            .formatted(
+                                    field.name(),
+                                    other.getPath(),
+                                    formatMapping(other, field),
+                                    formatOwnMapping(field)));
+        }
+        if (column != null || !known.hasOneNumber(field.name())) {
+            return column;
+        }
+        List<String> otherNames = known.listNames(field.number()).stream()
+                .filter(known::hasOneNumber)
+                .toList();
+        Set<Field> renamed = findByNames(otherNames);
+        renamed.removeAll(listColumns(claims, claim -> true));
+        return selectColumn(field, renamed, null);
+    }
+
+    private @Nullable Field findByAliases(Member field) throws InvalidValueException {
+        Set<String> laterNames = known.listLaterNames(field.name());
+        for (String name : laterNames) {
+            if (known.struct.findProperty(name) != null
+                    && known.listLaterNames(name).contains(field.name())) {
+                throw createFailure(
+                        "the fields %s and %s have exchanged their names; decide with source.mapping, as in %s"
+                                .formatted(field.name(), name, formatOwnMapping(field)));
+            }
+        }
+        // Beside the field that took over its name's values, a name starts a new field.
+        boolean isNewField = laterNames.stream().anyMatch(name -> known.struct.findProperty(name) != null);
+        Set<Field> own = listColumns(claims, claim -> claim.name.equals(field.name()));
+        if (!own.isEmpty()) {
+            Set<String> newAliases = new HashSet<>(field.aliases());
+            known.stored.stream()
+                    .filter(stored -> stored.name().equals(field.name()))
+                    .forEach(stored -> newAliases.removeAll(stored.aliases()));
+            own.addAll(listColumns(
+                    claims,
+                    claim -> newAliases.contains(claim.name) || (!isNewField && laterNames.contains(claim.name))));
+            return selectColumn(field, own, null);
+        }
+        Set<String> otherNames =
+                isNewField && field.aliases().isEmpty() ? Set.of() : known.listOtherNames(field.name());
+        Field column = selectColumn(
+                field, listColumns(claims, claim -> otherNames.contains(claim.name)), findByName(field.name()));
+        return column != null ? column : selectColumn(field, findByNames(otherNames), null);
+    }
+
+    private @Nullable Field selectColumn(Member field, Set<Field> byIdentity, @Nullable Field named)
+            throws InvalidValueException {
+        Set<Field> candidates = new LinkedHashSet<>(byIdentity);
+        if (named != null) {
+            candidates.add(named);
+        }
+        if (candidates.size() > 1) {
+            throw createFailure("field %s could fill %s; decide with source.mapping: %s"
+                    .formatted(
+                            field.name(),
+                            candidates.stream()
+                                    .map(column -> "column " + column.getPath())
+                                    .collect(Collectors.joining(" or ")),
+                            candidates.stream()
+                                    .map(column -> formatMapping(column, field))
+                                    .collect(Collectors.joining(", or "))));
+        }
+        return Iterables.getFirst(candidates, null);
+    }
+
+    /** A column in another letter case belongs to the field that has exactly its name, if there is one. */
+    private @Nullable Field findByName(String name) throws InvalidValueException {
+        Field column = names.findColumn(struct, name);
+        boolean isTaken = column != null
+                && !column.name.equals(name)
+                && column.name.equalsIgnoreCase(name)
+                && known.struct.findProperty(column.name) != null;
+        return isTaken ? null : column;
+    }
+
+    private Set<Field> findByNames(Iterable<String> fieldNames) throws InvalidValueException {
+        Set<Field> columns = new LinkedHashSet<>();
+        for (String name : fieldNames) {
+            Field column = findByName(name);
+            if (column != null) {
+                columns.add(column);
+            }
+        }
+        return columns;
+    }
+
+    private static Set<Field> listColumns(List<Claim> claims, Predicate<Claim> filter) {
+        return claims.stream().filter(filter).map(Claim::column).collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+
+    private String formatMapping(Field column, Member field) {
+        String name = column.name.equals(field.name())
+                ? field.name()
+                : field.number() == 0 ? "=" + field.name() : "#" + field.number();
+        return column.getPath() + ": " + origin + name;
+    }
+
+    private String formatOwnMapping(Member field) {
+        return (struct.isRoot() ? "" : struct.getPath() + ".") + field.name() + ": " + origin + field.name();
+    }
+
+    private InvalidValueException createFailure(String problem) {
+        return new InvalidValueException(
+                DeadLetterReason.AMBIGUOUS_FIELD, "in " + known.struct.getName() + ", " + problem);
+    }
+}

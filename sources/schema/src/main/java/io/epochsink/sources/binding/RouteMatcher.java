@@ -1,0 +1,100 @@
+package io.epochsink.sources.binding;
+
+import io.epochsink.sources.schema.SourceType;
+import io.epochsink.sources.schema.SourceType.Member;
+import io.epochsink.sources.schema.SourceType.Struct;
+import io.epochsink.storage.DeadLetterReason;
+import io.epochsink.writer.record.InvalidValueException;
+import io.epochsink.writer.record.Target.Route;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Finds the field that one name in a mapping's path means. {@code #NUMBER} and {@code =NAME} mean exactly that field. A plain
+ * name also follows the field through a rename.
+ */
+final class RouteMatcher {
+    private RouteMatcher() {}
+
+    /** Returns the field of {@code known.struct} with which {@code route} continues. Throws if it could mean several. */
+    static Optional<Member> findField(Route route, KnownFields known) throws InvalidValueException {
+        String name = route.names().get(0);
+        Optional<Member> named = findLiteralField(known.struct, name);
+        // A mapping to the column of the field's own name has no purpose but to choose the name over the identity.
+        boolean choosesName = route.names().size() == 1 && route.column().name.equals(name);
+        if (known.struct.getName().isEmpty() || (choosesName && named.isPresent())) {
+            return named;
+        }
+        Set<Integer> numbers = known.listNumbers(name);
+        Set<String> otherNames = named.isPresent() ? known.listLaterNames(name) : known.listOtherNames(name);
+        List<Member> renamed = listFields(
+                known.struct,
+                field -> !field.name().equals(name)
+                        && (otherNames.contains(field.name())
+                                || (named.isPresent()
+                                        ? field.number()
+                                                == numbers.stream().findFirst().orElse(-1)
+                                        : numbers.contains(field.number()))));
+        if (renamed.isEmpty()) {
+            return named.or(() -> findIgnoringCase(known.struct, name));
+        }
+        Member other = renamed.get(0);
+        boolean isPlainRename = other.number() == 0 || (known.hasOneNumber(name) && known.hasOneNumber(other.name()));
+        if (named.isEmpty() && renamed.size() == 1 && isPlainRename) {
+            return Optional.of(other);
+        }
+        if (choosesName) {
+            return Optional.empty();
+        }
+        throw new InvalidValueException(
+                DeadLetterReason.AMBIGUOUS_FIELD,
+                "in %s, the name %s of source.mapping.%s may now mean the field %s; replace it with %s if it does, and otherwise with =%2$s"
+                        .formatted(
+                                known.struct.getName(),
+                                name,
+                                route.column().getPath(),
+                                other.name(),
+                                other.number() == 0 ? "=" + other.name() : "#" + other.number()));
+    }
+
+    /** Returns the field at {@code path}, which is not empty, in one version of a schema. */
+    static Optional<Member> findField(SourceType type, List<String> path) {
+        if (type instanceof SourceType.Union union) {
+            return findField(union.members(), path)
+                    .or(() -> union.members().getFields().stream()
+                            .flatMap(member -> findField(member.type(), path).stream())
+                            .findFirst());
+        }
+        if (type instanceof Struct struct) {
+            return findLiteralField(struct, path.get(0))
+                    .or(() -> listFields(struct, field -> field.aliases().contains(path.get(0))).stream()
+                            .findFirst())
+                    .or(() -> findIgnoringCase(struct, path.get(0)))
+                    .flatMap(field -> path.size() == 1
+                            ? Optional.of(field)
+                            : findField(field.type(), path.subList(1, path.size())));
+        }
+        return Optional.empty();
+    }
+
+    /** Any character can start a JSON key, so only a named struct has the two prefixes. */
+    private static Optional<Member> findLiteralField(Struct struct, String name) {
+        return struct.getFields().stream()
+                .filter(field -> name.equals(field.name())
+                        || (!struct.getName().isEmpty()
+                                && (name.equals("=" + field.name())
+                                        || (field.number() != 0 && name.equals("#" + field.number())))))
+                .findFirst();
+    }
+
+    private static Optional<Member> findIgnoringCase(Struct struct, String name) {
+        List<Member> matches = listFields(struct, field -> field.name().equalsIgnoreCase(name));
+        return matches.size() == 1 && !struct.getName().isEmpty() ? Optional.of(matches.get(0)) : Optional.empty();
+    }
+
+    private static List<Member> listFields(Struct struct, Predicate<Member> filter) {
+        return struct.getFields().stream().filter(filter).toList();
+    }
+}

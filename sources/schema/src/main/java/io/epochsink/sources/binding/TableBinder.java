@@ -1,0 +1,151 @@
+package io.epochsink.sources.binding;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.protocol.v1.UnknownFieldPolicy;
+import io.epochsink.sources.options.ColumnMapping;
+import io.epochsink.sources.options.KafkaOptions;
+import io.epochsink.sources.options.SourceOptions;
+import io.epochsink.sources.schema.SchemaHistory;
+import io.epochsink.sources.schema.SourceType;
+import io.epochsink.sources.schema.SourceType.Struct;
+import io.epochsink.storage.DeadLetterReason;
+import io.epochsink.writer.record.Field;
+import io.epochsink.writer.record.InvalidValueException;
+import io.epochsink.writer.record.JsonBinding;
+import io.epochsink.writer.record.Target;
+import io.epochsink.writer.record.Target.Route;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.iceberg.SchemaParser;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the schemas of one job's source to one layout of its table. It is thread-safe. */
+public final class TableBinder {
+    private final SourceOptions source;
+    private final TableColumns table;
+    private final StoredIdentities storedIdentities;
+    private final Map<ColumnMapping, Route> routesByMapping = new LinkedHashMap<>();
+    private final Set<Field> mappedColumns;
+    private final Target valueTarget;
+    private final boolean addsColumns;
+
+    /**
+     * Creates a binder for the fields under {@code root}, which has the schema of {@code layout}.
+     *
+     * @throws IllegalArgumentException if the table lacks a mapped column, or the stored identities are invalid
+     */
+    public TableBinder(JobSpec spec, SourceOptions source, TableLayout layout, Field root) {
+        this.source = source;
+        table = new TableColumns(root, layout);
+        storedIdentities = StoredIdentities.parseJson(layout.getFieldIdentities());
+        source.format()
+                .mappings()
+                .forEach(mapping -> routesByMapping.put(mapping, table.createRoute(mapping, spec.getTable())));
+        mappedColumns = routesByMapping.values().stream().map(Route::column).collect(Collectors.toSet());
+        valueTarget = Target.createRoot(
+                root,
+                routesByMapping.entrySet().stream()
+                        .filter(route -> route.getKey().origin() == ColumnMapping.Origin.VALUE)
+                        .map(Map.Entry::getValue)
+                        .toList(),
+                spec.getUnknownFieldPolicy() == UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_IGNORE);
+        addsColumns = spec.getUnknownFieldPolicy() == UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN;
+    }
+
+    /** Returns why no record of the job can be bound to {@code layout}. */
+    public static Optional<String> findLayoutError(JobSpec spec, SourceOptions source, TableLayout layout) {
+        try {
+            createBinder(spec, source, layout);
+            return Optional.empty();
+        } catch (IllegalArgumentException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
+        }
+    }
+
+    @CanIgnoreReturnValue
+    static TableBinder createBinder(JobSpec spec, SourceOptions source, TableLayout layout) {
+        return new TableBinder(spec, source, layout, Field.createRoot(SchemaParser.fromJson(layout.getSchemaJson())));
+    }
+
+    public Field getColumn(ColumnMapping mapping) {
+        return getRoute(mapping).column();
+    }
+
+    /** Binds the values of {@code topic} that have {@code type}. */
+    public RecordBinding bindRecord(SourceType type, String topic, SchemaHistory history) {
+        TopicFields fields =
+                new TopicFields(topic, storedIdentities.identitiesByTopic().get(topic), history);
+        TypeBinder binder = new TypeBinder(table, fields, mappedColumns, addsColumns);
+        Binding root = binder.bindValue(type, valueTarget);
+        StoredIdentities identities = storedIdentities.addIdentities(topic, binder.identities);
+        return new RecordBinding(
+                findMisspelledMapping(binder.filledColumns, topic, history).orElse(root),
+                table.layout,
+                binder,
+                identities.equals(storedIdentities) ? table.layout.getFieldIdentities() : identities.encodeJson());
+    }
+
+    /** Binds the keys of {@code type}. A primitive column takes the only field of a record, as Debezium writes keys. */
+    public Binding bindKey(ColumnMapping mapping, SourceType type) {
+        Route route = getRoute(mapping);
+        List<String> names =
+                route.names().isEmpty() && route.column().type.isPrimitiveType() ? findOnlyField(type) : route.names();
+        return new TypeBinder(table, new TopicFields("", List.of(), SchemaHistory.UNKNOWN), mappedColumns, false)
+                .bindValue(type, createKeyTarget(new Route(names, route.parent(), route.column())));
+    }
+
+    /** Returns the binding of JSON values, whose keys a decoder resolves as they occur. */
+    public JsonBinding bindJsonValue(@Nullable SourceType declaredType) {
+        return new JsonBinding(valueTarget, table.names, mappedColumns, declaredType);
+    }
+
+    public JsonBinding bindJsonKey(ColumnMapping mapping, @Nullable SourceType declaredType) {
+        return new JsonBinding(createKeyTarget(getRoute(mapping)), table.names, mappedColumns, declaredType);
+    }
+
+    /** Returns the path of the only field of {@code type}, or the empty path. */
+    static List<String> findOnlyField(SourceType type) {
+        if (type instanceof SourceType.Union union
+                && union.members().getFields().size() == 1) {
+            return findOnlyField(union.members().getFields().get(0).type());
+        }
+        return type instanceof Struct struct
+                        && struct.getFields().size() == 1
+                        && !struct.getName().isEmpty()
+                ? List.of(struct.getFields().get(0).name())
+                : List.of();
+    }
+
+    private static Target createKeyTarget(Route route) {
+        return route.names().isEmpty()
+                ? Target.createRoot(route.column(), List.of(), false)
+                : Target.createRoot(null, List.of(route), true);
+    }
+
+    private Route getRoute(ColumnMapping mapping) {
+        return Objects.requireNonNull(routesByMapping.get(mapping));
+    }
+
+    /** Only the history of the job's only subject proves that none of its records has a mapped field. */
+    private Optional<Binding> findMisspelledMapping(Set<Field> filledColumns, String topic, SchemaHistory history) {
+        if (!(source instanceof KafkaOptions kafka)
+                || kafka.topics().size() > 1
+                || !history.subject().endsWith(topic + "-value")) {
+            return Optional.empty();
+        }
+        return routesByMapping.entrySet().stream()
+                .filter(route -> route.getValue().parent().isRoot()
+                        && !filledColumns.contains(route.getValue().column()))
+                .flatMap(route -> SourceSchemas.findMissingField(route.getKey(), history.recordTypes()).stream())
+                .findFirst()
+                .map(problem ->
+                        new Binding.NoColumn("", new InvalidValueException(DeadLetterReason.UNKNOWN_FIELD, problem)));
+    }
+}

@@ -1,0 +1,295 @@
+package io.epochsink.sources.binding;
+
+import io.epochsink.sources.schema.SourceType;
+import io.epochsink.sources.schema.SourceType.Member;
+import io.epochsink.sources.schema.SourceType.Scalar;
+import io.epochsink.sources.schema.SourceType.Struct;
+import io.epochsink.sources.schema.SourceType.Union;
+import io.epochsink.writer.record.Field;
+import io.epochsink.writer.record.FieldKind;
+import io.epochsink.writer.record.InvalidValueException;
+import io.epochsink.writer.record.Target;
+import io.epochsink.writer.record.Target.Route;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds one source type. The recursion follows columns and mappings, so it ends for a recursive type too. A type that does
+ * not fit its column, or is ambiguous, refuses only the records that have a value of it.
+ */
+final class TypeBinder {
+    private static final Map<String, String> OTHER_WIDTHS =
+            Map.of("as_int", "as_long", "as_long", "as_int", "as_float", "as_double", "as_double", "as_float");
+
+    final SchemaEdit edit;
+    final Set<FieldIdentity> identities = new LinkedHashSet<>();
+    final Set<Field> filledColumns = new HashSet<>();
+
+    private final TableColumns table;
+    private final TopicFields topic;
+    private final Set<Field> mappedColumns;
+    private final boolean addsColumns;
+    private final List<Struct> enclosingStructs = new ArrayList<>();
+    /** Of the values so far, those that make a bad record unless a value around them gets a column. */
+    private int unplacedCount;
+
+    private boolean hasInexactName;
+
+    TypeBinder(TableColumns table, TopicFields topic, Set<Field> mappedColumns, boolean addsColumns) {
+        this.table = table;
+        this.topic = topic;
+        this.mappedColumns = mappedColumns;
+        this.addsColumns = addsColumns;
+        edit = new SchemaEdit(table, topic.topic);
+    }
+
+    /** Returns whether a field has no column of exactly its name, so that a new column could change the binding. */
+    boolean hasInexactName() {
+        return hasInexactName;
+    }
+
+    Binding bindValue(SourceType type, Target target) {
+        List<Binding> bindings = new ArrayList<>();
+        for (Target part : target.splitByColumn()) {
+            Optional.ofNullable(part.column()).ifPresent(filledColumns::add);
+            try {
+                bindings.add(bindOneColumn(type, part));
+            } catch (InvalidValueException ambiguity) {
+                hasInexactName = true;
+                part.routes().forEach(route -> filledColumns.add(route.column()));
+                bindings.add(new Binding.NoColumn(part.path(), ambiguity));
+            }
+        }
+        return bindings.size() == 1 ? bindings.get(0) : new Binding.Copies(bindings);
+    }
+
+    private Binding bindOneColumn(SourceType type, Target target) throws InvalidValueException {
+        Field column = target.column();
+        if (type instanceof Union union) {
+            return bindUnion(union, target);
+        }
+        if (type instanceof Struct struct
+                && (column == null ? !target.routes().isEmpty() : column.kind == FieldKind.STRUCT)) {
+            return wrapInStruct(column, bindFields(struct, target));
+        }
+        if (column == null) {
+            hasInexactName = true;
+            unplacedCount += target.ignoresUnknown() ? 0 : 1;
+            return new Binding.NoColumn(
+                    target.path(), target.ignoresUnknown() ? null : target.createUnknownFieldFailure(Optional.empty()));
+        }
+        if (type instanceof SourceType.ListOf list && (column.kind == FieldKind.LIST || column.kind == FieldKind.MAP)) {
+            // Kafka Connect writes a map with other keys than strings as a list of entries.
+            return new Binding.Items(column, bindValue(list.element(), target.enterItem(column.children[0])));
+        }
+        if (type instanceof SourceType.MapOf map && findEntry(column) != null) {
+            Field entry = column.children[0];
+            List<Binding> parts = List.of(
+                    bindValue(map.key(), target.enterItem(entry.children[0])),
+                    bindValue(map.value(), target.enterItem(entry.children[1])));
+            return new Binding.Items(column, wrapInStruct(entry, new Binding.Fields(parts)));
+        }
+        return bindWholeValue(type, target, column);
+    }
+
+    /** Returns the entry of a map, or of a list of structs with a key and a value. */
+    private static @Nullable Field findEntry(Field column) {
+        Field entry = column.kind == FieldKind.MAP || column.kind == FieldKind.LIST ? column.children[0] : null;
+        return entry != null
+                        && entry.children.length == 2
+                        && entry.children[0].name.equals("key")
+                        && entry.children[1].name.equals("value")
+                ? entry
+                : null;
+    }
+
+    private Binding bindWholeValue(SourceType type, Target target, Field column) throws InvalidValueException {
+        Binding whole = new Binding.Column(target.path(), type, column);
+        if ((type instanceof Struct struct ? struct.findScalarForm() : type) instanceof Scalar scalar) {
+            edit.addValueType(column, scalar);
+        } else if (type instanceof Struct struct
+                && column.kind == FieldKind.BOOLEAN
+                && !struct.getName().isEmpty()
+                && !struct.getFields().isEmpty()) {
+            // The column shows the presence of a record that had no fields.
+            String simpleName = struct.getName().substring(struct.getName().lastIndexOf('.') + 1);
+            return new Binding.Copies(
+                    List.of(whole, bindSibling(new Member("as_" + simpleName, struct), target, column)));
+        }
+        return whole;
+    }
+
+    private Binding bindFields(Struct struct, Target target) throws InvalidValueException {
+        KnownFields known = topic.getKnownFields(struct);
+        Map<Route, Member> fieldsByRoute = new HashMap<>();
+        Set<String> mappedNames = new HashSet<>();
+        for (Route route : target.routes()) {
+            Optional<Member> field = RouteMatcher.findField(route, known);
+            field.ifPresent(found -> fieldsByRoute.put(route, found));
+            field.filter(found -> route.names().size() == 1).ifPresent(found -> mappedNames.add(found.name()));
+        }
+        Map<String, Field> columnsByName = matchColumns(known, target, mappedNames);
+        List<Binding> bindings = new ArrayList<>();
+        enclosingStructs.add(struct);
+        for (Member field : struct.getFields()) {
+            Field column = columnsByName.get(field.name());
+            hasInexactName |= column == null || !column.name.equals(field.name());
+            if (!struct.getName().isEmpty()) {
+                identities.add(new FieldIdentity(struct.getName(), field, column == null ? null : column.name));
+            }
+            Target fieldTarget =
+                    target.enterField(field.name(), column, route -> field.equals(fieldsByRoute.get(route)));
+            Binding binding = wasDropped(field, known, fieldTarget)
+                    ? bindValue(field.type(), fieldTarget)
+                    : bindMember(field, fieldTarget);
+            InvalidValueException nullFailure = target.findDeleteEventFailure(field.name());
+            bindings.add(nullFailure == null ? binding : new Binding.NotNull(binding, nullFailure));
+        }
+        enclosingStructs.remove(enclosingStructs.size() - 1);
+        return new Binding.Fields(bindings);
+    }
+
+    /** A mapping settles an ambiguous field, which then fills only its mapped column. */
+    private Map<String, Field> matchColumns(KnownFields known, Target target, Set<String> mappedNames)
+            throws InvalidValueException {
+        Field struct = target.findStruct();
+        if (struct == null) {
+            return Map.of();
+        }
+        ColumnMatcher matcher = new ColumnMatcher(table.names, topic, known, target.path(), struct);
+        Map<Field, Member> fieldsByColumn = new HashMap<>();
+        for (Member field : known.struct.getFields()) {
+            boolean isMapped = mappedNames.contains(field.name());
+            Field column = isMapped ? matcher.findUnambiguousColumn(field) : matcher.findColumn(field);
+            if (column == null || mappedColumns.contains(column)) {
+                continue;
+            }
+            Member other = fieldsByColumn.get(column);
+            if (other == null || (!isMapped && mappedNames.contains(other.name()))) {
+                fieldsByColumn.put(column, field);
+            } else if (!isMapped) {
+                throw matcher.createSharedColumnFailure(other, field, column);
+            }
+        }
+        Map<String, Field> columnsByName = new HashMap<>();
+        fieldsByColumn.forEach((column, field) -> columnsByName.put(field.name(), column));
+        return columnsByName;
+    }
+
+    /** A dropped column does not return under another name of its field. */
+    private boolean wasDropped(Member field, KnownFields known, Target target) {
+        Field struct = target.parent();
+        Set<String> names = field.number() == 0 ? known.listOtherNames(field.name()) : known.listNames(field.number());
+        return struct != null
+                && names.stream()
+                        .filter(name -> !name.equals(field.name()))
+                        .map(name -> table.names.findFormerId(struct, name))
+                        .anyMatch(id -> id != null && id >= 0 && struct.findChild(id) == null);
+    }
+
+    /** Binds a field or a branch, and requests a column for it if it, or a part of it, has none. */
+    private Binding bindMember(Member member, Target target) {
+        int earlierCount = unplacedCount;
+        Binding binding = bindValue(member.type(), target);
+        Field parent = target.parent();
+        if (addsColumns && parent != null && unplacedCount > earlierCount) {
+            unplacedCount = earlierCount;
+            if (target.column() == null) {
+                edit.addColumn(parent, member, enclosingStructs, target);
+            }
+        }
+        return binding;
+    }
+
+    private Binding bindUnion(Union union, Target target) throws InvalidValueException {
+        Field column = target.column();
+        Field struct = target.findStruct();
+        Map<String, Field> memberColumns = matchMemberColumns(union.members(), target);
+        List<Member> unmatched = union.members().getFields().stream()
+                .filter(member -> !memberColumns.containsKey(member.name()))
+                .toList();
+        List<Member> owners = column == null
+                ? unmatched
+                : new UnionOwners(table.names, topic, mappedColumns, addsColumns).listOwners(unmatched, column);
+        List<Binding> branches = new ArrayList<>();
+        for (Member member : union.members().getFields()) {
+            Target branch = target.withRoutes(listRoutesOfBranch(union, member, target));
+            Field memberColumn = memberColumns.get(member.name());
+            if (!member.aliases().isEmpty()) {
+                identities.add(new FieldIdentity(Struct.UNION_NAME, member, null));
+            }
+            if (column == null
+                    || (owners.contains(member) && (struct != null || findSibling(member, target, column) == null))) {
+                branches.add(bindValue(member.type(), branch));
+            } else if (struct != null) {
+                branches.add(wrapInStruct(
+                        struct, bindMember(member, branch.withColumn(struct, member.name(), memberColumn))));
+            } else {
+                branches.add(bindSibling(member, branch, column));
+            }
+        }
+        hasInexactName |= branches.size() > 1;
+        return new Binding.Branches(branches, column);
+    }
+
+    /** A branch that is widened keeps its column, unless the union has both widths. */
+    private Map<String, Field> matchMemberColumns(Struct members, Target target) throws InvalidValueException {
+        Map<String, Field> columns = new HashMap<>(matchColumns(topic.getKnownFields(members), target, Set.of()));
+        Field struct = target.findStruct();
+        OTHER_WIDTHS.forEach((name, otherName) -> {
+            Field other =
+                    (struct == null || members.findProperty(otherName) != null) ? null : struct.findChild(otherName);
+            if (other != null && !mappedColumns.contains(other)) {
+                columns.putIfAbsent(name, other);
+            }
+        });
+        return columns;
+    }
+
+    /** A mapping names one member, or else applies to all. */
+    private static List<Route> listRoutesOfBranch(Union union, Member member, Target target) {
+        return target.routes().stream()
+                .filter(route -> route.startsWith(member.name())
+                        || union.members().findProperty(route.names().get(0)) == null)
+                .map(route -> route.startsWith(member.name()) ? route.dropFirstName() : route)
+                .toList();
+    }
+
+    /** Binds a type that {@code column} cannot hold to the column {@code COLUMN_as_TYPE} beside it. */
+    private Binding bindSibling(Member member, Target target, Field column) throws InvalidValueException {
+        if (target.parent() == null) {
+            return new Binding.NoColumn(
+                    target.path(), new InvalidValueException(column, "an item has no column " + member.name()));
+        }
+        String name = column.name + "_" + member.name();
+        return bindMember(
+                new Member(name, member.type()),
+                target.withColumn(target.parent(), name, findSibling(member, target, column)));
+    }
+
+    /** After the column is renamed, the sibling still starts with the field's name. */
+    private @Nullable Field findSibling(Member member, Target target, Field column) throws InvalidValueException {
+        Field parent = target.parent();
+        for (String prefix : List.of(column.name, target.name())) {
+            String name = prefix + "_" + member.name();
+            Field sibling = parent == null ? null : table.names.findColumn(parent, name);
+            if (sibling != null
+                    && !mappedColumns.contains(sibling)
+                    && enclosingStructs.stream().allMatch(struct -> struct.findProperty(name) == null)) {
+                return sibling;
+            }
+        }
+        return null;
+    }
+
+    private static Binding wrapInStruct(@Nullable Field struct, Binding content) {
+        return struct == null || struct.isRoot() ? content : new Binding.InStruct(struct, content);
+    }
+}

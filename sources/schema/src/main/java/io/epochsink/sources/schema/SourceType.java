@@ -1,0 +1,125 @@
+package io.epochsink.sources.schema;
+
+import io.epochsink.writer.record.JsonBinding;
+import io.epochsink.writer.record.TimeCount;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
+
+/** The type of a value in a record, in terms that Avro, Protobuf and JSON share. */
+public sealed interface SourceType extends JsonBinding.Declaration {
+    /**
+     * A value without parts.
+     *
+     * @param columnType of a new column for it
+     * @param timeCount null unless it is an integer that stands for a date or time
+     * @param isUnboundedDecimal whether it is a decimal that no decimal column holds in general, so that it is saved as text
+     */
+    record Scalar(Type.PrimitiveType columnType, @Nullable TimeCount timeCount, boolean isUnboundedDecimal)
+            implements SourceType {
+        public static final int MAX_DECIMAL_PRECISION = 38;
+        static final Scalar UNBOUNDED_DECIMAL = new Scalar(Types.StringType.get(), null, true);
+
+        static Scalar ofName(String columnType) {
+            return new Scalar(Types.fromPrimitiveString(columnType), null, false);
+        }
+
+        static Scalar ofDecimal(int precision, int scale) {
+            boolean fits = precision > 0 && precision <= MAX_DECIMAL_PRECISION && scale >= 0 && scale <= precision;
+            return fits ? new Scalar(Types.DecimalType.of(precision, scale), null, false) : UNBOUNDED_DECIMAL;
+        }
+
+        static Scalar ofCount(String columnType, TimeCount.Kind kind, int unitsPerSecond) {
+            return new Scalar(Types.fromPrimitiveString(columnType), new TimeCount(kind, unitsPerSecond), false);
+        }
+    }
+
+    record ListOf(SourceType element) implements SourceType {
+        @Override
+        public SourceType findItem() {
+            return element;
+        }
+    }
+
+    record MapOf(SourceType key, SourceType value) implements SourceType {
+        @Override
+        public SourceType findItem() {
+            return value;
+        }
+    }
+
+    /**
+     * The branches of an Avro union, other than null, each named {@code as_TYPE}. Any other Avro value is a union of one
+     * branch, because another version of its schema can have more.
+     */
+    record Union(Struct members) implements SourceType {}
+
+    /**
+     * A field of a struct, or a branch of a union.
+     *
+     * @param number 0 unless it is a Protobuf field
+     */
+    record Member(String name, int number, Set<String> aliases, SourceType type) {
+        public Member(String name, SourceType type) {
+            this(name, 0, Set.of(), type);
+        }
+    }
+
+    /** A record, message or object. It can contain itself, so it equals only itself. It does not change after parsing. */
+    final class Struct implements SourceType {
+        /** The name of the members of every union. */
+        public static final String UNION_NAME = "union";
+
+        private final String name;
+        private final Set<String> aliases;
+        private final @Nullable Scalar scalarForm;
+        private final List<Member> fields = new ArrayList<>();
+        private final Map<String, SourceType> typesByName = new HashMap<>();
+
+        Struct(String name, Set<String> aliases, @Nullable Scalar scalarForm) {
+            this.name = name;
+            this.aliases = aliases;
+            this.scalarForm = scalarForm;
+        }
+
+        static Struct ofProperties(Map<String, SourceType> typesByName) {
+            Struct object = new Struct("", Set.of(), null);
+            typesByName.forEach((name, type) -> object.addField(new Member(name, type)));
+            return object;
+        }
+
+        void addField(Member field) {
+            fields.add(field);
+            typesByName.put(field.name(), field.type());
+        }
+
+        /** Returns the name within which its fields have an identity; empty for a JSON object. */
+        public String getName() {
+            return name;
+        }
+
+        public Set<String> getAliases() {
+            return aliases;
+        }
+
+        /** Returns the single value as which a new column holds a well-known message, or null. */
+        public @Nullable Scalar findScalarForm() {
+            return scalarForm;
+        }
+
+        public List<Member> getFields() {
+            return Collections.unmodifiableList(fields);
+        }
+
+        @Override
+        public @Nullable SourceType findProperty(String fieldName) {
+            return typesByName.get(fieldName);
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package io.epochsink.writer.record;
+
+import io.epochsink.writer.record.JsonBinding.Declaration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The target of a JSON value, and the targets of its parts, each resolved when it first occurs. Producers repeat their order
+ * of keys, so each key predicts the next, which then costs one comparison of bytes.
+ */
+final class JsonDestination {
+    private static final int MAX_CACHED_KEY_BYTES = 256;
+    /** Many producers omit null values, so the keys after the predicted one are tried too. */
+    private static final int MAX_SKIPPED_KEY_COUNT = 4;
+
+    private static final int MAX_EXTRA_KEY_COUNT = 64;
+
+    /** One spelling of a key. */
+    static final class Key {
+        /** One for each column that takes the value. */
+        final JsonDestination[] destinations;
+        /** Null if the value may be null. */
+        final @Nullable InvalidValueException nullFailure;
+
+        /** From the opening quote to the colon. */
+        private final byte[] jsonBytes;
+
+        private @Nullable Key predictedNext;
+
+        private Key(JsonDestination[] destinations, @Nullable InvalidValueException nullFailure, byte[] jsonBytes) {
+            this.destinations = destinations;
+            this.nullFailure = nullFailure;
+            this.jsonBytes = jsonBytes;
+        }
+    }
+
+    final Target target;
+    final @Nullable Field column;
+    final @Nullable Declaration declaration;
+    final @Nullable TimeCount timeCount;
+    /** Precedes the first key of an object. */
+    final Key start = new Key(new JsonDestination[0], null, new byte[0]);
+
+    private final JsonBinding binding;
+    private final UnmatchedKeys unmatchedKeys;
+    private final Map<String, Key> keysByName = new HashMap<>();
+    private @Nullable JsonDestination element;
+    private @Nullable JsonDestination mapValue;
+
+    JsonDestination(
+            JsonBinding binding, UnmatchedKeys unmatchedKeys, Target target, @Nullable Declaration declaration) {
+        this.binding = binding;
+        this.unmatchedKeys = unmatchedKeys;
+        this.target = target;
+        this.declaration = declaration;
+        column = target.column();
+        timeCount = declaration == null ? null : declaration.timeCount();
+    }
+
+    JsonDestination getElement(Field list) {
+        if (element == null) {
+            element = createItem(list.children[0]);
+        }
+        return element;
+    }
+
+    JsonDestination getMapValue(Field entry) {
+        if (mapValue == null) {
+            mapValue = createItem(entry.children[1]);
+        }
+        return mapValue;
+    }
+
+    Key readKey(Key previous, JsonReader reader) throws InvalidValueException {
+        Key predicted = previous.predictedNext;
+        for (int count = 0; predicted != null && count <= MAX_SKIPPED_KEY_COUNT; count++) {
+            if (reader.trySkipBytes(predicted.jsonBytes)) {
+                return predicted;
+            }
+            predicted = predicted.predictedNext;
+        }
+        return lookUpKey(previous, reader);
+    }
+
+    private Key lookUpKey(Key previous, JsonReader reader) throws InvalidValueException {
+        int keyStart = reader.readKey();
+        String name = reader.getText();
+        Key key = keysByName.get(name);
+        if (key == null) {
+            key = new Key(resolveKey(name), target.findDeleteEventFailure(name), reader.copyBytesFrom(keyStart));
+            int boundKeyCount = target.routes().size() + (column == null ? 0 : column.children.length);
+            if (key.jsonBytes.length > MAX_CACHED_KEY_BYTES
+                    || keysByName.size() >= boundKeyCount + MAX_EXTRA_KEY_COUNT) {
+                return key;
+            }
+            keysByName.put(name, key);
+        }
+        previous.predictedNext = key;
+        return key;
+    }
+
+    private JsonDestination[] resolveKey(String name) throws InvalidValueException {
+        if (column != null && column.findChild(name) == null) {
+            unmatchedKeys.addKey(name);
+        }
+        Declaration property = declaration == null ? null : declaration.findProperty(name);
+        List<Target> targets = binding.resolveKey(target, name).splitByColumn();
+        JsonDestination[] destinations = new JsonDestination[targets.size()];
+        for (int index = 0; index < destinations.length; index++) {
+            destinations[index] = new JsonDestination(binding, unmatchedKeys, targets.get(index), property);
+        }
+        return destinations;
+    }
+
+    private JsonDestination createItem(Field item) {
+        return new JsonDestination(
+                binding, unmatchedKeys, target.enterItem(item), declaration == null ? null : declaration.findItem());
+    }
+}

@@ -1,0 +1,131 @@
+package io.epochsink.writer.record;
+
+import io.epochsink.storage.DeadLetterReason;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where one value of a record is written.
+ *
+ * @param path the value's field names in the record, separated by dots
+ * @param name the last of those names
+ * @param parent the struct that has, or would have, the value's column; null for a record or an item, and inside a value
+ *     without a column
+ * @param column null if the table has none for the value as a whole
+ * @param routes the job's mappings that lead to the value or into it
+ * @param ignoresUnknown whether a part without a column is dropped, instead of making a bad record
+ */
+public record Target(
+        String path,
+        String name,
+        @Nullable Field parent,
+        @Nullable Field column,
+        List<Route> routes,
+        boolean ignoresUnknown) {
+    /** A mapped {@code column} of the struct {@code parent}, and the remaining field names that lead to its value. */
+    public record Route(List<String> names, Field parent, Field column) {
+        public boolean startsWith(String name) {
+            return !names.isEmpty() && names.get(0).equals(name);
+        }
+
+        public Route dropFirstName() {
+            return new Route(names.subList(1, names.size()), parent, column);
+        }
+    }
+
+    public static Target createRoot(@Nullable Field column, List<Route> routes, boolean ignoresUnknown) {
+        return new Target("", "", null, column, routes, ignoresUnknown);
+    }
+
+    public Target withRoutes(List<Route> newRoutes) {
+        return new Target(path, name, parent, column, newRoutes, ignoresUnknown);
+    }
+
+    /** Returns the target of the same value in the column {@code columnName} of {@code struct}, which may be missing. */
+    public Target withColumn(@Nullable Field struct, String columnName, @Nullable Field newColumn) {
+        return new Target(path, columnName, struct, newColumn, routes, ignoresUnknown);
+    }
+
+    /** Returns the column if it is a struct. */
+    public @Nullable Field findStruct() {
+        return column != null && column.kind == FieldKind.STRUCT ? column : null;
+    }
+
+    /** Returns the target of a field, which has {@code ownColumn} and the routes that {@code leadsToField} accepts. */
+    public Target enterField(String fieldName, @Nullable Field ownColumn, Predicate<Route> leadsToField) {
+        return new Target(
+                path.isEmpty() ? fieldName : path + "." + fieldName,
+                fieldName,
+                findStruct(),
+                ownColumn,
+                routes.isEmpty()
+                        ? routes
+                        : routes.stream()
+                                .filter(leadsToField)
+                                .map(Route::dropFirstName)
+                                .toList(),
+                ignoresUnknown);
+    }
+
+    /** Returns the target of an element of a list, or of a part of a map. Only mappings of columns inside it apply. */
+    public Target enterItem(Field item) {
+        List<Route> innerRoutes = routes.stream()
+                .filter(route -> item.hasDescendant(route.column))
+                .toList();
+        return new Target(path, name, null, item, innerRoutes, ignoresUnknown);
+    }
+
+    /** Returns one target for each column that takes the value. No route of theirs ends at the value. */
+    public List<Target> splitByColumn() {
+        if (routes.isEmpty()) {
+            return List.of(this);
+        }
+        List<Target> targets = new ArrayList<>();
+        List<Route> ownRoutes = new ArrayList<>();
+        List<Route> otherRoutes = new ArrayList<>();
+        for (Route route : routes) {
+            if (!route.names.isEmpty()) {
+                boolean isOwn =
+                        column != null && (column.kind == FieldKind.STRUCT || column.hasDescendant(route.column));
+                (isOwn ? ownRoutes : otherRoutes).add(route);
+            } else if (route.parent.isRoot() || route.parent.equals(parent)) {
+                // A nested column can be written only while its struct is open.
+                targets.add(new Target(path, name, route.parent, route.column, List.of(), ignoresUnknown));
+            }
+        }
+        if (column != null) {
+            targets.add(new Target(path, name, parent, column, ownRoutes, ignoresUnknown));
+        }
+        if (targets.isEmpty() || !otherRoutes.isEmpty()) {
+            // Another target saves the whole value, if there is one.
+            targets.add(new Target(path, name, parent, null, otherRoutes, ignoresUnknown || !targets.isEmpty()));
+        }
+        return targets;
+    }
+
+    /** Returns the failure for a value without a column. {@code remedy} tells how it can get one. */
+    public InvalidValueException createUnknownFieldFailure(Optional<String> remedy) {
+        return new InvalidValueException(
+                DeadLetterReason.UNKNOWN_FIELD,
+                (parent == null ? "record" : parent.describeField()) + ": the table has no field "
+                        + InvalidValueException.quoteText(parent == null ? path : name) + "; "
+                        + remedy.orElse("add the column, or set on_unknown_field in the job"));
+    }
+
+    /**
+     * Returns the failure for a null in the field {@code fieldName}, if that marks a delete in change data capture, and the
+     * mappings would turn it into a row of nulls.
+     */
+    public @Nullable InvalidValueException findDeleteEventFailure(String fieldName) {
+        return fieldName.equals("after")
+                        && routes.stream().anyMatch(route -> route.startsWith("after") && route.names.size() > 1)
+                        && routes.stream().noneMatch(route -> route.startsWith("before"))
+                ? new InvalidValueException(
+                        DeadLetterReason.DELETE_EVENT,
+                        "the field \"after\" is null, as in a delete event; to save such events, also map a field of \"before\"")
+                : null;
+    }
+}

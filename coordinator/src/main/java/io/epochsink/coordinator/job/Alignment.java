@@ -6,7 +6,6 @@ import io.epochsink.coordinator.job.epoch.EpochContext;
 import io.epochsink.coordinator.job.epoch.EpochPipeline;
 import io.epochsink.coordinator.job.membership.JobMembership;
 import io.epochsink.coordinator.job.membership.LoadAssigner;
-import io.epochsink.coordinator.job.membership.MemberSelection;
 import io.epochsink.coordinator.job.membership.RegisteredWriter;
 import io.epochsink.coordinator.job.membership.RegisteredWriter.Role;
 import io.epochsink.coordinator.job.membership.SliceAssigner;
@@ -60,7 +59,7 @@ final class Alignment implements Phase {
         CoordinatorMessage invitation = context.newMessage()
                 .setRoundOpened(RoundOpened.newBuilder().setRound(round))
                 .build();
-        membership.sessions.resetRoles().forEach(stream -> stream.send(invitation));
+        membership.resetMembers().forEach(stream -> stream.send(invitation));
     }
 
     @Override
@@ -145,8 +144,7 @@ final class Alignment implements Phase {
                         || context.alarm.checkOrArmTimeout(firstJoinNanos, settings.maxJoinPeriod()))) {
             return null;
         }
-        List<RegisteredWriter> members = MemberSelection.selectMembers(
-                context.getJob(), membership.memberLimit.getTargetMemberCount(), joined, membership.exclusions);
+        List<RegisteredWriter> members = membership.selectMembers(joined);
         List<String> writerIds =
                 members.stream().map(session -> session.writerId).toList();
         return new Decision(

@@ -1,7 +1,6 @@
 package io.epochsink.coordinator.job;
 
 import com.google.common.base.Ascii;
-import com.google.common.collect.Iterables;
 import io.epochsink.coordinator.job.context.JobContext;
 import io.epochsink.coordinator.job.context.JobEnvironment;
 import io.epochsink.coordinator.job.context.WriterStream;
@@ -10,12 +9,10 @@ import io.epochsink.coordinator.job.epoch.EpochPipeline;
 import io.epochsink.coordinator.job.membership.JobMembership;
 import io.epochsink.coordinator.job.membership.RegisteredWriter;
 import io.epochsink.coordinator.job.membership.RegisteredWriter.Role;
-import io.epochsink.coordinator.job.membership.Registration;
+import io.epochsink.coordinator.job.membership.RemovalCause;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.Limits;
-import io.epochsink.protocol.SliceLists;
 import io.epochsink.protocol.v1.AddSlices;
-import io.epochsink.protocol.v1.AppendSlices;
 import io.epochsink.protocol.v1.CoordinatorRecord;
 import io.epochsink.protocol.v1.FailJob;
 import io.epochsink.protocol.v1.JobState;
@@ -29,13 +26,10 @@ import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.RequestSchema;
 import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.SchemaRequest;
-import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.StagingStatus;
 import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import io.epochsink.protocol.v1.WriterMessage;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,9 +51,6 @@ public final class JobCoordinator {
     private final JobContext context;
     private final JobMembership membership;
     private final EpochContext epochs;
-    private final Registration registration;
-    /** Discovered slices that the replicated state lacks, by name. */
-    private final Map<String, Slice> newSlices = new LinkedHashMap<>();
 
     private Phase phase;
     /** The latest round that this coordinator has opened; its number is 0 before the first. */
@@ -74,9 +65,9 @@ public final class JobCoordinator {
 
     public JobCoordinator(JobEnvironment environment, String clusterUuid, JobState job) {
         context = new JobContext(environment, job, this::advanceState);
-        membership = new JobMembership(context, this::removeRefusedSessions);
+        membership = new JobMembership(context);
         epochs = new EpochContext(context);
-        registration = new Registration(context, membership.sessions);
+
         round = RoundId.newBuilder()
                 .setClusterUuid(clusterUuid)
                 .setTerm(job.getOwner().getTerm())
@@ -93,7 +84,7 @@ public final class JobCoordinator {
 
     /** {@code tableShared} says whether another job writes to this job's table. */
     public void onJobState(JobState job, boolean tableShared) {
-        epochs.setTableShared(tableShared);
+        epochs.onJobState(job, tableShared);
         if (!job.equals(context.getJob())) {
             context.setJob(job);
             membership.sliceLoads.recordCheckpoint(job.getCommitted());
@@ -122,14 +113,7 @@ public final class JobCoordinator {
     }
 
     public void onStreamClosed(WriterStream stream) {
-        membership.storageChecker.removeStream(stream);
-        for (RegisteredWriter session : membership.sessions.listOnStream(stream)) {
-            if (phase instanceof RunningRound running) {
-                running.dropMember(session, "disconnected");
-            }
-            membership.sessions.removeSession(session);
-            context.alarm.wakeNow();
-        }
+        membership.removeStream(stream);
     }
 
     public JobStatus getStatus() {
@@ -143,32 +127,8 @@ public final class JobCoordinator {
         membership.storageChecker.close();
     }
 
-    private void removeRefusedSessions(WriterStream stream) {
-        for (RegisteredWriter session : membership.sessions.listOnStream(stream)) {
-            context.sendRefusal(
-                    stream,
-                    membership
-                            .storageChecker
-                            .createRefusal(stream, session.writerId)
-                            .setRound(round));
-            if (phase instanceof RunningRound running) {
-                running.releaseMember(session, "staged a file that object storage does not have");
-            }
-            membership.sessions.removeSession(session);
-        }
-    }
-
     private void onJoin(WriterStream stream, Join join) {
-        if (membership.storageChecker.isRefused(stream)) {
-            context.sendRefusal(
-                    stream,
-                    membership
-                            .storageChecker
-                            .createRefusal(stream, join.getWriterId())
-                            .setJoinSequence(join.getSequence()));
-            return;
-        }
-        RegisteredWriter session = registration.registerJoin(stream, join, round);
+        RegisteredWriter session = membership.registerJoin(stream, join, round);
         if (session != null) {
             phase.onJoin(session);
         }
@@ -213,30 +173,16 @@ public final class JobCoordinator {
     private void onLeave(WriterStream stream, Leave leave) {
         RegisteredWriter session = membership.sessions.findOnStream(leave.getWriterId(), stream);
         if (session != null && leave.getJoinSequence() >= session.joinSequence) {
-            if (phase instanceof RunningRound running) {
-                running.releaseMember(session, "left");
-            }
-            membership.sessions.removeSession(session);
-            context.alarm.wakeNow();
+            membership.removeSession(session, RemovalCause.LEFT);
         }
     }
 
     private void onAddSlices(WriterStream stream, AddSlices message) {
-        if (!message.getJobUuid().equals(context.getJob().getUuid())
-                || context.getJob().getSpec().getFixedSliceCount() > 0) {
-            refuseMessage(stream, "AddSlices needs the job's UUID, and a job without a fixed number of slices");
-        } else if (!message.getSlicesList().stream().allMatch(JobCoordinator::isValidSlice)) {
-            refuseMessage(
-                    stream,
-                    "A slice needs a name, a start_offset below 2^63, and texts of at most " + Limits.MAX_TEXT_LENGTH
-                            + " characters");
-        } else {
-            // One slice beyond the limit is enough to fail the job.
-            message.getSlicesList().stream()
-                    .takeWhile(slice -> newSlices.size() <= Limits.MAX_SLICES_PER_JOB)
-                    .forEach(slice -> newSlices.putIfAbsent(slice.getName(), slice));
-            context.alarm.wakeNow();
-        }
+        membership
+                .discoveredSlices
+                .findValidationError(message)
+                .ifPresentOrElse(
+                        error -> refuseMessage(stream, error), () -> membership.discoveredSlices.addSlices(message));
     }
 
     private void onFailJob(WriterStream stream, FailJob message) {
@@ -314,7 +260,7 @@ public final class JobCoordinator {
         if (endedPipeline != null) {
             endedPipeline.announceSavedEpochs();
         }
-        if (proposeJobChange() || proposeSchemaRequest()) {
+        if (proposeFailure() || proposeSchemaRequest()) {
             return;
         }
         for (Phase.Outcome outcome = phase.advanceState();
@@ -329,8 +275,8 @@ public final class JobCoordinator {
         }
     }
 
-    /** Returns whether a failure or new slices wait for their record. Either ends the round, so the phase waits too. */
-    private boolean proposeJobChange() {
+    /** Returns whether a failure waits for its record. That ends the round, so the phase waits too. */
+    private boolean proposeFailure() {
         if (requestedFailure != null && requestedFailure.isObsolete()) {
             requestedFailure = null;
         }
@@ -340,19 +286,7 @@ public final class JobCoordinator {
             }
             return true;
         }
-        if (!newSlices.isEmpty()) {
-            context.getJob().getSlicesList().forEach(slice -> newSlices.remove(slice.getName()));
-        }
-        if (newSlices.isEmpty() || !Jobs.isRunnable(context.getJob())) {
-            return false;
-        }
-        CoordinatorRecord.Builder record = CoordinatorRecord.newBuilder();
-        SliceLists.findExceededLimit(Iterables.concat(context.getJob().getSlicesList(), newSlices.values()))
-                .ifPresentOrElse(
-                        record::setFailJob,
-                        () -> record.setAppendSlices(AppendSlices.newBuilder().addAllSlices(newSlices.values())));
-        context.proposeRecord(round, record);
-        return true;
+        return false;
     }
 
     /** Returns whether a request waits for its record or for the committer. No round is useful until then. */
@@ -381,7 +315,7 @@ public final class JobCoordinator {
     private void stopJob() {
         endRunningRound();
         requestedFailure = null;
-        newSlices.clear();
+        membership.discoveredSlices.clearSlices();
         Stopped stopped = new Stopped(context, membership, "the job was resumed");
         LOG.warn("Job {} stops: {}", context.name, stopped.getReason());
         phase = stopped;
@@ -399,12 +333,5 @@ public final class JobCoordinator {
             endedPipeline.abandonUnpreparedEpoch();
             endedPipeline.announceSavedEpochs();
         }
-    }
-
-    private static boolean isValidSlice(Slice slice) {
-        return !slice.getName().isEmpty()
-                && slice.getName().length() <= Limits.MAX_TEXT_LENGTH
-                && slice.getIdentity().length() <= Limits.MAX_TEXT_LENGTH
-                && slice.getStartOffset() >= 0;
     }
 }

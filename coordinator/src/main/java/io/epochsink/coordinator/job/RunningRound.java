@@ -3,7 +3,6 @@ package io.epochsink.coordinator.job;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
-import io.epochsink.coordinator.job.budget.ReportMemory;
 import io.epochsink.coordinator.job.context.JobContext;
 import io.epochsink.coordinator.job.context.WriterStream;
 import io.epochsink.coordinator.job.epoch.EpochContext;
@@ -15,9 +14,11 @@ import io.epochsink.coordinator.job.membership.MemberGroup;
 import io.epochsink.coordinator.job.membership.MissingReports;
 import io.epochsink.coordinator.job.membership.RegisteredWriter;
 import io.epochsink.coordinator.job.membership.RegisteredWriter.Role;
+import io.epochsink.coordinator.job.membership.RemovalCause;
 import io.epochsink.coordinator.job.membership.Sessions;
 import io.epochsink.coordinator.job.membership.StandbyArrivals;
 import io.epochsink.coordinator.state.Jobs;
+import io.epochsink.protocol.ReportSizes;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobStatus;
@@ -36,7 +37,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** The steady state: a fixed set of members reports epoch after epoch. It decides when that set must change. */
 public final class RunningRound implements Phase {
@@ -54,7 +54,6 @@ public final class RunningRound implements Phase {
     private final Map<String, Member> membersByWriterId = new LinkedHashMap<>();
     private final Map<String, MemberGroup> groupsByWriterId = new HashMap<>();
     private final List<MemberGroup> groups = new ArrayList<>();
-    private @Nullable String lossReason;
 
     /** Sends Align to {@code sessions}, which are the members that the replicated state names, in its order. */
     RunningRound(
@@ -90,7 +89,7 @@ public final class RunningRound implements Phase {
 
     @Override
     public void onJoin(RegisteredWriter session) {
-        dropMember(session, "lost its alignment");
+        membership.removeMember(session, RemovalCause.LOST_ALIGNMENT);
         arrivals.recordJoin(session.writerId);
         Duration exclusion = membership.exclusions.getRemainingTime(session.writerId);
         membership.refuseJoin(
@@ -111,22 +110,21 @@ public final class RunningRound implements Phase {
             refuseReport(session, "Epoch " + report.getEpoch() + " has not been closed");
             return;
         }
-        Optional<String> error = group.findValidationError(report);
+        Optional<String> error = group.findValidationError(report, pipeline.getBudget(group));
         if (error.isPresent()) {
             refuseReport(session, error.get());
             return;
         }
-        if (!epoch.reservation.tryAllocate(ReportMemory.estimateHeapBytes(report))) {
-            endRoundOnOverflow(epoch);
+        if (!pipeline.tryAddReport(group, report)) {
+            membership.reduceMemberCount(epoch.number, epoch.reservation);
             return;
         }
-        epoch.addReports(group, group.acceptReport(report));
+
         membership.storageChecker.checkReport(session.stream, alignedJob, report);
         membership.lagDetector.recordReport();
         if (epoch.isComplete()) {
             membership.lagDetector.recordCompleteEpoch(epoch.hasBacklog());
             membership.memberLimit.recordCompleteEpoch(epoch.reservation);
-            context.alarm.wakeNow();
         }
     }
 
@@ -135,8 +133,8 @@ public final class RunningRound implements Phase {
         PendingEpoch epoch = pipeline.findIncompleteEpoch();
         if (epoch != null
                 && draft.getEpoch() == epoch.number
-                && group.findValidationError(draft).isEmpty()
-                && epoch.reservation.tryAllocateDraft(ReportMemory.estimateHeapBytes(draft))) {
+                && group.findValidationError(draft, pipeline.getBudget(group)).isEmpty()
+                && epoch.reservation.tryAllocateDraft(ReportSizes.estimateHeapBytes(draft))) {
             epoch.draft.addReports(group, group.splitReport(draft));
             if (epoch.draft.needsWrite()) {
                 context.alarm.wakeNow();
@@ -151,48 +149,31 @@ public final class RunningRound implements Phase {
         }
     }
 
-    /** Ends the round if {@code session} is a member, and counts that against the writer. */
-    void dropMember(RegisteredWriter session, String cause) {
-        if (session.getRole() == Role.MEMBER) {
-            membership.exclusions.recordLoss(session.writerId);
-            releaseMember(session, cause);
-        }
-    }
-
-    /** Ends the round if {@code session} is a member. */
-    void releaseMember(RegisteredWriter session, String cause) {
-        if (session.getRole() == Role.MEMBER) {
-            session.markStandby();
-            if (lossReason == null) {
-                lossReason = "writer " + session.writerId + " " + cause;
-            }
-            context.alarm.wakeNow();
-        }
-    }
-
     @Override
     public Outcome advanceState() {
         if (!Jobs.isInRound(context.getJob(), round, RoundStatus.ROUND_STATUS_ASSIGNED)) {
             return new OpenNewRound(describeJobChange());
         }
-        if (lossReason != null) {
-            return new OpenNewRound(lossReason);
-        }
-        pipeline.prepareCompleteEpoch();
-        if (shouldAdmitStandbys()) {
-            return new OpenNewRound("standby writers are needed");
-        }
-        pipeline.announceProgress();
-        PendingEpoch incomplete = pipeline.findIncompleteEpoch();
-        if (incomplete != null && membership.lagDetector.hasTimedOut()) {
-            List<MemberGroup> missing = listMissingGroups(incomplete);
-            if (membership.lagDetector.shouldEndRound(
-                    incomplete.closedNanos, incomplete.countStagingMembers(), missing, membersByWriterId.size())) {
-                return new OpenNewRound(
-                        "epoch " + incomplete.number + " lacks reports from " + MissingReports.joinWriterIds(missing));
+        if (membership.findRoundEndReason().isEmpty()) {
+            pipeline.prepareCompleteEpoch();
+            if (canAddSlices() && membership.discoveredSlices.proposeSlices(round)) {
+                pipeline.announceSavedEpochs();
+                return new Stay();
+            }
+            if (shouldAdmitStandbys()) {
+                return new OpenNewRound("standby writers are needed");
+            }
+            pipeline.announceProgress();
+            PendingEpoch incomplete = pipeline.findIncompleteEpoch();
+            if (incomplete != null && membership.lagDetector.hasTimedOut()) {
+                membership.removeLaggingMembers(
+                        incomplete.number,
+                        incomplete.closedNanos,
+                        incomplete.countStagingMembers(),
+                        listMissingGroups(incomplete));
             }
         }
-        return new Stay();
+        return membership.findRoundEndReason().<Outcome>map(OpenNewRound::new).orElseGet(Stay::new);
     }
 
     @Override
@@ -247,21 +228,21 @@ public final class RunningRound implements Phase {
         return Objects.requireNonNull(groupsByWriterId.get(session.writerId), session.writerId);
     }
 
-    private void endRoundOnOverflow(PendingEpoch epoch) {
-        if (lossReason == null) {
-            membership.memberLimit.recordOverflow(epoch.reservation);
-            lossReason = "the reports of epoch " + epoch.number + " have more files than the coordinator can hold";
-            context.alarm.wakeNow();
-        }
-    }
-
     private void refuseReport(RegisteredWriter session, String reason) {
         context.sendRefusal(
                 session.stream,
                 JobContext.createRefusal(
                                 session.writerId, RefusalCode.REFUSAL_CODE_INVALID_MESSAGE, reason, Duration.ZERO)
                         .setRound(round));
-        dropMember(session, "sent an invalid report");
+        membership.removeMember(session, RemovalCause.INVALID_REPORT);
+    }
+
+    /**
+     * Slices are added between two epochs, and after the round's first, so that a stream of new slices cannot starve the job.
+     * The lag timeouts bound the wait for that epoch.
+     */
+    private boolean canAddSlices() {
+        return Jobs.getSliceCount(alignedJob) == 0 || (pipeline.hasPreparedEpoch() && !pipeline.hasUnpreparedEpoch());
     }
 
     /** Standbys are admitted between two epochs, when a new round discards no staged file. */

@@ -89,8 +89,26 @@ class JobCoordinatorTest {
         }
 
         job.first.sendMessage(WriterMessage.newBuilder().setAddSlices(slices).build());
+        job.first.sendReport(job.first.createReport());
+        job.second.sendReport(job.second.createReport());
 
         assertThat(job.getJob().getFailure()).contains("20000 slices take", "limit of 3000000");
+    }
+
+    @Test
+    void newSlicesWaitUntilTheOpenEpochIsPrepared() {
+        job.clearFixedSliceCount();
+        job.first.sendMessage(WriterMessage.newBuilder()
+                .setAddSlices(
+                        AddSlices.newBuilder().addSlices(Slice.newBuilder().setName("new")))
+                .build());
+        job.first.sendReport(job.first.createReport());
+        assertThat(job.getJob().getSlicesList()).isEmpty();
+
+        job.second.sendReport(job.second.createReport());
+
+        assertThat(job.getJob().getPreparedList()).hasSize(1);
+        assertThat(job.getJob().getSlicesList()).extracting(Slice::getName).containsExactly("new");
     }
 
     @Test

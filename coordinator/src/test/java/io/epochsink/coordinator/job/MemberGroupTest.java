@@ -6,6 +6,7 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 import io.epochsink.coordinator.job.membership.Member;
 import io.epochsink.coordinator.job.membership.MemberGroup;
 import io.epochsink.coordinator.job.membership.RegisteredWriter;
+import io.epochsink.protocol.v1.FileBudget;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.Report;
 import java.util.List;
@@ -33,7 +34,8 @@ class MemberGroupTest {
     void validReportIsSplitIntoOneForEachWriter() {
         Report report = createReport().build();
 
-        assertThat(group.findValidationError(report)).isEmpty();
+        assertThat(group.findValidationError(report, FileBudget.getDefaultInstance()))
+                .isEmpty();
         assertThat(group.acceptReport(report))
                 .containsExactly(
                         report.toBuilder().clearPeerReports().build(),
@@ -67,7 +69,9 @@ class MemberGroupTest {
         Report.Builder report = createReport();
         modification.accept(report);
 
-        assertThat(group.findValidationError(report.build()).orElseThrow()).contains(expectedReason);
+        assertThat(group.findValidationError(report.build(), FileBudget.getDefaultInstance())
+                        .orElseThrow())
+                .contains(expectedReason);
     }
 
     private Report.Builder createReport() {

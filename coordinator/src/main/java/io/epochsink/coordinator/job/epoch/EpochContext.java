@@ -1,28 +1,29 @@
 package io.epochsink.coordinator.job.epoch;
 
-import io.epochsink.coordinator.job.budget.ReportMemory;
+import io.epochsink.coordinator.job.budget.JobBudget;
 import io.epochsink.coordinator.job.context.JobContext;
+import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import java.util.function.Consumer;
 
 /** What the epochs of all rounds of one job coordinator share. */
 public final class EpochContext {
     final CloseSchedule schedule;
-    final ReportMemory.Account reportMemory;
-    private boolean isTableShared;
+    final JobBudget budget;
+    final EpochWindow window;
     private Consumer<PreparedEpoch> encodedEpochListener = epoch -> {};
 
     public EpochContext(JobContext context) {
         schedule = new CloseSchedule(context.loop, context.getJob().getSpec());
-        reportMemory = context.environment.reportMemory().openAccount();
+        budget = new JobBudget(
+                context.environment.reportMemory(),
+                context.environment.settings().maxInlineBytes());
+        window = new EpochWindow(context.loop);
     }
 
-    boolean isTableShared() {
-        return isTableShared;
-    }
-
-    public void setTableShared(boolean isTableShared) {
-        this.isTableShared = isTableShared;
+    /** Takes the latest replicated state. {@code isTableShared} says whether another job writes to the job's table. */
+    public void onJobState(JobState job, boolean isTableShared) {
+        window.recordState(job, isTableShared);
     }
 
     public void setEncodedEpochListener(Consumer<PreparedEpoch> listener) {
@@ -34,6 +35,6 @@ public final class EpochContext {
     }
 
     public void close() {
-        reportMemory.close();
+        budget.close();
     }
 }

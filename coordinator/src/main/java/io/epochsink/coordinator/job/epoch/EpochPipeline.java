@@ -1,15 +1,18 @@
 package io.epochsink.coordinator.job.epoch;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import io.epochsink.coordinator.job.context.JobContext;
 import io.epochsink.coordinator.job.context.WriterStream;
 import io.epochsink.coordinator.job.membership.JobMembership;
 import io.epochsink.coordinator.job.membership.MemberGroup;
 import io.epochsink.coordinator.state.Jobs;
+import io.epochsink.protocol.ReportSizes;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.CoordinatorMessage;
 import io.epochsink.protocol.v1.CoordinatorRecord;
+import io.epochsink.protocol.v1.FileBudget;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.Progress;
@@ -38,13 +41,20 @@ public final class EpochPipeline {
     private static final Logger LOG = LoggerFactory.getLogger(EpochPipeline.class);
     private static final Duration WRITE_RETRY_DELAY = Duration.ofMillis(250);
 
-    /** With fewer processes, combining their rows saves at most one file of each partition. */
-    private static final int MIN_COMBINED_PROCESS_COUNT = 3;
-    /**
-     * The inline limit grows with the process count. A few processes upload large outputs sooner than one coordinator
-     * encodes them, and at nearly the same price; see journal/inline-rows.md.
-     */
-    private static final int INLINE_BYTES_PER_PROCESS = 32 << 10;
+    /** The state of the last closed epoch, or of the next one once that is prepared. */
+    private enum State {
+        /** The next epoch closes when it is due and within the window. */
+        OPEN,
+        /** Like {@link #OPEN}, but epochs may be skipped: the last one was empty, and no member has had a record since. */
+        IDLE,
+        COLLECTING_REPORTS,
+        /** All reports have arrived. The manifest is written at {@link #nextWriteNanos}. */
+        REPORTED,
+        WRITING_MANIFEST,
+        RECORDING_PREPARED,
+        /** The round has ended. Its prepared epochs can still be saved. */
+        ENDED
+    }
 
     private final JobContext context;
     private final JobMembership membership;
@@ -59,11 +69,7 @@ public final class EpochPipeline {
     private final Deque<PendingEpoch> unsavedEpochs = new ArrayDeque<>();
     private final Progress.Builder progress;
     private Checkpoint lastPrepared;
-    private boolean writing;
-    private boolean isAbandoned;
-    private boolean hasBacklog;
-    /** Whether epochs may be skipped, because the last one was empty and no member has had a record since. */
-    private boolean isIdle;
+    private State state = State.OPEN;
 
     private long nextWriteNanos;
     private @Nullable Throwable writeError;
@@ -79,6 +85,12 @@ public final class EpochPipeline {
         this.epochs = epochs;
         this.round = round;
         groups.forEach(group -> groupsByStream.put(group.stream, group));
+        Map<String, Integer> maxFileCounts = new LinkedHashMap<>();
+        // One file is reserved for dead letters.
+        groups.stream()
+                .filter(group -> group.isDeclared)
+                .forEach(group -> maxFileCounts.put(group.stream.getProcessId(), group.getMaxFileCount() - 1));
+        epochs.budget.setGroups(maxFileCounts);
         alignedJob = context.getJob();
         lastPrepared = alignedJob.getCommitted();
         progress = Progress.newBuilder()
@@ -103,24 +115,45 @@ public final class EpochPipeline {
     /** Returns the closed epoch that still lacks reports, if there is one. */
     @Nullable
     public PendingEpoch findIncompleteEpoch() {
-        PendingEpoch last = unsavedEpochs.peekLast();
-        return last == null || last.isComplete() ? null : last;
+        return state == State.COLLECTING_REPORTS ? unsavedEpochs.getLast() : null;
+    }
+
+    /** Returns the budget of {@code group} for the latest closed epoch. */
+    public FileBudget getBudget(MemberGroup group) {
+        return epochs.budget.getBudget(group.stream.getProcessId());
+    }
+
+    /** Adds a valid report to the incomplete epoch. Returns false, with no effect, if the report memory cannot hold it. */
+    public boolean tryAddReport(MemberGroup group, Report report) {
+        PendingEpoch epoch = requireNonNull(findIncompleteEpoch());
+        long heapBytes = ReportSizes.estimateHeapBytes(report);
+        if (!epoch.reservation.tryAllocate(heapBytes)) {
+            return false;
+        }
+        List<Report> parts = group.acceptReport(report);
+        epoch.addReports(group, parts);
+        epochs.budget.recordReport(group.stream.getProcessId(), parts, heapBytes);
+        if (epoch.isComplete()) {
+            state = State.REPORTED;
+            context.alarm.wakeNow();
+        }
+        return true;
     }
 
     /** Takes the next step with the last closed epoch, if it has all its reports or drafts and is not yet prepared. */
     public void prepareCompleteEpoch() {
-        PendingEpoch last = unsavedEpochs.peekLast();
-        if (last != null && last.isComplete() && !last.isPrepared()) {
-            prepareEpoch(last);
-        } else if (last != null && !last.isComplete() && last.draft.needsWrite()) {
-            last.draft.startWrite(drafts -> startWrite(last, drafts));
+        switch (state) {
+            case COLLECTING_REPORTS -> writeDrafts(unsavedEpochs.getLast());
+            case REPORTED -> writeEpoch(unsavedEpochs.getLast());
+            case RECORDING_PREPARED -> prepareEpoch(unsavedEpochs.getLast());
+            case OPEN, IDLE, WRITING_MANIFEST, ENDED -> {}
         }
     }
 
     /** Ends an idle period, because a member has records. */
     public void onRecordsWaiting() {
-        if (isIdle) {
-            isIdle = false;
+        if (state == State.IDLE) {
+            state = State.OPEN;
             epochs.schedule.scheduleImmediateClose();
             context.alarm.wakeNow();
         }
@@ -145,11 +178,11 @@ public final class EpochPipeline {
     public void abandonUnpreparedEpoch() {
         if (hasUnpreparedEpoch()) {
             epochs.schedule.scheduleImmediateClose();
-            isAbandoned = true;
-            if (!writing) {
+            if (state != State.WRITING_MANIFEST) {
                 unsavedEpochs.getLast().releaseReports();
             }
         }
+        state = State.ENDED;
     }
 
     /** Returns what delays the oldest unsaved epoch once it is complete; empty if that is less than an interval. */
@@ -183,19 +216,24 @@ public final class EpochPipeline {
                 > Math.min(alignedJob.getSpec().getEpochIntervalMs(), 1_000);
     }
 
+    private void writeDrafts(PendingEpoch epoch) {
+        if (epoch.draft.needsWrite()) {
+            epoch.draft.startWrite(drafts -> startWrite(epoch, drafts));
+        }
+    }
+
     private void prepareEpoch(PendingEpoch epoch) {
-        PreparedEpoch written = epoch.getWritten();
-        if (written == null) {
-            writeEpoch(epoch);
-        } else if (epoch.endsAt(Jobs.getLastPrepared(context.getJob()))) {
+        PreparedEpoch written = requireNonNull(epoch.getWritten());
+        if (epoch.endsAt(Jobs.getLastPrepared(context.getJob()))) {
             epoch.markPrepared();
             // A writer that forms no group does not answer probes.
-            isIdle = alignedJob.getSpec().getIdleEpochIntervalMs() > 0
+            boolean isIdle = alignedJob.getSpec().getIdleEpochIntervalMs() > 0
+                    && !epoch.hasBacklog()
                     && written.getCheckpoint().getEndOffsetsList().equals(lastPrepared.getEndOffsetsList())
                     && groupsByStream.values().stream().allMatch(group -> group.isDeclared);
+            state = isIdle ? State.IDLE : State.OPEN;
             lastPrepared = written.getCheckpoint();
-            hasBacklog = epoch.hasBacklog();
-            if (hasBacklog) {
+            if (epoch.hasBacklog()) {
                 epochs.schedule.scheduleImmediateClose();
             }
         } else if (!membership.storageChecker.hasPendingCheck()) {
@@ -209,10 +247,10 @@ public final class EpochPipeline {
                     round, CoordinatorRecord.newBuilder().setFailJob(String.valueOf(invalid.getMessage())));
             return;
         }
-        if (writing || !context.alarm.checkOrArmDeadline(nextWriteNanos)) {
+        if (!context.alarm.checkOrArmDeadline(nextWriteNanos)) {
             return;
         }
-        writing = true;
+        state = State.WRITING_MANIFEST;
         epoch.reservation.releaseUnusedBytes();
         context.loop.whenComplete(
                 epoch.draft.takeWrite(epoch.getReports()).orElseGet(() -> startWrite(epoch, epoch.getReports())),
@@ -224,7 +262,7 @@ public final class EpochPipeline {
                     if (writeError == null) {
                         LOG.warn("Job {}: cannot write epoch {}: {}", context.name, epoch.number, error.toString());
                     }
-                    if (isAbandoned) {
+                    if (state == State.ENDED) {
                         epoch.releaseReports();
                     }
                     nextWriteNanos = context.loop.getNanoTime() + WRITE_RETRY_DELAY.toNanos();
@@ -241,7 +279,9 @@ public final class EpochPipeline {
     }
 
     private void finishWrite(@Nullable Throwable error) {
-        writing = false;
+        if (state == State.WRITING_MANIFEST) {
+            state = error == null ? State.RECORDING_PREPARED : State.REPORTED;
+        }
         writeError = error;
         context.alarm.wakeNow();
     }
@@ -267,25 +307,24 @@ public final class EpochPipeline {
         // Until its source is discovered a job has no slices, and an epoch would cover none of those that exist.
         if (Jobs.getSliceCount(alignedJob) == 0
                 || hasUnpreparedEpoch()
-                || unsavedEpochs.size() >= getWindow()
+                || unsavedEpochs.size() >= epochs.window.getSize(alignedJob.getSpec())
                 || !context.alarm.checkOrArmDeadline(membership.memberLimit.getRetryNanos())
                 || !context.alarm.checkOrArmDeadline(epochs.schedule.getDueNanos())) {
             return false;
         }
-        if (isIdle
+        if (state == State.IDLE
                 && !epochs.schedule.isIdleCloseDue(
                         Duration.ofMillis(alignedJob.getSpec().getIdleEpochIntervalMs()))) {
             sendIdleProbe();
             return false;
         }
-        isIdle = false;
+        state = State.COLLECTING_REPORTS;
         PendingEpoch epoch = new PendingEpoch(
                 context.loop,
                 getClosedEpoch() + 1,
                 epochs.schedule.getDueNanos(),
                 alignedJob.getMembersCount(),
-                epochs.reportMemory.reserveEpoch(hasBacklog));
-        grantBudgets(epoch);
+                epochs.budget.reserveEpoch());
         epochs.schedule.recordClose();
         membership.lagDetector.recordClose();
         unsavedEpochs.addLast(epoch);
@@ -307,32 +346,6 @@ public final class EpochPipeline {
         groupsByStream.keySet().forEach(stream -> stream.send(probe));
     }
 
-    /**
-     * Returns the most epochs that may be closed and unsaved.
-     *
-     * <p>An epoch that closes while its predecessor is being committed only waits, and makes later records wait for a
-     * further call. It pays off only where the next call would otherwise leave without it: on a shared table, or in a
-     * chain of snapshots.
-     */
-    private int getWindow() {
-        int chainLength = alignedJob.getSpec().getMaxSnapshotsPerRequest();
-        return chainLength > 1 || epochs.isTableShared() ? 2 * chainLength : 1;
-    }
-
-    private void grantBudgets(PendingEpoch epoch) {
-        long recordCount = groupsByStream.values().stream()
-                .mapToLong(MemberGroup::getLastRecordCount)
-                .sum();
-        int maxInlinePartitionBytes = groupsByStream.size() < MIN_COMBINED_PROCESS_COUNT
-                ? 0
-                : Math.min(
-                        INLINE_BYTES_PER_PROCESS * groupsByStream.size(),
-                        context.environment.settings().maxInlineBytes());
-        groupsByStream.values().stream()
-                .filter(group -> group.isDeclared)
-                .forEach(group -> group.grantBudget(epoch.reservation, recordCount, maxInlinePartitionBytes));
-    }
-
     private void sendProgress() {
         checkState(
                 progress.getSavedEpoch() <= context.getJob().getCommitted().getEpoch(),
@@ -343,7 +356,7 @@ public final class EpochPipeline {
         groupsByStream.forEach((stream, group) -> {
             Progress.Builder message = progress.clone();
             if (incomplete != null && group.isDeclared) {
-                message.setBudget(group.getBudget());
+                message.setBudget(getBudget(group));
             }
             stream.send(context.newMessage().setProgress(message).build());
         });

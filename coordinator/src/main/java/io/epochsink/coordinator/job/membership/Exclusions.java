@@ -1,39 +1,76 @@
 package io.epochsink.coordinator.job.membership;
 
+import io.epochsink.coordinator.job.context.JobContext;
+import io.epochsink.coordinator.job.context.WriterStream;
 import io.epochsink.protocol.Limits;
+import io.epochsink.protocol.v1.Refusal;
+import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.runtime.EventLoop;
 import io.epochsink.runtime.ExponentialBackoff;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /** Keeps writers that fail repeatedly or lag out of rounds, with exponential backoff. */
 public final class Exclusions {
     /** A writer that crashes once or twice returns at once. */
     private static final int TOLERATED_FAULT_COUNT = 2;
-    /** A lagging writer has stalled its job for seconds, so its first exclusion is already 16 s. */
-    private static final int LAG_FAULT_COUNT = TOLERATED_FAULT_COUNT + 5;
 
     private static final ExponentialBackoff BACKOFF =
             new ExponentialBackoff(Duration.ofSeconds(1), Duration.ofMinutes(2));
+    /** Each readmission of a misconfigured process costs the job an epoch. A corrected process has a new stream. */
+    private static final ExponentialBackoff PROCESS_BACKOFF =
+            new ExponentialBackoff(Duration.ofSeconds(8), Duration.ofMinutes(4));
     /** Faults are forgotten once the writer has been admissible for this long without another. */
     private static final Duration FAULT_RETENTION = Duration.ofSeconds(20);
 
     private record Exclusion(int faultCount, long endNanos) {}
 
+    private record ProcessExclusion(int faultCount, long endNanos, String reason) {}
+
     private final EventLoop loop;
+    private final Map<WriterStream, ProcessExclusion> exclusionsByStream = new LinkedHashMap<>();
     private final Map<String, Exclusion> exclusionsByWriterId = new LinkedHashMap<>();
 
     Exclusions(EventLoop loop) {
         this.loop = loop;
     }
 
-    public void recordLoss(String writerId) {
-        recordFault(writerId, 1);
+    /** Unlike an excluded writer, an excluded process is refused even if the job then has fewer than {@code min_writers}. */
+    void excludeProcess(WriterStream stream, String reason) {
+        ProcessExclusion previous = exclusionsByStream.get(stream);
+        int previousCount = previous == null ? 0 : previous.faultCount();
+        exclusionsByStream.put(
+                stream,
+                new ProcessExclusion(
+                        previousCount + 1,
+                        loop.getNanoTime()
+                                + PROCESS_BACKOFF.getDelay(previousCount).toNanos(),
+                        reason));
     }
 
-    void recordLag(String writerId) {
-        recordFault(writerId, LAG_FAULT_COUNT);
+    void removeStream(WriterStream stream) {
+        exclusionsByStream.remove(stream);
+    }
+
+    /** Returns the refusal for a writer of {@code stream}, if that process is excluded. */
+    Optional<Refusal.Builder> findProcessRefusal(WriterStream stream, String writerId) {
+        return Optional.ofNullable(exclusionsByStream.get(stream))
+                .filter(this::isCurrent)
+                .map(exclusion -> JobContext.createRefusal(
+                        writerId,
+                        RefusalCode.REFUSAL_CODE_EXCLUDED,
+                        exclusion.reason(),
+                        Duration.ofNanos(exclusion.endNanos() - loop.getNanoTime())));
+    }
+
+    /** Returns why some process is excluded. */
+    public Optional<String> findProcessReason() {
+        return exclusionsByStream.values().stream()
+                .filter(this::isCurrent)
+                .map(ProcessExclusion::reason)
+                .findFirst();
     }
 
     /** Returns how much longer the writer is excluded; zero if it is not. */
@@ -48,7 +85,7 @@ public final class Exclusions {
         return !getRemainingTime(writerId).isZero();
     }
 
-    private void recordFault(String writerId, int minFaultCount) {
+    void recordFault(String writerId, int minFaultCount) {
         Exclusion previous = exclusionsByWriterId.remove(writerId);
         int previousCount =
                 previous == null || loop.getElapsed(previous.endNanos()).compareTo(FAULT_RETENTION) > 0
@@ -62,6 +99,10 @@ public final class Exclusions {
         if (exclusionsByWriterId.size() > Limits.MAX_SESSIONS_PER_JOB) {
             exclusionsByWriterId.remove(exclusionsByWriterId.keySet().iterator().next());
         }
+    }
+
+    private boolean isCurrent(ProcessExclusion exclusion) {
+        return exclusion.endNanos() - loop.getNanoTime() > 0;
     }
 
     private static Duration getBackoff(int faultCount) {

@@ -4,12 +4,13 @@ import com.google.common.collect.Comparators;
 import io.epochsink.coordinator.job.context.JobContext;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
- * Decides what to do about an epoch whose reports do not arrive, although the members' streams are alive.
+ * Finds the members at fault for an epoch whose reports do not arrive, although the members' streams are alive.
  *
- * <p>Members are to blame only if others could stage their files. Otherwise the object store may be down, or all
- * writers overloaded, and taking writers away would make that worse. Nor are they to blame while reports keep arriving,
+ * <p>Members are at fault only if others could stage their files. Otherwise the object store may be down, or all
+ * writers overloaded, and taking writers away would make that worse. Nor are they at fault while reports keep arriving,
  * or while they stage a backlog: an exclusion discards the epoch and adds to the others' load, so a job that is catching
  * up would lose writers in every round (journal/fleet.md). A group that sends StagingStatus gets that allowance only
  * while its staging advances.
@@ -21,14 +22,13 @@ public final class LagDetector {
     /** Writers limit the bytes of an epoch, so a larger backlog does not make one epoch take longer. */
     private static final Duration MAX_BACKLOG_ALLOWANCE = Duration.ofMinutes(1);
 
-    /** A new coordinator does not know for how long the job has been stalled. */
+    /** For a backlog of unknown age: one that a source has just delivered, or that a new coordinator may find. */
     private static final Duration INITIAL_BACKLOG_ALLOWANCE = Duration.ofSeconds(12);
 
     private static final int MAX_DOUBLING_COUNT = 4;
 
     private final JobContext context;
     private final Sessions sessions;
-    private final Exclusions exclusions;
 
     /**
      * Extends both timeouts. It grows by the time for which the job completed no epoch, and halves with each epoch that
@@ -45,10 +45,10 @@ public final class LagDetector {
     /** The latest close or completion of an epoch; {@link #backlogAllowance} accounts for the time before it. */
     private long accountedNanos;
 
-    LagDetector(JobContext context, Sessions sessions, Exclusions exclusions) {
+    LagDetector(JobContext context, Sessions sessions) {
         this.context = context;
         this.sessions = sessions;
-        this.exclusions = exclusions;
+
         accountedNanos = context.loop.getNanoTime();
     }
 
@@ -70,9 +70,9 @@ public final class LagDetector {
     public void recordCompleteEpoch(boolean hasBacklog) {
         accountedNanos = context.loop.getNanoTime();
         consecutiveTimeoutCount = 0;
-        if (!hasBacklog) {
-            backlogAllowance = backlogAllowance.dividedBy(2);
-        }
+        backlogAllowance = hasBacklog
+                ? Comparators.max(backlogAllowance, INITIAL_BACKLOG_ALLOWANCE)
+                : backlogAllowance.dividedBy(2);
     }
 
     /** Returns whether the incomplete epoch has received no report for the shortest timeout. */
@@ -81,36 +81,40 @@ public final class LagDetector {
                 lastProgressNanos, context.environment.settings().reportTimeout());
     }
 
-    /** For an epoch that has timed out, returns whether to open a round, and excludes the members at fault. */
-    public boolean shouldEndRound(
-            long closedNanos, int stagingMemberCount, List<MemberGroup> missing, int memberCount) {
+    /** For an epoch that has timed out, returns empty to keep waiting, or else the members at fault, possibly none. */
+    Optional<List<Member>> findLaggingMembers(long closedNanos, int stagingMemberCount, List<MemberGroup> missing) {
         List<MemberGroup> overdueGroups = listOverdueGroups(missing, lastProgressNanos, 1);
-        List<Member> overdue = MissingReports.listMembers(overdueGroups);
-        if (overdue.isEmpty()) {
-            return false;
+        List<Member> suspects = overdueGroups.stream()
+                .flatMap(group -> group.listSuspects().stream())
+                .toList();
+        if (suspects.isEmpty()) {
+            return Optional.empty();
         }
-        boolean replaceable = sessions.getAll().size() - overdue.size()
+        int memberCount = context.getJob().getMembersCount();
+        boolean replaceable = sessions.getAll().size() - suspects.size()
                 >= context.getJob().getSpec().getMinWriterCount();
-        boolean isMinority = 2 * overdue.size() <= memberCount;
+        boolean isMinority = 2 * suspects.size() <= memberCount;
         boolean isWriterFault = replaceable
                 && isMinority
-                && (stagingMemberCount >= overdue.size()
+                && (stagingMemberCount >= suspects.size()
                         || overdueGroups.stream().noneMatch(MemberGroup::mayWaitForStorage));
         // The other members may be idle or too few to be evidence, so trying other writers is the only test left.
-        boolean shouldExclude = replaceable && (isMinority || stagingMemberCount > 0 || hasFullStandbySet(memberCount));
+        boolean shouldExclude = replaceable
+                && (isMinority
+                        || stagingMemberCount > 0
+                        || hasFullStandbySet(memberCount)
+                        || overdueGroups.stream().allMatch(MemberGroup::hasBlockedMembers));
         boolean isDue = isWriterFault
                 || (shouldExclude
                         ? listOverdueGroups(missing, closedNanos, UNKNOWN_FAULT_TIMEOUT_FACTOR)
                                         .size()
                                 >= overdueGroups.size()
                         : context.alarm.checkOrArmTimeout(closedNanos, getTimeout(UNKNOWN_FAULT_TIMEOUT_FACTOR)));
-        if (isDue) {
-            consecutiveTimeoutCount = Math.min(consecutiveTimeoutCount + 1, MAX_DOUBLING_COUNT);
-            if (shouldExclude) {
-                overdue.forEach(member -> exclusions.recordLag(member.session.writerId));
-            }
+        if (!isDue) {
+            return Optional.empty();
         }
-        return isDue;
+        consecutiveTimeoutCount = Math.min(consecutiveTimeoutCount + 1, MAX_DOUBLING_COUNT);
+        return Optional.of(shouldExclude ? suspects : List.of());
     }
 
     /** Returns the groups of {@code missing} that have stalled, or all of them once the allowance has passed too. */

@@ -1,7 +1,6 @@
 package io.epochsink.coordinator.job.membership;
 
 import com.google.common.collect.Iterables;
-import io.epochsink.coordinator.job.budget.ReportMemory;
 import io.epochsink.coordinator.job.context.WriterStream;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.StagedFileNames;
@@ -24,16 +23,19 @@ import java.util.Set;
  * does not support groups is a group of one.
  */
 public final class MemberGroup {
+    /** Lets a group of few writers stage a file for each of 4,096 buckets. */
+    private static final int MIN_GROUP_FILE_LIMIT = 5_000;
+
     public final WriterStream stream;
     public final List<Member> members;
     /** Whether the Align had {@code is_group}, so that the group gets a budget and sends {@link StagingStatus}. */
     public final boolean isDeclared;
 
     private final boolean hasDeadLetterTable;
-    private final double sliceFraction;
+
     private StagingStep step = StagingStep.STAGING_STEP_UNSPECIFIED;
-    private FileBudget budget = FileBudget.getDefaultInstance();
-    private long lastRecordCount;
+
+    private List<Member> blockedMembers = List.of();
     private long lastAdvanceNanos;
 
     public MemberGroup(WriterStream stream, List<Member> members, boolean isDeclared, JobState job, long nowNanos) {
@@ -41,10 +43,7 @@ public final class MemberGroup {
         this.members = members;
         this.isDeclared = isDeclared;
         hasDeadLetterTable = !job.getLayout().getDeadLetterDataLocation().isEmpty();
-        sliceFraction = members.stream()
-                        .mapToDouble(member -> member.getSlices().length)
-                        .sum()
-                / Math.max(1, job.getSliceOwnersCount());
+
         lastAdvanceNanos = nowNanos;
     }
 
@@ -52,27 +51,13 @@ public final class MemberGroup {
         return members.get(0).getReportedEpoch();
     }
 
-    /** Returns the budget of the latest closed epoch. */
-    public FileBudget getBudget() {
-        return budget;
-    }
-
-    /** Returns the records of the latest accepted report. */
-    public long getLastRecordCount() {
-        return lastRecordCount;
-    }
-
-    /** Files are divided by slices. Half of the inline bytes follow the last epoch's records, because keys are skewed. */
-    public void grantBudget(ReportMemory.Reservation reservation, long jobRecordCount, int maxInlinePartitionBytes) {
-        double inlineFraction =
-                jobRecordCount == 0 ? sliceFraction : (sliceFraction + (double) lastRecordCount / jobRecordCount) / 2;
-        // One file is reserved for dead letters.
-        budget = reservation.computeBudget(
-                sliceFraction, inlineFraction, getMaxFileCount() - 1, maxInlinePartitionBytes);
+    /** Returns the limit of a report's files, with its dead-letter file. */
+    public int getMaxFileCount() {
+        return Math.max(Limits.MAX_FILES_PER_REPORT * members.size(), isDeclared ? MIN_GROUP_FILE_LIMIT : 0);
     }
 
     /** Returns why {@code report} cannot be this group's report of its next epoch, or empty if it can. */
-    public Optional<String> findValidationError(Report report) {
+    public Optional<String> findValidationError(Report report, FileBudget budget) {
         if (report.getPeerReportsCount() != members.size() - 1) {
             return Optional.of("The report has %d peer_reports for a group of %d writers"
                     .formatted(report.getPeerReportsCount(), members.size()));
@@ -118,14 +103,12 @@ public final class MemberGroup {
     /** Advances the members past a valid report. Returns a report for each member; the first has the files. */
     public List<Report> acceptReport(Report report) {
         List<Report> parts = splitReport(report);
-        lastRecordCount = 0;
+
         for (int index = 0; index < members.size(); index++) {
             members.get(index).acceptReport(parts.get(index));
-            for (SliceRange range : parts.get(index).getRangesList()) {
-                lastRecordCount += range.getRecordCount();
-            }
         }
         step = StagingStep.STAGING_STEP_UNSPECIFIED;
+        blockedMembers = List.of();
         return parts;
     }
 
@@ -144,6 +127,10 @@ public final class MemberGroup {
 
     public void recordStatus(StagingStatus status, long nowNanos) {
         step = status.getStep();
+        Set<String> blockedWriterIds = Set.copyOf(status.getBlockedWriterIdsList());
+        blockedMembers = members.stream()
+                .filter(member -> blockedWriterIds.contains(member.session.writerId))
+                .toList();
         if (status.getIsAdvancing()) {
             lastAdvanceNanos = nowNanos;
         }
@@ -159,12 +146,17 @@ public final class MemberGroup {
         return step;
     }
 
-    boolean mayWaitForStorage() {
-        return step != StagingStep.STAGING_STEP_READING_LOGS && step != StagingStep.STAGING_STEP_ENCODING;
+    boolean hasBlockedMembers() {
+        return !blockedMembers.isEmpty();
     }
 
-    private int getMaxFileCount() {
-        return Limits.MAX_FILES_PER_REPORT * members.size();
+    /** Returns the members that can be the cause of a missing report: those that the group has named, or else all. */
+    List<Member> listSuspects() {
+        return hasBlockedMembers() ? blockedMembers : members;
+    }
+
+    boolean mayWaitForStorage() {
+        return step != StagingStep.STAGING_STEP_READING_LOGS && step != StagingStep.STAGING_STEP_ENCODING;
     }
 
     private Optional<String> findFileError(Report report, long recordCount) {

@@ -41,7 +41,7 @@ public final class MemberLimit {
                         Math.max(maxMemberCount, context.getJob().getSpec().getMinWriterCount()), writerCount);
     }
 
-    public void recordOverflow(ReportMemory.Reservation reservation) {
+    void recordOverflow(ReportMemory.Reservation reservation) {
         consecutiveOverflowCount++;
         lastOverflowNanos = context.loop.getNanoTime();
         fittingBytes = reservation.getUsedBytes();

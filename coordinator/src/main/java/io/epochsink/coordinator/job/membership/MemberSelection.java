@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** Chooses a round's members from the writers that joined it. */
-public final class MemberSelection {
+final class MemberSelection {
     private enum Priority {
         /** Its log holds unsaved records, which another writer would have to read again. */
         PREVIOUS_MEMBER,
@@ -24,7 +24,7 @@ public final class MemberSelection {
     private MemberSelection() {}
 
     /** Returns up to {@code targetCount} members, with excluded writers only as far as its minimum needs them. */
-    public static List<RegisteredWriter> selectMembers(
+    static List<RegisteredWriter> selectMembers(
             JobState job, int targetCount, List<RegisteredWriter> joined, Exclusions exclusions) {
         Set<String> previousMembers = Set.copyOf(job.getMembersList());
         Map<Map.Entry<WriterStream, Priority>, Integer> countsByProcess = new HashMap<>();

@@ -24,8 +24,9 @@ public final class MissingReports {
                 + (steps.isEmpty() ? "" : " (" + steps + ")");
     }
 
-    public static String joinWriterIds(List<MemberGroup> groups) {
-        List<Member> members = listMembers(groups);
+    static String joinWriterIds(List<MemberGroup> groups) {
+        List<Member> members =
+                groups.stream().flatMap(group -> group.listSuspects().stream()).toList();
         String writerIds = members.stream()
                 .limit(MAX_NAMED_WRITERS)
                 .map(member -> member.session.writerId)

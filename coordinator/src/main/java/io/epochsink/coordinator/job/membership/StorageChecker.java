@@ -1,26 +1,21 @@
 package io.epochsink.coordinator.job.membership;
 
-import static java.util.Objects.requireNonNull;
-
 import io.epochsink.coordinator.job.context.JobContext;
 import io.epochsink.coordinator.job.context.WriterStream;
 import io.epochsink.protocol.StagedFileNames;
 import io.epochsink.protocol.v1.JobState;
-import io.epochsink.protocol.v1.Refusal;
-import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.protocol.v1.TableLayout;
-import io.epochsink.runtime.ExponentialBackoff;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,29 +29,18 @@ import org.slf4j.LoggerFactory;
 public final class StorageChecker {
     private static final Logger LOG = LoggerFactory.getLogger(StorageChecker.class);
     private static final Duration RETRY_DELAY = Duration.ofMillis(250);
-    /** Each readmission of a misconfigured process costs the job an epoch. A corrected process has a new stream. */
-    private static final ExponentialBackoff REFUSAL_BACKOFF =
-            new ExponentialBackoff(Duration.ofSeconds(8), Duration.ofMinutes(4));
 
     private record Check(WriterStream stream, TableLayout layout, String location, long expectedBytes) {}
 
-    private static final class StreamState {
-        final Set<String> checkedDirectories = new HashSet<>();
-
-        int failureCount;
-        long refusalEndNanos;
-        String refusalReason = "";
-    }
-
     private final JobContext context;
-    private final Map<WriterStream, StreamState> streams = new LinkedHashMap<>();
+    private final Map<WriterStream, Set<String>> checkedDirectoriesByStream = new HashMap<>();
 
     private final Set<Check> pendingChecks = new HashSet<>();
-    private final Consumer<WriterStream> onFailure;
+    private final BiConsumer<WriterStream, String> onFailure;
     private String lastError = "";
 
-    /** {@code onFailure} must remove the sessions of the stream that it receives. */
-    StorageChecker(JobContext context, Consumer<WriterStream> onFailure) {
+    /** {@code onFailure} receives the stream of a process that fails the check, and the reason. */
+    StorageChecker(JobContext context, BiConsumer<WriterStream, String> onFailure) {
         this.onFailure = onFailure;
         this.context = context;
     }
@@ -73,34 +57,13 @@ public final class StorageChecker {
         return !pendingChecks.isEmpty();
     }
 
-    public boolean isRefused(WriterStream stream) {
-        StreamState state = streams.get(stream);
-        return state != null && state.failureCount > 0 && state.refusalEndNanos - context.loop.getNanoTime() > 0;
-    }
-
-    /** Returns the refusal for a writer of {@code stream}, which must be refused. */
-    public Refusal.Builder createRefusal(WriterStream stream, String writerId) {
-        StreamState state = requireNonNull(streams.get(stream));
-        return JobContext.createRefusal(
-                writerId,
-                RefusalCode.REFUSAL_CODE_EXCLUDED,
-                state.refusalReason,
-                Duration.ofNanos(state.refusalEndNanos - context.loop.getNanoTime()));
-    }
-
-    /** Returns, for the job's status, why a check cannot end or why a process is refused. */
+    /** Returns, for the job's status, why a check cannot end. */
     public Optional<String> findError() {
-        if (hasPendingCheck() && !lastError.isEmpty()) {
-            return Optional.of(lastError);
-        }
-        return streams.entrySet().stream()
-                .filter(entry -> isRefused(entry.getKey()))
-                .map(entry -> entry.getValue().refusalReason)
-                .findFirst();
+        return Optional.of(lastError).filter(error -> hasPendingCheck() && !error.isEmpty());
     }
 
-    public void removeStream(WriterStream stream) {
-        streams.remove(stream);
+    void removeStream(WriterStream stream) {
+        checkedDirectoriesByStream.remove(stream);
         pendingChecks.removeIf(check -> check.stream() == stream);
     }
 
@@ -110,8 +73,8 @@ public final class StorageChecker {
     }
 
     private void checkFirstFile(WriterStream stream, JobState job, String dataLocation, List<StagedFile> files) {
-        StreamState state = streams.computeIfAbsent(stream, key -> new StreamState());
-        if (!files.isEmpty() && state.checkedDirectories.add(dataLocation)) {
+        Set<String> checkedDirectories = checkedDirectoriesByStream.computeIfAbsent(stream, key -> new HashSet<>());
+        if (!files.isEmpty() && checkedDirectories.add(dataLocation)) {
             StagedFile file = files.get(0);
             Check check = new Check(
                     stream,
@@ -139,11 +102,8 @@ public final class StorageChecker {
     private void finishCheck(Check check, OptionalLong sizeBytes) {
         lastError = "";
         if (pendingChecks.remove(check) && !sizeBytes.equals(OptionalLong.of(check.expectedBytes()))) {
-            StreamState state = requireNonNull(streams.get(check.stream()));
-            state.checkedDirectories.clear();
-            state.refusalEndNanos = context.loop.getNanoTime()
-                    + REFUSAL_BACKOFF.getDelay(state.failureCount++).toNanos();
-            state.refusalReason =
+            checkedDirectoriesByStream.remove(check.stream());
+            String reason =
                     ("Process %s is refused: it staged %d bytes at %s, but in the coordinator's object storage that file %s."
                                     + " Check that both have the same storage endpoint")
                             .formatted(
@@ -153,8 +113,8 @@ public final class StorageChecker {
                                     sizeBytes.isPresent()
                                             ? "has " + sizeBytes.getAsLong() + " bytes"
                                             : "does not exist");
-            LOG.warn("Job {}: {}", context.name, state.refusalReason);
-            onFailure.accept(check.stream());
+            LOG.warn("Job {}: {}", context.name, reason);
+            onFailure.accept(check.stream(), reason);
         }
         context.alarm.wakeNow();
     }

@@ -9,6 +9,7 @@ import io.epochsink.protocol.v1.FileBudget;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.StagedFile;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,35 +25,25 @@ class ReportMemoryTest {
     @Test
     void jobsThatExceedTheirBudgetsLeaveAnotherItsShare() {
         for (ReportMemory.Account account : accounts.subList(1, 10)) {
-            assertThat(allocateUntilRefused(account.reserveEpoch(true))).isLessThan(CAPACITY_BYTES / 3);
+            assertThat(allocateUntilRefused(account.reserveEpoch(Long.MAX_VALUE, 0)))
+                    .isLessThan(CAPACITY_BYTES / 3);
         }
 
-        assertThat(allocateUntilRefused(accounts.get(0).reserveEpoch(false)))
+        assertThat(allocateUntilRefused(accounts.get(0).reserveEpoch(0, 0)))
                 .isGreaterThanOrEqualTo(CAPACITY_BYTES / 20);
         assertThat(memory.getReservedBytes()).isLessThanOrEqualTo(CAPACITY_BYTES);
         accounts.forEach(ReportMemory.Account::close);
         assertThat(memory.getReservedBytes()).isZero();
     }
 
-    @Test
-    void jobWithABacklogGetsALargerBudget() {
-        assertThat(accounts.get(0)
-                        .reserveEpoch(true)
-                        .computeBudget(1, 1, Integer.MAX_VALUE, 0)
-                        .getMaxFileCount())
-                .isGreaterThan(3
-                        * accounts.get(1)
-                                .reserveEpoch(false)
-                                .computeBudget(1, 1, Integer.MAX_VALUE, 0)
-                                .getMaxFileCount());
-    }
-
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 10, 100, 2_000})
     void reportThatFillsItsBudgetNeedsNoFurtherMemory(int columnCount) {
-        ReportMemory.Reservation reservation = accounts.get(0).reserveEpoch(false);
+        JobBudget job = new JobBudget(memory, 0);
+        job.setGroups(Map.of("process", Integer.MAX_VALUE));
+        ReportMemory.Reservation reservation = job.reserveEpoch();
         long reservedBytes = memory.getReservedBytes();
-        FileBudget budget = reservation.computeBudget(1, 1, Integer.MAX_VALUE, 0);
+        FileBudget budget = job.getBudget("process");
         StagedFile file = createFile(columnCount);
         long fileCount = Math.min(budget.getMaxFileCount(), budget.getMaxDescriptionBytes() / file.getSerializedSize());
         Report report = Report.newBuilder()

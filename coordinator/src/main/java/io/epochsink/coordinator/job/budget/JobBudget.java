@@ -1,0 +1,155 @@
+package io.epochsink.coordinator.job.budget;
+
+import io.epochsink.protocol.ReportSizes;
+import io.epochsink.protocol.v1.FileBudget;
+import io.epochsink.protocol.v1.Report;
+import io.epochsink.runtime.FairShares;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Decides how much each epoch of one job may hold: it reserves the job's share of the {@link ReportMemory}, and divides
+ * that among the staging groups by their demand.
+ *
+ * <p>A group whose records are hashed over n partitions stages almost nothing with fewer than n files. So if the demands
+ * of all groups do not fit one epoch, the groups with large demands take turns. See journal/fair-shares.md.
+ */
+public final class JobBudget {
+    /** Enough for a file with the statistics of about ten columns. Groups use what is left over for further columns. */
+    private static final int BYTES_PER_FILE = 4_096;
+
+    /** A job asks for this multiple of what its last reports used, so that its budget grows faster than its reports. */
+    private static final int DEMAND_FACTOR = 4;
+
+    /** One thread encodes the inline rows of an epoch, on the path to its commit. */
+    private static final long MAX_INLINE_BYTES = 24 << 20;
+
+    /** With fewer processes, combining their rows saves at most one file of each partition. */
+    private static final int MIN_COMBINED_PROCESS_COUNT = 3;
+    /**
+     * The inline limit grows with the process count. A few processes upload large outputs sooner than one coordinator
+     * encodes them, and at nearly the same price; see journal/inline-rows.md.
+     */
+    private static final int INLINE_BYTES_PER_PROCESS = 32 << 10;
+
+    private final ReportMemory.Account account;
+    private final int maxInlinePartitionBytes;
+    /** The groups that have been deferred for the longest time come first. */
+    private final Map<String, GroupDemand> demandsByProcessId = new LinkedHashMap<>();
+
+    public JobBudget(ReportMemory memory, int maxInlinePartitionBytes) {
+        account = memory.openAccount();
+        this.maxInlinePartitionBytes = maxInlinePartitionBytes;
+    }
+
+    /** Starts a round. A process that had a group in the previous round keeps its demand and its turn. */
+    public void setGroups(Map<String, Integer> maxFileCountsByProcessId) {
+        demandsByProcessId.keySet().retainAll(maxFileCountsByProcessId.keySet());
+        maxFileCountsByProcessId.forEach((processId, maxFileCount) ->
+                demandsByProcessId.computeIfAbsent(processId, key -> new GroupDemand()).maxFileCount = maxFileCount);
+    }
+
+    /** Returns the group's budget for the latest closed epoch; the default instance if the process has no group. */
+    public FileBudget getBudget(String processId) {
+        GroupDemand demand = demandsByProcessId.get(processId);
+        return demand == null ? FileBudget.getDefaultInstance() : demand.budget;
+    }
+
+    /** {@code parts} has the report of each member of the process's group; the first has the files. */
+    public void recordReport(String processId, List<Report> parts, long heapBytes) {
+        GroupDemand demand = demandsByProcessId.get(processId);
+        if (demand != null) {
+            demand.recordReport(parts, heapBytes);
+        }
+    }
+
+    /** Reserves the memory of an epoch that is closing, and sets the budget of each group. */
+    public ReportMemory.Reservation reserveEpoch() {
+        List<GroupDemand> groups = List.copyOf(demandsByProcessId.values());
+        long largestFileCount =
+                groups.stream().mapToLong(GroupDemand::getFileCount).max().orElse(1);
+        long[] fileDemands = groups.stream()
+                .mapToLong(group -> group.computeExtraFileCount(largestFileCount))
+                .toArray();
+        long inlineBytes =
+                getInlinePartitionBytes() == 0 ? 0 : Math.min(account.getMinDemandBytes() / 2, MAX_INLINE_BYTES);
+        long neededBytes = Math.max(
+                BYTES_PER_FILE * (groups.size() + Arrays.stream(fileDemands).sum()),
+                groups.stream().mapToLong(group -> group.reportHeapBytes).sum());
+        ReportMemory.Reservation reservation = account.reserveEpoch(
+                groups.stream().anyMatch(group -> group.hasBacklog)
+                        ? Long.MAX_VALUE
+                        : inlineBytes + DEMAND_FACTOR * neededBytes,
+                inlineBytes
+                        + BYTES_PER_FILE
+                                * (groups.size()
+                                        + Arrays.stream(fileDemands).max().orElse(0)));
+        inlineBytes = Math.min(inlineBytes, reservation.getReservedBytes() / 2);
+        divideFiles(groups, fileDemands, reservation.getReservedBytes() - inlineBytes);
+        divideInlineBytes(groups, inlineBytes);
+        moveServedGroupsLast();
+        return reservation;
+    }
+
+    public void close() {
+        account.close();
+    }
+
+    /** Half of the surplus is divided equally, for bursts, and half follows the files, for their statistics. */
+    private static void divideFiles(List<GroupDemand> groups, long[] demands, long totalBytes) {
+        long capacity = Math.max(1, totalBytes / BYTES_PER_FILE - groups.size());
+        long[] shares = FairShares.divideWholeDemands(capacity, demands);
+        IntPredicate isDeferred = index -> shares[index] == 0 && demands[index] > 0;
+        long servedCount =
+                IntStream.range(0, shares.length).filter(isDeferred.negate()).count();
+        long sharedCount = Arrays.stream(shares).sum();
+        long halfSurplus = (capacity - sharedCount) / 2;
+        for (int index = 0; index < shares.length; index++) {
+            long fileCount = 1 + shares[index];
+            if (!isDeferred.test(index)) {
+                fileCount += halfSurplus / servedCount + halfSurplus * fileCount / (servedCount + sharedCount);
+            }
+            long heapBytes = totalBytes * fileCount / (groups.size() + capacity);
+            GroupDemand group = groups.get(index);
+            group.budget = FileBudget.newBuilder()
+                    .setIsDeferred(isDeferred.test(index))
+                    .setMaxFileCount((int) Math.min(fileCount, group.maxFileCount))
+                    .setMaxDescriptionBytes(heapBytes / ReportSizes.HEAP_BYTES_PER_DESCRIPTION_BYTE)
+                    .build();
+        }
+    }
+
+    /** Half of the bytes follow the last epoch's records, because keys are skewed. */
+    private void divideInlineBytes(List<GroupDemand> groups, long totalBytes) {
+        long recordCount = groups.stream().mapToLong(group -> group.recordCount).sum();
+        double equalFraction = 1.0 / groups.size();
+        for (GroupDemand group : groups) {
+            double fraction =
+                    recordCount == 0 ? equalFraction : (equalFraction + (double) group.recordCount / recordCount) / 2;
+            group.budget = group.budget.toBuilder()
+                    .setMaxInlineBytes((int) (fraction * totalBytes))
+                    .setMaxInlinePartitionBytes(getInlinePartitionBytes())
+                    .build();
+        }
+    }
+
+    private int getInlinePartitionBytes() {
+        int processCount = demandsByProcessId.size();
+        return processCount < MIN_COMBINED_PROCESS_COUNT
+                ? 0
+                : Math.min(INLINE_BYTES_PER_PROCESS * processCount, maxInlinePartitionBytes);
+    }
+
+    private void moveServedGroupsLast() {
+        new LinkedHashMap<>(demandsByProcessId).forEach((processId, demand) -> {
+            if (!demand.budget.getIsDeferred()) {
+                demandsByProcessId.remove(processId);
+                demandsByProcessId.put(processId, demand);
+            }
+        });
+    }
+}

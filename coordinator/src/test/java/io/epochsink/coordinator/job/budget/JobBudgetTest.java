@@ -1,0 +1,91 @@
+package io.epochsink.coordinator.job.budget;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochsink.coordinator.job.context.JobSettings;
+import io.epochsink.protocol.ReportSizes;
+import io.epochsink.protocol.v1.FileBudget;
+import io.epochsink.protocol.v1.Report;
+import io.epochsink.protocol.v1.StagedFile;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Groups whose records are hashed over partitions, so that each needs a file of every partition. */
+class JobBudgetTest {
+    private final ReportMemory memory = new ReportMemory(JobSettings.DEFAULTS.reportMemoryBytes());
+
+    @Test
+    void busyGroupAmongIdleGroupsGetsItsFiles() {
+        JobBudget job = createJob(400);
+        IntUnaryOperator partitionCounts = group -> group == 7 ? 1_000 : 0;
+        runEpoch(job, 400, partitionCounts);
+
+        assertThat(runEpoch(job, 400, partitionCounts)).hasSize(400);
+    }
+
+    @Test
+    void everyGroupOfSixtyBusyJobsGetsItsFilesInEveryEpoch() {
+        List<JobBudget> jobs = Stream.generate(() -> createJob(100)).limit(60).toList();
+        for (int epoch = 0; epoch < 3; epoch++) {
+            jobs.forEach(job -> runEpoch(job, 100, group -> 16));
+        }
+
+        assertThat(jobs)
+                .allSatisfy(job -> assertThat(runEpoch(job, 100, group -> 16)).hasSize(100));
+    }
+
+    @Test
+    void largeDemandsTakeTurnsAndSmallOnesNeverWait() {
+        JobBudget job = createJob(400);
+        IntUnaryOperator partitionCounts = group -> group == 399 ? 2 : 1_000;
+        Multiset<Integer> servedGroups = HashMultiset.create();
+
+        // An epoch holds the files of about 14 groups.
+        for (int epoch = 0; epoch < 100; epoch++) {
+            servedGroups.addAll(runEpoch(job, 400, partitionCounts));
+        }
+
+        assertThat(IntStream.range(0, 399).map(servedGroups::count)).allMatch(count -> count >= 2 && count <= 4);
+        assertThat(servedGroups.count(399)).isEqualTo(100);
+    }
+
+    private JobBudget createJob(int groupCount) {
+        JobBudget job = new JobBudget(memory, JobSettings.DEFAULTS.maxInlineBytes());
+        job.setGroups(Maps.toMap(
+                IntStream.range(0, groupCount).mapToObj(String::valueOf).toList(), process -> 4_999));
+        return job;
+    }
+
+    /** Returns the groups whose budget had a file for each of their partitions. */
+    @CanIgnoreReturnValue
+    private static List<Integer> runEpoch(JobBudget job, int groupCount, IntUnaryOperator partitionCounts) {
+        ReportMemory.Reservation reservation = job.reserveEpoch();
+        List<Integer> servedGroups = new ArrayList<>();
+        long grantedBytes = 0;
+        for (int group = 0; group < groupCount; group++) {
+            FileBudget budget = job.getBudget(String.valueOf(group));
+            grantedBytes += ReportSizes.HEAP_BYTES_PER_DESCRIPTION_BYTE * budget.getMaxDescriptionBytes();
+            int fileCount = Math.min(partitionCounts.applyAsInt(group), budget.getMaxFileCount());
+            Report report = Report.newBuilder()
+                    .addAllFiles(Collections.nCopies(fileCount, StagedFile.getDefaultInstance()))
+                    .setHasBacklog(fileCount < partitionCounts.applyAsInt(group))
+                    .build();
+            job.recordReport(String.valueOf(group), List.of(report), ReportSizes.estimateHeapBytes(report));
+            if (!report.getHasBacklog()) {
+                servedGroups.add(group);
+            }
+        }
+        assertThat(grantedBytes).isLessThanOrEqualTo(reservation.getReservedBytes());
+        reservation.release();
+        return servedGroups;
+    }
+}

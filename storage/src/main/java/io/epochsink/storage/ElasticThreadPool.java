@@ -47,6 +47,9 @@ public final class ElasticThreadPool extends AbstractExecutorService {
                     queue -> queue.runningCount)
             .thenComparingLong(queue -> queue.lastStartNumber);
 
+    /** An owner takes at most this part of the free reserve, so that about 60 blocked owners still leave some. */
+    private static final int RESERVE_DIVISOR = 16;
+
     private final ExecutorService threads;
     private final int sharedThreadCount;
     private final int maxThreadCount;
@@ -119,10 +122,9 @@ public final class ElasticThreadPool extends AbstractExecutorService {
         if (busyThreadCount == maxThreadCount) {
             return null;
         }
-        long share = Math.max(
-                1,
-                FairShares.computeLevel(
-                        sharedThreadCount, queuesByOwner.values().stream().mapToLong(OwnerQueue::getDemand)));
+        long fairShare = FairShares.computeLevel(
+                sharedThreadCount, queuesByOwner.values().stream().mapToLong(OwnerQueue::getDemand));
+        long share = Math.max(1, Math.min(fairShare, (maxThreadCount - busyThreadCount) / RESERVE_DIVISOR));
         OwnerQueue next = queuesByOwner.values().stream()
                 .filter(queue -> !queue.waitingTasks.isEmpty())
                 .min(START_ORDER)

@@ -62,6 +62,7 @@ public final class JobStatusReader {
             membership
                     .storageChecker
                     .findError()
+                    .or(membership.exclusions::findProcessReason)
                     .ifPresent(error -> status.setBlockedBy(
                             status.getBlockedBy().isEmpty() ? error : error + ". " + status.getBlockedBy()));
         }

@@ -50,7 +50,7 @@
 
 - mechanism: the window bounds unsaved epochs
   file: epoch/EpochPipeline
-  guard: 'unsavedEpochs.size() >= getWindow()'
+  guard: 'unsavedEpochs.size() >= epochs.window.getSize(alignedJob.getSpec())'
   replacement: 'false'
   violation: 'P7'
 

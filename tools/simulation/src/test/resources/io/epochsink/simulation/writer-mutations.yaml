@@ -116,7 +116,7 @@
 
 - mechanism: a segment is deleted only when all of it is saved
   file: WriterLog
-  guard: 'segment.getSize() == end.position()'
+  guard: 'segment.runs.stream().noneMatch(end.offsets()::needsRun)'
   replacement: 'true'
   violation: 'P2|No progress|is not read'
 

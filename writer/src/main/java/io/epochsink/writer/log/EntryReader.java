@@ -1,5 +1,6 @@
 package io.epochsink.writer.log;
 
+import com.google.common.primitives.Longs;
 import io.epochsink.writer.staging.RecordEncoding;
 import java.io.Closeable;
 import java.io.IOException;
@@ -25,6 +26,7 @@ final class EntryReader implements Closeable {
     private final byte[] frameHeader = new byte[FrameBuilder.HEADER_BYTES];
     private int extentIndex = -1;
     private long framePosition;
+    private FramePosition frame = FramePosition.LOG_START;
     private LogDisk.@Nullable FileReader file;
     private byte[] body = new byte[0];
     private ByteBuffer payload = ByteBuffer.wrap(body);
@@ -54,12 +56,17 @@ final class EntryReader implements Closeable {
         return true;
     }
 
-    private void loadFrame() throws IOException {
+    /** Returns the extent of the next frame. */
+    private Extent openNextExtent() throws IOException {
         if (extentIndex < 0 || framePosition == extents.get(extentIndex).end()) {
             close();
             framePosition = extents.get(++extentIndex).start();
         }
-        Extent extent = extents.get(extentIndex);
+        return extents.get(extentIndex);
+    }
+
+    private void loadFrame() throws IOException {
+        Extent extent = openNextExtent();
         readBytes(extent, framePosition, frameHeader, frameHeader.length);
         ByteBuffer header = ByteBuffer.wrap(frameHeader);
         int length = header.getInt();
@@ -75,6 +82,7 @@ final class EntryReader implements Closeable {
         if (header.getInt() != FrameBuilder.computeChecksum(extent.header(), body, 0, length)) {
             throw createError("a wrong checksum");
         }
+        frame = new FramePosition(extent.segmentId(), framePosition);
         framePosition = bodyPosition + length;
         bodyLength = length;
         bodyIndex = 0;
@@ -117,17 +125,28 @@ final class EntryReader implements Closeable {
         return framePosition;
     }
 
-    /** Returns the point from which a replay with {@code offsets} continues after the current entry. */
-    ReplayPoint getPointAfterEntry(SliceOffsets offsets) {
-        return bodyIndex == bodyLength
-                ? new ReplayPoint(extents.get(extentIndex).segmentId(), framePosition, offsets)
-                : getPointBeforeEntry(offsets);
+    /** Returns the frame of the current entry. */
+    FramePosition getFrame() {
+        return frame;
     }
 
-    /** Returns a point from which a replay with {@code offsets} reads the current entry again. */
-    ReplayPoint getPointBeforeEntry(SliceOffsets offsets) {
-        return new ReplayPoint(
-                extents.get(extentIndex).segmentId(), framePosition - bodyLength - frameHeader.length, offsets);
+    /** Skips the entries before the frame {@code target}. It has no effect if that frame has been reached. */
+    void skipTo(FramePosition target) throws IOException {
+        if (target.compareTo(frame) <= 0) {
+            return;
+        }
+        bodyIndex = bodyLength;
+        while (hasNext()) {
+            Extent extent = openNextExtent();
+            if (extent.segmentId() <= target.segmentId()) {
+                framePosition = extent.segmentId() < target.segmentId()
+                        ? extent.end()
+                        : Longs.constrainToRange(target.position(), framePosition, extent.end());
+            }
+            if (framePosition < extent.end()) {
+                return;
+            }
+        }
     }
 
     @Override

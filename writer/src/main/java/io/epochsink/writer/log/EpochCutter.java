@@ -2,34 +2,49 @@ package io.epochsink.writer.log;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.epochsink.protocol.v1.SliceRange;
-import io.epochsink.writer.staging.StagingInput;
+import com.google.common.math.LongMath;
+import com.google.common.primitives.ImmutableLongArray;
+import io.epochsink.runtime.FairShares;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.IntToLongFunction;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Divides the replay of one round into consecutive epochs. It is used by one thread at a time. */
 public final class EpochCutter {
+    /** To catch up with a sparse slice, one cut reads at most this multiple of its limit, and at least one segment. */
+    private static final int READ_AHEAD_FACTOR = 4;
+
+    private static final long MIN_READ_AHEAD_BYTES = 4 << 20;
+
     /**
      * The log at the time of a cut.
      *
      * @param nextOffsets of the appenders; an old segment can hold later records, which no epoch may take
      * @param idleIndexes of the appenders that were idle
      */
-    record Snapshot(List<Extent> extents, SliceOffsets nextOffsets, BitSet idleIndexes, LogStatistics statistics) {}
+    record Snapshot(
+            LogDisk disk,
+            Backlog backlog,
+            SliceOffsets nextOffsets,
+            BitSet idleIndexes,
+            boolean isFull,
+            LogStatistics statistics) {
+        SliceReplay openReplay(SliceOffsets endOffsets) {
+            return new SliceReplay(disk, backlog.extents(), backlog.start(), endOffsets);
+        }
+    }
 
     private final WriterLog log;
     private final SegmentStore store;
     private final LogDisk disk;
     private final List<SliceAppender> appenders;
     private ReplayPoint nextStart;
+    private long previousFullCount;
     /** The extents of the one epoch that holds a copy of its last frame. */
     private List<Extent> extentsWithCopy = List.of();
 
@@ -38,33 +53,55 @@ public final class EpochCutter {
         this.store = store;
         this.disk = disk;
         this.appenders = appenders;
-        nextStart = new ReplayPoint(-1, 0, offsets);
+        nextStart = new ReplayPoint(offsets, Collections.nCopies(appenders.size(), FramePosition.LOG_START));
+        previousFullCount = log.getStatistics().fullCount();
+    }
+
+    /** Like {@link #cutEpoch(long, long, Duration)}, with no {@code smallBacklogBytes}. */
+    public LogEpoch cutEpoch(long maxPayloadBytes, Duration idleTimeout) throws IOException {
+        return cutEpoch(maxPayloadBytes, 0, idleTimeout);
     }
 
     /**
      * Takes the oldest records that are in no epoch yet. Appends continue while it reads them.
      *
-     * @param maxPayloadBytes the epoch ends with the record that reaches this positive limit
+     * <p>No slice waits for the backlog of another. One whose backlog is within its fair share of the limit is taken
+     * completely, and one that has none of the oldest records gets that share. So the epoch can have twice the limit.
+     *
+     * @param maxPayloadBytes the oldest records end with the one that reaches this limit; with 0 the epoch is empty
+     * @param smallBacklogBytes a backlog of up to this size is taken completely even if it exceeds the fair share
      * @param idleTimeout how long a slice must have been caught up to count as idle
      * @throws IOException if the log is unreadable or corrupt
      */
-    public LogEpoch cutEpoch(long maxPayloadBytes, Duration idleTimeout) throws IOException {
-        List<Extent> extents;
-        LogStatistics statistics;
-        SliceOffsets nextOffsets = nextStart.offsets().copy();
-        BitSet idleIndexes = new BitSet();
-        synchronized (log) {
-            Extent lastFrame = store.flushForCut();
-            extents = store.getExtents(nextStart);
-            substituteLastFrame(extents, lastFrame);
-            statistics = log.getStatistics();
-            for (int index = 0; index < appenders.size(); index++) {
-                nextOffsets.setOffset(index, appenders.get(index).nextOffset);
-                idleIndexes.set(index, appenders.get(index).isIdle(idleTimeout));
+    public LogEpoch cutEpoch(long maxPayloadBytes, long smallBacklogBytes, Duration idleTimeout) throws IOException {
+        Snapshot snapshot = takeSnapshot(idleTimeout);
+        ImmutableLongArray backlogBytes = snapshot.backlog().sliceBytes();
+        long shareBytes = FairShares.computeLevel(maxPayloadBytes, backlogBytes.stream());
+        IntPredicate isLarge = index -> backlogBytes.get(index) > Math.max(shareBytes, smallBacklogBytes);
+        long readAheadBytes =
+                Math.max(MIN_READ_AHEAD_BYTES, LongMath.saturatedMultiply(READ_AHEAD_FACTOR, maxPayloadBytes));
+        SliceTotals totals = new SliceTotals(appenders.size());
+        try (SliceReplay replay = snapshot.openReplay(snapshot.nextOffsets())) {
+            while (totals.getPayloadBytes() < maxPayloadBytes && replay.nextEntry()) {
+                totals.addRecord(replay);
             }
+            replay.stopActiveSlices(isLarge.and(index -> totals.getRecordCount(index) > 0));
+            long skippedBytes = 0;
+            while (maxPayloadBytes > 0 && replay.nextEntry()) {
+                totals.addRecord(replay);
+                int index = replay.getRecordIndex();
+                if (index < 0) {
+                    skippedBytes += replay.reader.getPayloadLength();
+                } else if (isLarge.test(index) && totals.getPayloadBytes(index) >= shareBytes) {
+                    replay.stopSlice(index);
+                }
+                if (skippedBytes > readAheadBytes) {
+                    replay.stopActiveSlices(activeIndex -> true);
+                    skippedBytes = 0;
+                }
+            }
+            return finishEpoch(snapshot, replay, totals);
         }
-        Snapshot snapshot = new Snapshot(extents, nextOffsets, idleIndexes, statistics);
-        return scanEpoch(nextStart, snapshot, maxPayloadBytes, slice -> Long.MAX_VALUE);
     }
 
     /**
@@ -75,13 +112,44 @@ public final class EpochCutter {
      */
     public LogEpoch shortenEpoch(LogEpoch epoch, Map<Integer, Long> recordCounts) throws IOException {
         checkState(epoch.end.equals(nextStart), "Cannot shorten an epoch that is not the latest cut");
-        return scanEpoch(epoch.start, epoch.snapshot, Long.MAX_VALUE, slice -> recordCounts.getOrDefault(slice, 0L));
+        SliceTotals totals = new SliceTotals(appenders.size());
+        try (SliceReplay replay = epoch.snapshot.openReplay(epoch.end.offsets())) {
+            while (replay.nextEntry()) {
+                int index = replay.getRecordIndex();
+                if (index >= 0 && totals.getRecordCount(index) == recordCounts.getOrDefault(replay.reader.slice, 0L)) {
+                    replay.stopBeforeRecord();
+                } else {
+                    totals.addRecord(replay);
+                }
+            }
+            nextStart = replay.getEnd(epoch.end.positions());
+            return new LogEpoch(epoch.snapshot, nextStart, appenders, totals);
+        }
     }
 
-    /** Returns the size of the frames that the next cut reads, which is at least that of their payloads. */
-    public long getPendingBytes() {
+    /** Returns, for each slice, an estimate of the bytes that are in no epoch yet. It is 0 only if there are none. */
+    public ImmutableLongArray estimateBacklogBytes() {
         synchronized (log) {
-            return store.getBytesAfter(nextStart);
+            return Backlog.findBacklog(store.getSegments(), nextStart).sliceBytes();
+        }
+    }
+
+    private Snapshot takeSnapshot(Duration idleTimeout) {
+        SliceOffsets nextOffsets = nextStart.offsets().copy();
+        BitSet idleIndexes = new BitSet();
+        synchronized (log) {
+            Extent lastFrame = store.flushForCut();
+            Backlog backlog = Backlog.findBacklog(store.getSegments(), nextStart);
+            substituteLastFrame(backlog.extents(), lastFrame);
+            LogStatistics statistics = log.getStatistics();
+            boolean isFull = statistics.fullCount() > previousFullCount;
+            previousFullCount = statistics.fullCount();
+            for (int index = 0; index < appenders.size(); index++) {
+                nextOffsets.setOffset(index, appenders.get(index).nextOffset);
+                idleIndexes.set(index, appenders.get(index).isIdle(idleTimeout));
+                isFull |= appenders.get(index).isWaitingForSpace();
+            }
+            return new Snapshot(disk, backlog, nextOffsets, idleIndexes, isFull, statistics);
         }
     }
 
@@ -95,7 +163,10 @@ public final class EpochCutter {
             extentsWithCopy.set(extentsWithCopy.size() - 1, copy.toFileExtent(copy.end()));
             extentsWithCopy = List.of();
         }
-        if (lastFrame != null) {
+        // After a later rewind, the last frame can belong to slices that this cutter does not have.
+        if (lastFrame != null
+                && !extents.isEmpty()
+                && extents.get(extents.size() - 1).segmentId() == lastFrame.segmentId()) {
             Extent stored = extents.remove(extents.size() - 1);
             if (stored.start() < lastFrame.start()) {
                 extents.add(stored.toFileExtent(lastFrame.start()));
@@ -105,63 +176,9 @@ public final class EpochCutter {
         }
     }
 
-    /** Finds the end of the epoch, and makes it the start of the next one. */
-    private LogEpoch scanEpoch(
-            ReplayPoint start, Snapshot snapshot, long maxPayloadBytes, IntToLongFunction maxRecordCountBySlice)
-            throws IOException {
-        SliceOffsets offsets = start.offsets().copy();
-        SliceOffsets limits = snapshot.nextOffsets().copy();
-        long[] recordCounts = new long[appenders.size()];
-        long payloadBytes = 0;
-        ReplayPoint end = null;
-        boolean hasBacklog = true;
-        try (EntryReader reader = new EntryReader(disk, snapshot.extents())) {
-            int unfinishedCount = appenders.size();
-            while (payloadBytes < maxPayloadBytes && (end == null || unfinishedCount > 0) && reader.next()) {
-                int index = offsets.followEntry(reader, limits);
-                if (index >= 0 && recordCounts[index] < maxRecordCountBySlice.applyAsLong(reader.slice)) {
-                    recordCounts[index]++;
-                    payloadBytes += reader.getPayloadLength();
-                } else if (index >= 0) {
-                    offsets.undoLastMove(index);
-                    limits.setOffset(index, offsets.getOffset(index));
-                    unfinishedCount--;
-                    end = end != null ? end : reader.getPointBeforeEntry(offsets);
-                }
-            }
-            if (end == null) {
-                end = snapshot.extents().isEmpty() ? start : reader.getPointAfterEntry(offsets);
-                hasBacklog = reader.hasNext();
-            }
-        }
-        nextStart = end;
-        LogEpoch.Summary summary = createSummary(start.offsets(), offsets, recordCounts, hasBacklog, snapshot);
-        StagingInput input = new StagingInput(
-                summary.recordCount(),
-                payloadBytes,
-                () -> new ReplayCursor(disk, snapshot.extents(), start.offsets(), offsets, summary.recordCount()));
-        return new LogEpoch(summary, start, end, appenders, snapshot, input);
-    }
-
-    private LogEpoch.Summary createSummary(
-            SliceOffsets start, SliceOffsets end, long[] recordCounts, boolean hasBacklog, Snapshot snapshot) {
-        List<SliceRange> ranges = new ArrayList<>();
-        Set<Integer> idleSlices = new TreeSet<>();
-        long recordCount = 0;
-        for (int index = 0; index < recordCounts.length; index++) {
-            int slice = appenders.get(index).getSlice();
-            ranges.add(SliceRange.newBuilder()
-                    .setSlice(slice)
-                    .setStartOffset(start.getOffset(index))
-                    .setEndOffset(end.getOffset(index))
-                    .setEndFingerprint(end.getFingerprint(index))
-                    .setRecordCount(recordCounts[index])
-                    .build());
-            recordCount += recordCounts[index];
-            if (snapshot.idleIndexes().get(index) && snapshot.nextOffsets().getOffset(index) == end.getOffset(index)) {
-                idleSlices.add(slice);
-            }
-        }
-        return new LogEpoch.Summary(List.copyOf(ranges), idleSlices, recordCount, hasBacklog, snapshot.statistics());
+    private LogEpoch finishEpoch(Snapshot snapshot, SliceReplay replay, SliceTotals totals) {
+        nextStart = replay.getEnd(
+                Collections.nCopies(appenders.size(), snapshot.backlog().logEnd()));
+        return new LogEpoch(snapshot, nextStart, appenders, totals);
     }
 }

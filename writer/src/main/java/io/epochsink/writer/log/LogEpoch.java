@@ -3,8 +3,13 @@ package io.epochsink.writer.log;
 import com.google.common.collect.Streams;
 import io.epochsink.protocol.v1.SliceRange;
 import io.epochsink.writer.staging.StagingInput;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** The part of a log that belongs to one epoch. Its records stay on disk. */
 public final class LogEpoch {
@@ -14,46 +19,68 @@ public final class LogEpoch {
      * @param ranges one for each assigned slice, by increasing index
      * @param idleSlices the slices that were idle, and have no record after this epoch
      * @param recordCount the sum of the ranges' record counts
-     * @param hasBacklog whether the log held more than the epoch's limits
+     * @param waitingSlices the slices of which the log held more than the epoch's limits
+     * @param isLogFull whether the log has refused a record since the previous cut
      * @param log the state of the log when the epoch was cut
      */
     public record Summary(
             List<SliceRange> ranges,
             Set<Integer> idleSlices,
             long recordCount,
-            boolean hasBacklog,
-            LogStatistics log) {}
+            List<Integer> waitingSlices,
+            boolean isLogFull,
+            LogStatistics log) {
+        public boolean hasBacklog() {
+            return !waitingSlices.isEmpty();
+        }
+    }
 
-    final ReplayPoint start;
     final ReplayPoint end;
     final List<SliceAppender> appenders;
     final EpochCutter.Snapshot snapshot;
 
+    private final SliceTotals totals;
     private final Summary summary;
-    private final StagingInput input;
 
-    LogEpoch(
-            Summary summary,
-            ReplayPoint start,
-            ReplayPoint end,
-            List<SliceAppender> appenders,
-            EpochCutter.Snapshot snapshot,
-            StagingInput input) {
-        this.summary = summary;
-        this.start = start;
+    LogEpoch(EpochCutter.Snapshot snapshot, ReplayPoint end, List<SliceAppender> appenders, SliceTotals totals) {
+        this.snapshot = snapshot;
         this.end = end;
         this.appenders = appenders;
-        this.snapshot = snapshot;
-        this.input = input;
+        this.totals = totals;
+        summary = createSummary();
     }
 
     public Summary getSummary() {
         return summary;
     }
 
+    public long getPayloadBytes() {
+        return totals.getPayloadBytes();
+    }
+
     /** Returns the records. Their cursors throw UncheckedIOException if the log is corrupt or was truncated. */
     public StagingInput getInput() {
-        return input;
+        return getInput(index -> true);
+    }
+
+    /** Returns the records of the slices whose index in {@link Summary#ranges} is accepted by {@code indexFilter}. */
+    public StagingInput getInput(IntPredicate indexFilter) {
+        int[] indexes = IntStream.range(0, appenders.size()).filter(indexFilter).toArray();
+        SliceOffsets endOffsets = snapshot.backlog().start().offsets().copy();
+        for (int index : indexes) {
+            endOffsets.setOffset(index, end.offsets().getOffset(index));
+        }
+        long recordCount =
+                Arrays.stream(indexes).mapToLong(totals::getRecordCount).sum();
+        return new StagingInput(
+                recordCount,
+                Arrays.stream(indexes).mapToLong(totals::getPayloadBytes).sum(),
+                () -> new ReplayCursor(snapshot.openReplay(endOffsets), recordCount));
+    }
+
+    /** Returns an estimate of the bytes that the slice at {@code index} had in the log, in this epoch and after it. */
+    public long getBacklogBytes(int index) {
+        return snapshot.backlog().sliceBytes().get(index);
     }
 
     /** Returns, for each slice, how much of its source is before the end of this epoch. */
@@ -63,5 +90,30 @@ public final class LogEpoch {
                         summary.ranges().stream(),
                         (appender, range) -> appender.getCoverage(range.getEndOffset()))
                 .toList();
+    }
+
+    private Summary createSummary() {
+        List<SliceRange> ranges = new ArrayList<>();
+        Set<Integer> idleSlices = new TreeSet<>();
+        List<Integer> waitingSlices = new ArrayList<>();
+        long recordCount = 0;
+        for (int index = 0; index < appenders.size(); index++) {
+            int slice = appenders.get(index).getSlice();
+            ranges.add(SliceRange.newBuilder()
+                    .setSlice(slice)
+                    .setStartOffset(snapshot.backlog().start().offsets().getOffset(index))
+                    .setEndOffset(end.offsets().getOffset(index))
+                    .setEndFingerprint(end.offsets().getFingerprint(index))
+                    .setRecordCount(totals.getRecordCount(index))
+                    .build());
+            recordCount += totals.getRecordCount(index);
+            if (end.offsets().getOffset(index) < snapshot.nextOffsets().getOffset(index)) {
+                waitingSlices.add(slice);
+            } else if (snapshot.idleIndexes().get(index)) {
+                idleSlices.add(slice);
+            }
+        }
+        return new Summary(
+                List.copyOf(ranges), idleSlices, recordCount, waitingSlices, snapshot.isFull(), snapshot.statistics());
     }
 }

@@ -8,11 +8,18 @@ final class OffsetRun {
     long endOffset;
     long endFingerprint;
     long byteCount;
+    /** False if the latest rewind did not follow the run, so that no epoch needs it. */
+    boolean isReplayed = true;
 
     OffsetRun(long segmentId, int slice, long startOffset) {
         this.segmentId = segmentId;
         this.slice = slice;
         this.startOffset = startOffset;
         endOffset = startOffset;
+    }
+
+    /** Returns a positive estimate of the bytes from {@code offset}, which is before the run's end. */
+    long estimateBytesFrom(long offset) {
+        return Math.max(1, (long) (byteCount * Math.min(1, (double) (endOffset - offset) / (endOffset - startOffset))));
     }
 }

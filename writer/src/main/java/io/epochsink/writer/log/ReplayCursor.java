@@ -5,31 +5,27 @@ import io.epochsink.writer.staging.RecordEncoding;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.List;
 
-/** Returns the records of a list of extents that continue each slice from its start offset to its end offset. */
+/** Returns the records of a replay. */
 final class ReplayCursor implements RecordCursor {
     private final EntryReader reader;
-    private final SliceOffsets offsets;
-    private final SliceOffsets endOffsets;
+    private final SliceReplay replay;
     private long remainingCount;
 
-    ReplayCursor(
-            LogDisk disk, List<Extent> extents, SliceOffsets startOffsets, SliceOffsets endOffsets, long recordCount) {
-        this.endOffsets = endOffsets;
+    ReplayCursor(SliceReplay replay, long recordCount) {
+        this.replay = replay;
+        reader = replay.reader;
         remainingCount = recordCount;
-        reader = new EntryReader(disk, extents);
-        offsets = startOffsets.copy();
     }
 
     @Override
     public boolean next() {
         try {
             while (remainingCount > 0) {
-                if (!reader.next()) {
+                if (!replay.nextEntry()) {
                     throw new IOException("The log lacks " + remainingCount + " records of an epoch");
                 }
-                if (offsets.followEntry(reader, endOffsets) >= 0) {
+                if (replay.getRecordIndex() >= 0) {
                     remainingCount--;
                     return true;
                 }
@@ -63,7 +59,7 @@ final class ReplayCursor implements RecordCursor {
     @Override
     public void close() {
         try {
-            reader.close();
+            replay.close();
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }

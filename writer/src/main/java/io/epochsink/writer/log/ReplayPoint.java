@@ -1,9 +1,11 @@
 package io.epochsink.writer.log;
 
+import java.util.List;
+
 /**
- * A boundary between epochs. The position is that of the frame with the first entry that belongs to a later epoch, and
- * the offsets make a replay skip the entries of earlier epochs.
+ * A boundary between epochs. Neither component is modified.
  *
- * @param offsets never modified
+ * @param offsets make a replay skip the entries of earlier epochs
+ * @param positions for each slice, a frame before which it has no entry of a later epoch
  */
-record ReplayPoint(long segmentId, long position, SliceOffsets offsets) {}
+record ReplayPoint(SliceOffsets offsets, List<FramePosition> positions) {}

@@ -164,26 +164,6 @@ final class SegmentStore {
                         frame.copyLastFrame(size));
     }
 
-    /** Returns all written frames after {@code start}. */
-    List<Extent> getExtents(ReplayPoint start) {
-        List<Extent> extents = new ArrayList<>();
-        for (Segment segment : segments) {
-            if (segment.id >= start.segmentId()) {
-                segment.addExtents(segment.id == start.segmentId() ? start.position() : SegmentHeader.BYTES, extents);
-            }
-        }
-        return extents;
-    }
-
-    /** Returns the size of the frames after {@code start}, including the one that is being filled. */
-    long getBytesAfter(ReplayPoint start) {
-        long sizeBytes = frame.getSize();
-        for (Extent extent : getExtents(start)) {
-            sizeBytes += extent.getSize();
-        }
-        return sizeBytes;
-    }
-
     /** Deletes the sealed segments that {@code isGarbage} accepts, which is called once for each, oldest first. */
     boolean deleteSegments(Predicate<Segment> isGarbage) {
         List<Segment> candidates = List.copyOf(segments);

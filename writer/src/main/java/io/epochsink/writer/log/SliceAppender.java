@@ -191,6 +191,10 @@ public final class SliceAppender {
         return identity;
     }
 
+    boolean isWaitingForSpace() {
+        return writable != null;
+    }
+
     boolean isIdle(Duration timeout) {
         return isCaughtUp() && log.getNanoTime() - firstCaughtUpNanos >= timeout.toNanos();
     }

@@ -35,23 +35,31 @@ final class SliceOffsets {
 
     /** Moves the run's slice to the run's end if the run contains its offset, and returns whether it moved. */
     boolean followRun(OffsetRun run) {
-        int index = Arrays.binarySearch(slices, run.slice);
+        int index = findIndex(run.slice);
         return index >= 0 && followRangeAt(index, run.startOffset, run.endOffset, run.endFingerprint);
     }
 
+    /** Returns the index of {@code slice}, which is negative if it is not assigned. */
+    int findIndex(int slice) {
+        return Arrays.binarySearch(slices, slice);
+    }
+
+    /** Returns whether a replay from these offsets needs entries of {@code run}. */
+    boolean needsRun(OffsetRun run) {
+        int index = findIndex(run.slice);
+        return run.isReplayed && index >= 0 && run.endOffset > offsets[index];
+    }
+
     /**
-     * Follows the reader's entry unless it ends after its slice's offset in {@code limits}. Returns the index of the
-     * slice if the replay takes the entry's record; otherwise -1.
+     * Follows an entry of the slice at {@code index}, unless it ends after that slice's offset in {@code limits}. Returns
+     * whether the replay takes the entry's record.
      */
-    int followEntry(EntryReader entry, SliceOffsets limits) {
-        int index = Arrays.binarySearch(slices, entry.slice);
-        if (index < 0 || entry.endOffset > limits.offsets[index]) {
-            return -1;
+    boolean followEntry(int index, EntryReader entry, SliceOffsets limits) {
+        if (entry.endOffset > limits.offsets[index]) {
+            return false;
         }
         boolean hasUnreadRecord = !entry.isHole() && entry.offset >= offsets[index];
-        return followRangeAt(index, entry.startOffset, entry.endOffset, entry.fingerprint) && hasUnreadRecord
-                ? index
-                : -1;
+        return followRangeAt(index, entry.startOffset, entry.endOffset, entry.fingerprint) && hasUnreadRecord;
     }
 
     /** Reverts the latest move of any offset, which must be that of {@code index}. */

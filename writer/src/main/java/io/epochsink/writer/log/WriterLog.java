@@ -122,7 +122,7 @@ public final class WriterLog {
         return new Rewind(assigned, List.copyOf(created), List.copyOf(previous.values()), cutter);
     }
 
-    /** Advances the saved offsets, and deletes the segments that end within {@code epoch} or before it. */
+    /** Advances the saved offsets, and deletes the segments that no epoch after {@code epoch} needs. */
     public synchronized void markSaved(LogEpoch epoch) {
         ReplayPoint end = epoch.end;
         for (int index = 0; index < epoch.appenders.size(); index++) {
@@ -135,9 +135,8 @@ public final class WriterLog {
                     appender.nextOffset);
             appender.markSaved(savedOffset);
         }
-        if (store.deleteSegments(segment -> segment.id < end.segmentId()
-                        || (segment.id == end.segmentId() && segment.getSize() == end.position()))
-                || isWaitingForSharedMemory) {
+        if (store.deleteSegments(segment -> segment.runs.stream().noneMatch(end.offsets()::needsRun))
+                || appenders.values().stream().anyMatch(SliceAppender::isWaitingForSpace)) {
             signalFreedSpace();
         }
     }
@@ -272,7 +271,8 @@ public final class WriterLog {
     private static boolean followRuns(Segment segment, SliceOffsets offsets) {
         boolean hasMoved = false;
         for (OffsetRun run : segment.runs) {
-            hasMoved |= offsets.followRun(run);
+            run.isReplayed = offsets.followRun(run);
+            hasMoved |= run.isReplayed;
         }
         return hasMoved;
     }
@@ -286,7 +286,8 @@ public final class WriterLog {
         for (Segment segment : store.getSegments()) {
             for (OffsetRun run : segment.runs) {
                 SliceAppender appender = appenders.get(run.slice);
-                if (appender != null) {
+                // Saved records stay while their segment holds the backlog of another slice.
+                if (appender != null && run.isReplayed && run.endOffset > appender.getSavedOffset()) {
                     appender.logBytes += run.byteCount;
                 }
             }

@@ -2,7 +2,11 @@ package io.epochsink.writer.session;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.primitives.ImmutableLongArray;
+import com.google.common.primitives.Longs;
+import io.epochsink.protocol.v1.EpochLimit;
 import io.epochsink.protocol.v1.SliceRange;
+import io.epochsink.runtime.FairShares;
 import io.epochsink.writer.log.EpochCutter;
 import io.epochsink.writer.log.LogEpoch;
 import io.epochsink.writer.staging.StagingInput;
@@ -11,7 +15,6 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -25,8 +28,11 @@ final class GroupCutter {
     // core.
     private static final long INITIAL_BYTES = 4 << 20;
     private static final long MAX_BYTES = 64 << 20;
-    /** A member with an omitted slice in this many consecutive epochs has priority over those with fewer staged records. */
-    private static final int PRIORITY_EPOCH_COUNT = 8;
+
+    /** What the group of a process's next round starts with, so that frequent rounds neither slow nor starve a backlog. */
+    record History(long maxBytes, boolean hasBacklog, Map<Integer, Integer> omittedEpochCounts) {
+        static final History NONE = new History(0, false, Map.of());
+    }
 
     /** The log of one member is unreadable or corrupt. */
     static final class UnreadableLogException extends UncheckedIOException {
@@ -42,54 +48,71 @@ final class GroupCutter {
 
     private final List<EpochCutter> cutters;
     private final Duration idleTimeout;
-    /** By member, the records that were staged since the last epoch that emptied all logs. */
-    private final long[] backlogRecordCounts;
-    /** By member, the consecutive epochs that omitted all offered records of some slice, since it was the first input. */
-    private final int[] omittedEpochCounts;
+    private final InputOrder inputOrder;
 
-    /** Keeps the first input from using all files of a shortened epoch. */
+    /** Keeps the first log from using all files of a shortened epoch. */
     private long maxBytesPerLog = MAX_BYTES;
 
     private int shortenedFileCount;
-    private long maxBytes = INITIAL_BYTES;
+    private long maxBytes;
+    private long reportedBytes;
+    private EpochLimit cutLimit = EpochLimit.EPOCH_LIMIT_BYTES;
 
-    GroupCutter(List<EpochCutter> cutters, Duration idleTimeout) {
+    GroupCutter(List<EpochCutter> cutters, Duration idleTimeout, History history) {
         this.cutters = cutters;
         this.idleTimeout = idleTimeout;
-        backlogRecordCounts = new long[cutters.size()];
-        omittedEpochCounts = new int[cutters.size()];
+        inputOrder = new InputOrder(cutters.size(), history.hasBacklog(), history.omittedEpochCounts());
+        maxBytes = Longs.constrainToRange(history.maxBytes(), INITIAL_BYTES, MAX_BYTES);
+    }
+
+    /** It may be called during a cut. An epoch that was abandoned may have been too large, so the limit starts again. */
+    History getHistory(boolean isEpochAbandoned) {
+        return new History(
+                isEpochAbandoned ? 0 : 2 * reportedBytes, inputOrder.hasBacklog(), inputOrder.getOmittedEpochCounts());
+    }
+
+    /** Returns what has limited the latest cut, if it left a backlog. */
+    EpochLimit getCutLimit() {
+        return cutLimit;
     }
 
     boolean hasPendingBytes() {
-        return cutters.stream().anyMatch(cutter -> cutter.getPendingBytes() > 0);
+        return cutters.stream()
+                .anyMatch(cutter -> cutter.estimateBacklogBytes().stream().sum() > 0);
     }
 
-    /** Cuts the next epoch. The byte limit is divided with max-min fairness, so the smallest logs are cut first. */
-    List<LogEpoch> cutEpoch() {
-        LogEpoch[] epochs = new LogEpoch[cutters.size()];
-        long remainingBytes = maxBytes;
-        int remainingCount = epochs.length;
-        for (int index : sortIndexes(
-                cutters.stream().mapToLong(EpochCutter::getPendingBytes).toArray())) {
+    /** Cuts the next epoch. {@link FairShares} divides its bytes among the logs. A deferred group's epoch is empty. */
+    List<LogEpoch> cutEpoch(int maxFileCount, boolean isDeferred) {
+        if (maxFileCount >= shortenedFileCount * 3L / 2) {
+            maxBytesPerLog = MAX_BYTES;
+        }
+        List<ImmutableLongArray> backlogs =
+                cutters.stream().map(EpochCutter::estimateBacklogBytes).toList();
+        long[] sliceBytes =
+                backlogs.stream().flatMapToLong(ImmutableLongArray::stream).toArray();
+        long logShareBytes = FairShares.computeLevel(
+                maxBytes,
+                backlogs.stream().mapToLong(backlog -> backlog.stream().sum()));
+        long smallBacklogBytes = Math.min(
+                FairShares.computeLevel(maxBytes, Arrays.stream(sliceBytes)),
+                Arrays.stream(sliceBytes).max().orElse(0) / InputOrder.SIZE_CLASS_FACTOR);
+        long logBytes = isDeferred ? 0 : Math.max(1, Math.min(logShareBytes, maxBytesPerLog));
+        cutLimit = logBytes < logShareBytes ? EpochLimit.EPOCH_LIMIT_FILES : EpochLimit.EPOCH_LIMIT_BYTES;
+        List<LogEpoch> epochs = new ArrayList<>();
+        for (EpochCutter cutter : cutters) {
             try {
-                epochs[index] = cutters.get(index)
-                        .cutEpoch(Math.max(1, Math.min(remainingBytes / remainingCount, maxBytesPerLog)), idleTimeout);
+                epochs.add(cutter.cutEpoch(logBytes, smallBacklogBytes, idleTimeout));
             } catch (IOException error) {
-                throw new UnreadableLogException(index, error);
+                throw new UnreadableLogException(epochs.size(), error);
             }
-            remainingBytes -= epochs[index].getInput().payloadBytes();
-            remainingCount--;
         }
         maxBytes = Math.min(2 * maxBytes, MAX_BYTES);
-        return List.of(epochs);
+        return epochs;
     }
 
-    /** Returns the inputs that have records, by decreasing priority. The stager always takes the first record. */
+    /** Returns the inputs that have records, by decreasing priority. */
     List<StagingInput> listInputs(List<LogEpoch> epochs) {
-        return sortIndexesByPriority().stream()
-                .map(index -> epochs.get(index).getInput())
-                .filter(input -> input.recordCount() > 0)
-                .toList();
+        return inputOrder.listInputs(epochs);
     }
 
     /** Replaces the latest cut by one with {@code recordCounts}, by slice. */
@@ -116,47 +139,25 @@ final class GroupCutter {
      * budget, a member that is just one partition behind it gets nothing, and later needs files of its own. So each log
      * then offers only three quarters of what did fit. See journal/staging-groups.md.
      */
-    void recordReportedEpoch(List<LogEpoch> offered, List<LogEpoch> reported, int fileCount) {
-        if (reported.stream().noneMatch(epoch -> epoch.getSummary().hasBacklog())) {
-            Arrays.fill(backlogRecordCounts, 0);
-            Arrays.fill(omittedEpochCounts, 0);
+    void recordReportedEpoch(
+            List<LogEpoch> offered, List<LogEpoch> reported, int fileCount, boolean isMemoryExhausted) {
+        inputOrder.recordReportedEpoch(offered, reported);
+        reportedBytes = reported.stream().mapToLong(LogEpoch::getPayloadBytes).sum();
+        if (reported.stream().noneMatch(epoch -> epoch.getSummary().hasBacklog()) || isMemoryExhausted) {
             maxBytesPerLog = MAX_BYTES;
-            return;
-        }
-        int firstIndex = sortIndexesByPriority().stream()
-                .filter(index -> offered.get(index).getInput().recordCount() > 0)
-                .findFirst()
-                .orElse(0);
-        if (fileCount > 1 && cutters.size() > 1 && !offered.get(firstIndex).equals(reported.get(firstIndex))) {
-            maxBytesPerLog = reported.get(firstIndex).getInput().payloadBytes() * 3 / 4;
-            shortenedFileCount = fileCount;
-        } else if (offered.equals(reported)) {
+        } else if (offered.equals(reported) && fileCount > 0) {
             long increment = 2 * fileCount <= shortenedFileCount ? maxBytesPerLog : maxBytesPerLog / 8;
             maxBytesPerLog = Math.min(maxBytesPerLog + increment + 1, MAX_BYTES);
+        } else if (fileCount > 1 && cutters.size() > 1) {
+            maxBytesPerLog = IntStream.range(0, cutters.size())
+                            .filter(member -> !offered.get(member).equals(reported.get(member)))
+                            .mapToLong(member -> reported.get(member).getPayloadBytes())
+                            .max()
+                            .orElseThrow()
+                    * 3
+                    / 4;
+            shortenedFileCount = fileCount;
         }
-        for (int index = 0; index < reported.size(); index++) {
-            backlogRecordCounts[index] += reported.get(index).getInput().recordCount();
-            boolean isOmitted = index != firstIndex
-                    && countNonEmptySlices(reported.get(index)) < countNonEmptySlices(offered.get(index));
-            omittedEpochCounts[index] = isOmitted ? omittedEpochCounts[index] + 1 : 0;
-        }
-    }
-
-    private static long countNonEmptySlices(LogEpoch epoch) {
-        return epoch.getSummary().ranges().stream()
-                .filter(range -> range.getRecordCount() > 0)
-                .count();
-    }
-
-    /**
-     * Orders the members by their staged records, so that in a backfill those that are behind reach the partitions of the
-     * others. Those counts can differ without bound, so members that reached {@link #PRIORITY_EPOCH_COUNT} come first.
-     */
-    private List<Integer> sortIndexesByPriority() {
-        return sortIndexes(backlogRecordCounts).stream()
-                .sorted(Comparator.comparingInt(
-                        index -> omittedEpochCounts[index] >= PRIORITY_EPOCH_COUNT ? -omittedEpochCounts[index] : 0))
-                .toList();
     }
 
     static boolean hasRecordCounts(LogEpoch epoch, Map<Integer, Long> recordCounts) {
@@ -166,12 +167,5 @@ final class GroupCutter {
             }
         }
         return true;
-    }
-
-    private static List<Integer> sortIndexes(long[] keys) {
-        return IntStream.range(0, keys.length)
-                .boxed()
-                .sorted(Comparator.comparingLong(index -> keys[index]))
-                .toList();
     }
 }

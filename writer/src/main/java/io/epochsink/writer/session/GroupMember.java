@@ -2,6 +2,7 @@ package io.epochsink.writer.session;
 
 import com.google.common.base.Ascii;
 import io.epochsink.protocol.v1.Align;
+import io.epochsink.protocol.v1.EpochLimit;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.writer.log.LogEpoch;
@@ -58,16 +59,18 @@ final class GroupMember {
     }
 
     /** Advances the reported event times, and returns the fields that every writer of a group reports for itself. */
-    Report recordStagedEpoch(LogEpoch records, StagedEpoch staged, int maxSourceErrorChars) {
-        return createReport(records, staged, maxSourceErrorChars, reportedTimes);
+    Report recordStagedEpoch(LogEpoch records, StagedEpoch staged, EpochLimit limit, int maxSourceErrorChars) {
+        return createReport(records, staged, limit, maxSourceErrorChars, reportedTimes);
     }
 
     /** Returns what {@link #recordStagedEpoch} would, without its effect. */
-    Report createDraftReport(LogEpoch records, StagedEpoch staged, int maxSourceErrorChars) {
-        return createReport(records, staged, maxSourceErrorChars, reportedTimes.copySlices(assignment.getSlicesList()));
+    Report createDraftReport(LogEpoch records, StagedEpoch staged, EpochLimit limit, int maxSourceErrorChars) {
+        return createReport(
+                records, staged, limit, maxSourceErrorChars, reportedTimes.copySlices(assignment.getSlicesList()));
     }
 
-    private Report createReport(LogEpoch records, StagedEpoch staged, int maxSourceErrorChars, SourceTimes times) {
+    private Report createReport(
+            LogEpoch records, StagedEpoch staged, EpochLimit limit, int maxSourceErrorChars, SourceTimes times) {
         LogEpoch.Summary summary = records.getSummary();
         Report.Builder report = Report.newBuilder()
                 .setWriterId(assignment.getWriterId())
@@ -77,6 +80,11 @@ final class GroupMember {
                 .setMaxLogBytes(summary.log().maxBytes())
                 .setSourceError(Ascii.truncate(session.getSourceError(), maxSourceErrorChars, "..."));
         coverage.findCoverage(records).ifPresent(report::setCoverage);
+        if (summary.hasBacklog()) {
+            report.setLimit(limit).addAllWaitingSlices(summary.waitingSlices());
+        } else if (summary.isLogFull()) {
+            report.setLimit(EpochLimit.EPOCH_LIMIT_LOG_SIZE);
+        }
         if (hasEventTime) {
             times.addEpoch(assignment.getSlicesList(), staged.eventTimes());
             times.getMinimum(summary).ifPresent(report::setSourceTimeMicros);

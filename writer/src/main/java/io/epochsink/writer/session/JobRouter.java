@@ -175,6 +175,8 @@ final class JobRouter {
             return;
         }
         groups.stream().filter(group -> !group.isRunningIn(align.getRound())).forEach(StagingGroup::stop);
+        GroupCutter.History history =
+                groups.isEmpty() ? GroupCutter.History.NONE : groups.get(0).getHistory();
         groups.removeIf(group -> !group.isRunningIn(align.getRound()));
         CompletableFuture<Void> revocations = CompletableFuture.allOf(
                 removedSessionRevocations,
@@ -189,7 +191,7 @@ final class JobRouter {
             groups.add(group);
             // A missing writer has left or will send another Join, and either ends the round.
             if (groupMembers.size() == groupSize) {
-                group.start(revocations);
+                group.start(revocations, history);
             } else {
                 group.stop();
             }

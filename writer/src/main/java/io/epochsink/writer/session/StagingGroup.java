@@ -4,11 +4,13 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.Align;
+import io.epochsink.protocol.v1.EpochLimit;
 import io.epochsink.protocol.v1.FileBudget;
 import io.epochsink.protocol.v1.Progress;
 import io.epochsink.protocol.v1.RecordsWaiting;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.RoundId;
+import io.epochsink.protocol.v1.StagingStatus;
 import io.epochsink.protocol.v1.WriterMessage;
 import io.epochsink.runtime.EventLoop;
 import io.epochsink.writer.log.LogEpoch;
@@ -74,6 +76,8 @@ final class StagingGroup {
     private final NavigableMap<Long, Instant> closeTimes = new TreeMap<>();
     private final Deque<ReportedEpoch> unsaved = new ArrayDeque<>();
     private StagingLimits limits = DEFAULT_LIMITS;
+    private boolean isDeferred;
+    private GroupCutter.History history = GroupCutter.History.NONE;
     private @Nullable GroupCutter cutter;
     /** Exists while {@link #nextEpoch} is closed. */
     private @Nullable StagingMonitor monitor;
@@ -98,7 +102,8 @@ final class StagingGroup {
     }
 
     /** Announces the members' assignments once {@code revocations} is complete, and then starts closing epochs. */
-    void start(CompletableFuture<?> revocations) {
+    void start(CompletableFuture<?> revocations, GroupCutter.History previousHistory) {
+        history = previousHistory;
         continueAfter(
                 revocations,
                 ignored -> continueAfter(
@@ -115,6 +120,10 @@ final class StagingGroup {
         if (staging != null) {
             staging.cancel(false);
         }
+    }
+
+    GroupCutter.History getHistory() {
+        return cutter == null ? history : cutter.getHistory(isEpochInProgress);
     }
 
     boolean isRunningIn(RoundId round) {
@@ -142,6 +151,7 @@ final class StagingGroup {
                 closeTimes.pollFirstEntry();
             }
             limits = progress.hasBudget() ? toLimits(progress.getBudget()) : DEFAULT_LIMITS;
+            isDeferred = progress.getBudget().getIsDeferred();
         }
         startDueEpoch();
         if (progress.getIsIdleProbe()) {
@@ -158,7 +168,8 @@ final class StagingGroup {
                 members.stream().map(member -> member.rewind.join()).toList();
         GroupCutter created = new GroupCutter(
                 rewinds.stream().map(Rewind::cutter).toList(),
-                Duration.ofMillis(Integer.toUnsignedLong(align.getSpec().getIdleSliceTimeoutMs())));
+                Duration.ofMillis(Integer.toUnsignedLong(align.getSpec().getIdleSliceTimeoutMs())),
+                history);
         Runnable startClosing = () -> {
             cutter = created;
             startDueEpoch();
@@ -183,22 +194,24 @@ final class StagingGroup {
         }
         if (cutter != null && !isEpochInProgress) {
             isEpochInProgress = true;
-            readLogs(this::cutEpoch, this::stageEpoch);
+            int maxFileCount = limits.maxFileCount();
+            boolean isEmpty = isDeferred;
+            readLogs(() -> cutEpoch(maxFileCount, isEmpty), this::stageEpoch);
         }
     }
 
     /** Runs on the log executor. */
-    private List<LogEpoch> cutEpoch() {
+    private List<LogEpoch> cutEpoch(int maxFileCount, boolean isEmpty) {
         if (isStopped) {
             return List.of();
         }
         members.forEach(member -> member.session.beforeEpochClose());
-        return getCutter().cutEpoch();
+        return getCutter().cutEpoch(maxFileCount, isEmpty);
     }
 
     private void stageEpoch(List<LogEpoch> records) {
-        List<StagingInput> inputs =
-                Objects.requireNonNull(monitor).observeInputs(getCutter().listInputs(records));
+        StagingMonitor epochMonitor = Objects.requireNonNull(monitor);
+        List<StagingInput> inputs = epochMonitor.observeInputs(getCutter().listInputs(records));
         if (inputs.isEmpty()) {
             reportEpoch(records, records, StagedEpoch.EMPTY);
             return;
@@ -206,7 +219,13 @@ final class StagingGroup {
         long number = nextEpoch;
         staging = context.stager()
                 .stageEpoch(
-                        new StagingRequest(align, members.get(0).assignment.getMemberIndex(), number, inputs, limits),
+                        new StagingRequest(
+                                align,
+                                members.get(0).assignment.getMemberIndex(),
+                                number,
+                                inputs,
+                                limits,
+                                epochMonitor::countWork),
                         encoded -> continueAfter(
                                 CompletableFuture.completedFuture(encoded),
                                 draft -> sendDraftReport(number, records, draft)));
@@ -233,7 +252,11 @@ final class StagingGroup {
         }
         List<Report> parts = IntStream.range(0, members.size())
                 .mapToObj(index -> members.get(index)
-                        .createDraftReport(records.get(index), encoded, MAX_SOURCE_ERROR_CHARS / members.size()))
+                        .createDraftReport(
+                                records.get(index),
+                                encoded,
+                                getCutter().getCutLimit(),
+                                MAX_SOURCE_ERROR_CHARS / members.size()))
                 .toList();
         sender.accept(WriterMessage.newBuilder()
                 .setDraftReport(parts.get(0).toBuilder()
@@ -285,11 +308,16 @@ final class StagingGroup {
 
     private void reportEpoch(List<LogEpoch> offered, List<LogEpoch> records, StagedEpoch staged) {
         Instant scheduledCloseTime = closeTimes.ceilingEntry(nextEpoch).getValue();
+        EpochLimit limit = getCutter().getCutLimit();
+        if (!offered.equals(records)) {
+            limit = staged.isMemoryExhausted() ? EpochLimit.EPOCH_LIMIT_STAGING_MEMORY : EpochLimit.EPOCH_LIMIT_FILES;
+        }
         List<Report> parts = new ArrayList<>();
         List<Report> reports = new ArrayList<>();
         for (int index = 0; index < members.size(); index++) {
             GroupMember member = members.get(index);
-            parts.add(member.recordStagedEpoch(records.get(index), staged, MAX_SOURCE_ERROR_CHARS / members.size()));
+            parts.add(member.recordStagedEpoch(
+                    records.get(index), staged, limit, MAX_SOURCE_ERROR_CHARS / members.size()));
             Report.Builder report =
                     parts.get(index).toBuilder().setRound(align.getRound()).setEpoch(nextEpoch);
             if (index == 0) {
@@ -303,7 +331,7 @@ final class StagingGroup {
                         .addAllInlineRows(staged.inlineRows())
                         .addAllPeerReports(parts.subList(1, parts.size()))));
         unsaved.addLast(new ReportedEpoch(nextEpoch, records, reports, staged.withoutRows(), scheduledCloseTime));
-        getCutter().recordReportedEpoch(offered, records, staged.countDataFiles());
+        getCutter().recordReportedEpoch(offered, records, staged.countDataFiles(), staged.isMemoryExhausted());
         finishEpoch();
     }
 
@@ -320,11 +348,15 @@ final class StagingGroup {
     private void sendStatus() {
         // A coordinator that forms no groups would refuse the message.
         if (monitor != null && align.getIsGroup()) {
+            StagingStatus.Builder status = monitor.sampleStatus();
+            members.stream()
+                    .filter(member -> !member.rewind.isDone())
+                    .forEach(member -> status.addBlockedWriterIds(member.assignment.getWriterId()));
             sender.accept(WriterMessage.newBuilder()
-                    .setStagingStatus(monitor.sampleStatus()
-                            .setWriterId(members.get(0).assignment.getWriterId())
-                            .setRound(align.getRound())
-                            .setEpoch(nextEpoch)));
+                    .setStagingStatus(
+                            status.setWriterId(members.get(0).assignment.getWriterId())
+                                    .setRound(align.getRound())
+                                    .setEpoch(nextEpoch)));
             statusTimer = loop.schedule(STATUS_INTERVAL, this::sendStatus);
         }
     }

@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Observes whether the staging of one epoch advances. Encoding advances while the stager reads records. An epoch that
+ * Observes whether the staging of one epoch advances. Encoding advances while the stager reads records or completes files. An epoch that
  * waits for a log thread or for the stager advances while other work of the process does. An upload shows nothing until
  * it ends, so it counts as advancing for as long as it can be expected to take.
  */
@@ -83,7 +83,8 @@ final class StagingMonitor {
                 : loop.getElapsed(lastCursorCloseNanos);
     }
 
-    private void countWork() {
+    /** It may be called from any thread. */
+    void countWork() {
         epochWorkCount.incrementAndGet();
         processWorkCount.incrementAndGet();
     }

@@ -1,22 +1,27 @@
 package io.epochsink.writer.staging;
 
-import io.epochsink.parquet.FileSizeBounds;
+import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
+import io.epochsink.parquet.EncodedFile;
+import io.epochsink.protocol.ReportSizes;
 import io.epochsink.protocol.v1.InlineRows;
 import io.epochsink.protocol.v1.PartitionValue;
-import io.epochsink.protocol.v1.StagedFile;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Admits the files and the memory of one request, within its limits and its lease. It is thread-safe. */
 final class EpochDraft {
-    /** The name, size and row count of a {@link StagedFile}. */
-    private static final int FIXED_DESCRIPTION_BYTES = 160;
+    /** A {@link FileDraft}, and its description without statistics. */
+    private static final int FILE_OBJECT_BYTES = 1_024;
 
-    private static final int SPLIT_OFFSET_BYTES = 5;
+    /** The serialized descriptions are at most a quarter of this, so a report fits one message. */
+    private static final long MAX_DESCRIPTION_HEAP_BYTES = 32 << 20;
+
     /** More files are uploaded by their writers, in parallel, and not all by one coordinator node. */
     private static final int MAX_INLINE_PARTITION_COUNT = 64;
 
@@ -27,7 +32,13 @@ final class EpochDraft {
     private final Map<List<@Nullable Object>, FileDraft> lastFileByPartition = new HashMap<>();
     private final List<FileDraft> dataFiles = new ArrayList<>();
     private @Nullable FileDraft deadLetterFile;
-    private long descriptionBytes;
+    private final DescriptionBudget descriptions;
+    /** Limits the memory of footers, and that of statistics, so that many files leave half of the lease to their rows. */
+    private final long maxOverheadBytes;
+    /** How many data files may be encoded and not yet stored, because their footers have memory. */
+    private int batchFileCount;
+
+    private long statisticsBytes;
     private long reservedBytes;
     private long refusedBytes;
 
@@ -37,6 +48,10 @@ final class EpochDraft {
         this.limits = limits;
         this.lease = lease;
         this.maxBytes = maxBytes;
+        maxOverheadBytes = Math.min(Math.min(maxBytes, lease.computeLimitBytes()) / 4, MAX_DESCRIPTION_HEAP_BYTES);
+        descriptions = new DescriptionBudget(Math.min(
+                maxOverheadBytes,
+                LongMath.saturatedMultiply(ReportSizes.HEAP_BYTES_PER_DESCRIPTION_BYTE, limits.maxDescriptionBytes())));
     }
 
     synchronized boolean tryReserveBytes(long byteCount) {
@@ -65,13 +80,19 @@ final class EpochDraft {
             return tryReserveBytes(byteCount) ? file : null;
         }
         List<PartitionValue> values = plan.partitioner().serializePartition(partition);
-        long newDescriptionBytes = descriptionBytes + computeDescriptionBytes(values);
-        boolean fitsReport =
-                dataFiles.size() < limits.maxFileCount() && newDescriptionBytes <= limits.maxDescriptionBytes();
-        if (!(fitsReport || dataFiles.isEmpty()) || !tryReserveFile(plan.sizeBounds(), byteCount)) {
+        if (!dataFiles.isEmpty() && (dataFiles.size() >= limits.maxFileCount() || !descriptions.hasSpace(values))) {
             return null;
         }
-        descriptionBytes = newDescriptionBytes;
+        long footerBytes = plan.sizeBounds().schemaBytes() + plan.sizeBounds().rowGroupBytes();
+        boolean extendsBatch = dataFiles.isEmpty() || (batchFileCount + 1) * footerBytes <= maxOverheadBytes;
+        long addedStatisticsBytes =
+                Math.min(plan.sizeBounds().getFileOverheadBytes() - footerBytes, maxOverheadBytes - statisticsBytes);
+        if (!tryReserveBytes(byteCount + FILE_OBJECT_BYTES + addedStatisticsBytes + (extendsBatch ? footerBytes : 0))) {
+            return null;
+        }
+        batchFileCount += extendsBatch ? 1 : 0;
+        statisticsBytes += addedStatisticsBytes;
+        descriptions.addFile(values);
         file = new FileDraft(plan.parquetLayout(), values);
         lastFileByPartition.put(partition, file);
         dataFiles.add(file);
@@ -83,7 +104,7 @@ final class EpochDraft {
         if (deadLetterFile != null) {
             return tryReserveBytes(byteCount) ? deadLetterFile : null;
         }
-        if (tryReserveFile(DeadLetterWriter.SIZE_BOUNDS, byteCount)) {
+        if (tryReserveBytes(DeadLetterWriter.SIZE_BOUNDS.getFileOverheadBytes() + byteCount)) {
             deadLetterFile = new FileDraft(DeadLetterWriter.LAYOUT, List.of());
         }
         return deadLetterFile;
@@ -113,30 +134,21 @@ final class EpochDraft {
         return inlineRows;
     }
 
-    synchronized int getDataFileCount() {
-        return dataFiles.size();
+    /** Returns the data files, in at least one batch. A batch must be stored before the next is encoded. */
+    synchronized List<List<FileDraft>> listDataFileBatches() {
+        return dataFiles.isEmpty() ? List.of(List.of()) : Lists.partition(dataFiles, batchFileCount);
     }
 
-    /** Returns the data files, followed by the dead-letter file if there is one. */
-    synchronized List<FileDraft> getFiles() {
-        List<FileDraft> files = new ArrayList<>(dataFiles);
-        if (deadLetterFile != null) {
-            files.add(deadLetterFile);
-        }
-        return files;
+    synchronized Optional<FileDraft> findDeadLetterFile() {
+        return Optional.ofNullable(deadLetterFile);
     }
 
-    private boolean tryReserveFile(FileSizeBounds bounds, long byteCount) {
-        return tryReserveBytes(bounds.getFileOverheadBytes() + byteCount);
+    /** It may be called from any thread once decoding has ended. */
+    EncodedFile trimStatistics(EncodedFile dataFile) {
+        return new EncodedFile(dataFile.content(), descriptions.trimStatistics(dataFile.description()));
     }
 
-    private long computeDescriptionBytes(List<PartitionValue> partition) {
-        long maxRowGroupCount =
-                plan.maxDecodedFileBytes() / plan.parquetLayout().getRowGroupBytes()
-                        + MemoryBudget.MAX_ENCODER_THREAD_COUNT;
-        return FIXED_DESCRIPTION_BYTES
-                + plan.sizeBounds().descriptionBytes()
-                + SPLIT_OFFSET_BYTES * maxRowGroupCount
-                + StagedFile.newBuilder().addAllPartition(partition).build().getSerializedSize();
+    synchronized long getStatisticsBytes() {
+        return statisticsBytes;
     }
 }

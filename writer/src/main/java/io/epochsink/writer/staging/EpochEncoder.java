@@ -1,10 +1,12 @@
 package io.epochsink.writer.staging;
 
 import io.epochsink.parquet.EncodedFile;
-import io.epochsink.protocol.v1.InlineRows;
 import io.epochsink.writer.record.RowBuilder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -42,6 +44,8 @@ final class EpochEncoder {
     private final Map<Integer, Long> deadLetterCounts = new HashMap<>();
     private CompletableFuture<Void> otherDecoders = CompletableFuture.completedFuture(null);
     private boolean hasFirstRecord;
+    private StagedEpoch summary = StagedEpoch.EMPTY;
+    private Iterator<List<FileDraft>> batches = Collections.emptyIterator();
 
     EpochEncoder(StagingPlan plan, StagingRequest request, EpochDraft draft, EncoderPool pool) {
         this.plan = plan;
@@ -52,12 +56,23 @@ final class EpochEncoder {
     }
 
     /**
-     * Is called once, on a thread of the pool, which does a share of the work. The future completes when no thread uses
+     * Is called once, on a thread of the pool, which does a share of the work. The future has the first batch, and completes when no thread uses
      * the draft any more. It can fail with {@link BadRecordException} or {@link LeaseTooSmallException}.
      */
     CompletableFuture<EncodedEpoch> encodeEpoch() {
         CompletableFuture<Void> ownDecoder = runOnThisThread(this::decodeInputs);
-        return CompletableFuture.allOf(ownDecoder, otherDecoders).thenCompose(ignored -> encodeFiles());
+        return CompletableFuture.allOf(ownDecoder, otherDecoders).thenCompose(ignored -> {
+            summary = new StagedEpoch(
+                    List.of(),
+                    List.of(),
+                    eventTimes,
+                    recordCounts,
+                    deadLetterCounts,
+                    draft.takeInlineRows(),
+                    draft.getRefusedBytes() > 0);
+            batches = draft.listDataFileBatches().iterator();
+            return encodeNextBatch();
+        });
     }
 
     private static CompletableFuture<Void> runOnThisThread(Runnable task) {
@@ -90,30 +105,38 @@ final class EpochEncoder {
     }
 
     /** Inputs hold disjoint slices, so the threads' summaries do too. */
-    private synchronized void addSummary(StagedEpoch summary) {
-        eventTimes.putAll(summary.eventTimes());
-        recordCounts.putAll(summary.recordCounts());
-        deadLetterCounts.putAll(summary.deadLetterCounts());
+    private synchronized void addSummary(StagedEpoch part) {
+        eventTimes.putAll(part.eventTimes());
+        recordCounts.putAll(part.recordCounts());
+        deadLetterCounts.putAll(part.deadLetterCounts());
     }
 
-    private CompletableFuture<EncodedEpoch> encodeFiles() {
-        List<InlineRows> inlineRows = draft.takeInlineRows();
-        List<FileDraft> drafts = draft.getFiles();
+    /** Is called on a thread of the pool, once the previous batch is stored. The last batch has the dead-letter file. */
+    CompletableFuture<EncodedEpoch> encodeNextBatch() {
+        List<FileDraft> drafts = new ArrayList<>(batches.next());
+        int dataFileCount = drafts.size();
+        boolean isLastBatch = !batches.hasNext();
+        if (isLastBatch) {
+            draft.findDeadLetterFile().ifPresent(drafts::add);
+        }
         List<EncodedFile> files = Arrays.asList(new EncodedFile[drafts.size()]);
         AtomicInteger nextIndex = new AtomicInteger();
         Runnable task = () -> {
             for (int index = nextIndex.getAndIncrement(); index < drafts.size(); index = nextIndex.getAndIncrement()) {
-                files.set(index, encodeFile(drafts.get(index)));
+                EncodedFile file = encodeFile(drafts.get(index));
+                files.set(index, index < dataFileCount ? draft.trimStatistics(file) : file);
+                request.onProgress().run();
             }
         };
         CompletableFuture<Void> otherTasks = pool.runTasks(
                 request.align(), pool.selectThreadCount(drafts.size(), draft.getReservedBytes()) - 1, task);
-        int dataFileCount = draft.getDataFileCount();
+
         return CompletableFuture.allOf(runOnThisThread(task), otherTasks)
                 .thenApply(ignored -> new EncodedEpoch(
                         files.subList(0, dataFileCount),
                         files.subList(dataFileCount, files.size()),
-                        new StagedEpoch(List.of(), List.of(), eventTimes, recordCounts, deadLetterCounts, inlineRows)));
+                        summary,
+                        isLastBatch));
     }
 
     private EncodedFile encodeFile(FileDraft file) {

@@ -11,6 +11,7 @@ import java.util.Map;
  * @param eventTimes by slice, a summary of the job's event time column; empty if it has none
  * @param recordCounts by slice, how many of its first records are staged, as rows or dead letters; absent means 0
  * @param deadLetterCounts by slice, how many of those are dead letters; absent means 0
+ * @param isMemoryExhausted whether records were omitted for lack of memory
  */
 public record StagedEpoch(
         List<StagedFile> files,
@@ -18,7 +19,8 @@ public record StagedEpoch(
         Map<Integer, SliceEventTime> eventTimes,
         Map<Integer, Long> recordCounts,
         Map<Integer, Long> deadLetterCounts,
-        List<InlineRows> inlineRows) {
+        List<InlineRows> inlineRows,
+        boolean isMemoryExhausted) {
     /** The result for a request without records. */
     public static final StagedEpoch EMPTY = new StagedEpoch(List.of(), List.of(), Map.of(), Map.of(), Map.of());
 
@@ -29,6 +31,27 @@ public record StagedEpoch(
             Map<Integer, Long> recordCounts,
             Map<Integer, Long> deadLetterCounts) {
         this(files, deadLetterFiles, eventTimes, recordCounts, deadLetterCounts, List.of());
+    }
+
+    public StagedEpoch(
+            List<StagedFile> files,
+            List<StagedFile> deadLetterFiles,
+            Map<Integer, SliceEventTime> eventTimes,
+            Map<Integer, Long> recordCounts,
+            Map<Integer, Long> deadLetterCounts,
+            List<InlineRows> inlineRows) {
+        this(files, deadLetterFiles, eventTimes, recordCounts, deadLetterCounts, inlineRows, false);
+    }
+
+    StagedEpoch withFiles(List<StagedFile> newFiles, List<StagedFile> newDeadLetterFiles) {
+        return new StagedEpoch(
+                newFiles,
+                newDeadLetterFiles,
+                eventTimes,
+                recordCounts,
+                deadLetterCounts,
+                inlineRows,
+                isMemoryExhausted);
     }
 
     /** Returns what counts against {@link StagingLimits#maxFileCount}. */

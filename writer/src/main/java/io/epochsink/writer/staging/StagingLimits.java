@@ -3,7 +3,7 @@ package io.epochsink.writer.staging;
 /**
  * Limits the data files of one request. The first data file, and the dead-letter file, are always allowed.
  *
- * @param maxDescriptionBytes limits the sum of the serialized sizes of the files' {@code StagedFile} messages
+ * @param maxDescriptionBytes as in {@code FileBudget}; column statistics are omitted to stay within it
  * @param maxInlineBytes as in {@code FileBudget}
  * @param maxInlinePartitionBytes as in {@code FileBudget}
  */

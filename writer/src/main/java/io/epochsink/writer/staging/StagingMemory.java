@@ -3,6 +3,7 @@ package io.epochsink.writer.staging;
 import com.google.common.primitives.Longs;
 import io.epochsink.runtime.SharedMemory;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,6 +18,7 @@ final class StagingMemory {
     private final SharedMemory memory;
     private final long capacityBytes;
     private final Set<Lease> waiting = new LinkedHashSet<>();
+    private final Set<Lease> stalled = new HashSet<>();
 
     StagingMemory(long capacityBytes) {
         this.capacityBytes = capacityBytes;
@@ -65,10 +67,21 @@ final class StagingMemory {
             grantLeases();
         }
 
+        /** Makes other requests stop waiting for this lease's memory, because its uploads may hang. */
+        void markStalled() {
+            synchronized (StagingMemory.this) {
+                if (account.getHeldBytes() > 0) {
+                    stalled.add(this);
+                }
+            }
+            grantLeases();
+        }
+
         /** Ends a granted lease. */
         void close() {
             synchronized (StagingMemory.this) {
                 account.close();
+                stalled.remove(this);
             }
             grantLeases();
         }
@@ -131,7 +144,11 @@ final class StagingMemory {
 
     /** Returns the size with which a request starts if it cannot get its estimate. */
     private long getMinLeaseBytes() {
-        return capacityBytes / 32;
+        return (capacityBytes
+                        - stalled.stream()
+                                .mapToLong(lease -> lease.account.getHeldBytes())
+                                .sum())
+                / 32;
     }
 
     private void grantLeases() {

@@ -9,9 +9,19 @@ import java.util.List;
  * @param align the round, job and table layout; one instance is shared by the process's writers of the job
  * @param memberIndex of the group's first member, which is part of each file's name
  * @param inputs hold disjoint slices; if not all records fit, those of earlier inputs have priority
+ * @param onProgress runs on any thread whenever a file has been encoded or stored
  */
 public record StagingRequest(
-        Align align, int memberIndex, long epoch, List<StagingInput> inputs, StagingLimits limits) {
+        Align align,
+        int memberIndex,
+        long epoch,
+        List<StagingInput> inputs,
+        StagingLimits limits,
+        Runnable onProgress) {
+
+    public StagingRequest(Align align, int memberIndex, long epoch, List<StagingInput> inputs, StagingLimits limits) {
+        this(align, memberIndex, epoch, inputs, limits, () -> {});
+    }
 
     long getPayloadBytes() {
         return inputs.stream().mapToLong(StagingInput::payloadBytes).sum();

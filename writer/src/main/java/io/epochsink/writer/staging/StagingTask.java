@@ -9,10 +9,12 @@ import io.epochsink.runtime.Futures;
 import io.epochsink.storage.HedgedUploader;
 import io.epochsink.storage.ObjectStorage;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -28,6 +30,9 @@ final class StagingTask {
 
     /** Covers the first file and the first reservation step of a narrow table. */
     private static final long MIN_LEASE_BYTES = 64 << 10;
+
+    /** A request in flight cannot free its bytes, so after this time other requests share the rest of the memory. */
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(3);
 
     private final Resources resources;
     private final StagingMemory memory;
@@ -60,8 +65,7 @@ final class StagingTask {
     private void startAttempt(StagingMemory.Lease lease) {
         var unused = resources
                 .pool()
-                .composeTask(request.align(), () -> encodeEpoch(lease))
-                .thenCompose(epoch -> uploadEpoch(epoch, lease))
+                .composeTask(request.align(), () -> stageEpoch(lease))
                 .whenComplete((staged, failure) -> {
                     lease.close();
                     if (failure == null) {
@@ -86,44 +90,62 @@ final class StagingTask {
         }
     }
 
-    private CompletableFuture<EncodedEpoch> encodeEpoch(StagingMemory.Lease lease) {
+    private CompletableFuture<StagedEpoch> stageEpoch(StagingMemory.Lease lease) {
         if (result.isDone()) {
             throw new CancellationException();
         }
         StagingPlan plan = resources.plans().getPlan(request.align());
         long maxBytes = isProbe ? Math.max(memory.getProbeBytes(), firstRecordBytes) : Long.MAX_VALUE;
         EpochDraft draft = new EpochDraft(plan, request.limits(), lease, maxBytes);
-        return new EpochEncoder(plan, request, draft, resources.pool()).encodeEpoch();
-    }
-
-    private CompletableFuture<StagedEpoch> uploadEpoch(EncodedEpoch epoch, StagingMemory.Lease lease) {
-        long sizeBytes = epoch.getSizeBytes();
-        lease.resizeTo(sizeBytes);
-        TableLayout layout = request.align().getLayout();
-        Uploads uploads = new Uploads(sizeBytes > memory.getProbeBytes());
-        StagedEpoch staged = new StagedEpoch(
-                uploads.startFiles(epoch.files(), layout.getDataLocation()),
-                uploads.startFiles(epoch.deadLetterFiles(), layout.getDeadLetterDataLocation()),
-                epoch.summary().eventTimes(),
-                epoch.summary().recordCounts(),
-                epoch.summary().deadLetterCounts(),
-                epoch.summary().inlineRows());
-        onEncoded.accept(staged);
-        return CompletableFuture.allOf(uploads.futures.toArray(CompletableFuture<?>[]::new))
-                .thenApply(ignored -> staged);
+        EpochEncoder encoder = new EpochEncoder(plan, request, draft, resources.pool());
+        return encoder.encodeEpoch().thenCompose(new Uploads(encoder, draft, lease)::uploadBatch);
     }
 
     /** The uploads of one attempt, which end together once one of them is abandoned. */
     private final class Uploads {
-        final List<CompletableFuture<Void>> futures = new ArrayList<>();
-
         private final ObjectStorage tableStorage =
                 storage.withProperties(request.align().getLayout().getStoragePropertiesList());
-        private final boolean isEvictable;
+        private final List<CompletableFuture<Void>> futures = new ArrayList<>();
+        private final List<StagedFile> dataFiles = new ArrayList<>();
+        private final EpochEncoder encoder;
+        private final EpochDraft draft;
+        private final StagingMemory.Lease lease;
+        private volatile boolean isEvictable;
         private volatile boolean isAbandoned;
 
-        Uploads(boolean isEvictable) {
-            this.isEvictable = isEvictable;
+        Uploads(EpochEncoder encoder, EpochDraft draft, StagingMemory.Lease lease) {
+            this.encoder = encoder;
+            this.draft = draft;
+            this.lease = lease;
+        }
+
+        /** Stores {@code batch}, and then encodes and stores the remaining ones. */
+        CompletableFuture<StagedEpoch> uploadBatch(EncodedEpoch batch) {
+            isEvictable =
+                    (batch.isLastBatch() ? batch.getSizeBytes() : draft.getReservedBytes()) > memory.getProbeBytes();
+            TableLayout layout = request.align().getLayout();
+            dataFiles.addAll(startFiles(batch.files(), layout.getDataLocation()));
+            if (!batch.isLastBatch()) {
+                return combineUploads()
+                        .thenCompose(ignored -> resources.pool().composeTask(request.align(), encoder::encodeNextBatch))
+                        .thenCompose(this::uploadBatch);
+            }
+            lease.resizeTo(batch.getSizeBytes() + draft.getStatisticsBytes());
+            StagedEpoch staged = batch.summary()
+                    .withFiles(dataFiles, startFiles(batch.deadLetterFiles(), layout.getDeadLetterDataLocation()));
+            onEncoded.accept(staged);
+            return combineUploads().thenApply(ignored -> staged);
+        }
+
+        private CompletableFuture<Void> combineUploads() {
+            CompletableFuture<Void> stored = CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+            var unused = stored.copy()
+                    .orTimeout(STALL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .exceptionally(failure -> {
+                        lease.markStalled();
+                        return null;
+                    });
+            return stored;
         }
 
         /** Every encoding gets new random names, so an object is never replaced with other content. */
@@ -139,7 +161,9 @@ final class StagingTask {
                         .uploadObject(
                                 align.getJobUuid(), tableStorage, directory + name, file.content(), this::permitAttempt)
                         .whenComplete((ignored, failure) -> {
-                            if (failure != null && !(failure instanceof CancellationException)) {
+                            if (failure == null) {
+                                request.onProgress().run();
+                            } else if (!(failure instanceof CancellationException)) {
                                 result.completeExceptionally(failure);
                             }
                         }));

@@ -14,14 +14,18 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Fairness between the members of a group whose budget is one file per epoch. */
+/** Fairness between the slices of a group whose budget is a few files per epoch. */
 class GroupCutterTest {
     private static final int EPOCH_COUNT = 100;
 
@@ -56,12 +60,43 @@ class GroupCutterTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2_000, 500_000})
+    void liveSliceIsStagedInEveryEpochBesideABackfillInItsLog(int backfillRecordCount) {
+        addMember(List.of(0, 1));
+        appendUntil(0, backfillRecordCount);
+        GroupCutter cutter = createCutter();
+
+        assertThat(stageFiles(cutter, 5, RecordCursor::getOffset)).isEqualTo(Map.of(0, 5L));
+
+        for (int epoch = 1; epoch <= 7; epoch++) {
+            appendUntil(1, 3L * epoch);
+
+            assertThat(stageFiles(cutter, 5, cursor -> cursor.getSlice() == 1 ? -1 : cursor.getOffset()))
+                    .containsEntry(1, 3L)
+                    .containsKey(0);
+        }
+    }
+
+    @Test
+    void backfillDoesNotStarveBehindAnEarlierBackfillInItsLog() {
+        addMember(List.of(0, 1));
+        appendUntil(0, 2_000);
+        appendUntil(1, 2_000);
+
+        assertBoundedWait(GroupCutterTest::getUniquePartition);
+    }
+
+    private GroupCutter createCutter() {
+        return new GroupCutter(cutters, Duration.ofMinutes(1), GroupCutter.History.NONE);
+    }
+
     private static long getUniquePartition(RecordCursor cursor) {
         return ((long) cursor.getSlice() << 32) + cursor.getOffset();
     }
 
     private void addMember(List<Integer> slices) {
-        Rewind rewind = new LogFixture(new MemoryLogDisk(), 16 << 20)
+        Rewind rewind = new LogFixture(new MemoryLogDisk(), 64 << 20)
                 .rewind(slices.stream().collect(Collectors.toMap(slice -> slice, slice -> 0L)));
         rewind.appenders().forEach(appender -> appendersBySlice.put(appender.getSlice(), appender));
         cutters.add(rewind.cutter());
@@ -72,11 +107,11 @@ class GroupCutterTest {
     }
 
     private void assertBoundedWait(ToLongFunction<RecordCursor> partitioner) {
-        GroupCutter cutter = new GroupCutter(cutters, Duration.ofMinutes(1));
+        GroupCutter cutter = createCutter();
         int[] lastStagedEpochs = new int[appendersBySlice.size()];
         int maxOmittedEpochCount = 0;
         for (int epoch = 1; epoch <= EPOCH_COUNT; epoch++) {
-            for (int slice : stageOneFile(cutter, partitioner).keySet()) {
+            for (int slice : stageFiles(cutter, 1, partitioner).keySet()) {
                 lastStagedEpochs[slice] = epoch;
             }
             for (int lastStagedEpoch : lastStagedEpochs) {
@@ -86,20 +121,21 @@ class GroupCutterTest {
         assertThat(maxOmittedEpochCount).isLessThan(8 + cutters.size());
     }
 
-    /** Stages the partition of the first record, and returns the record counts by slice. */
-    private static Map<Integer, Long> stageOneFile(GroupCutter cutter, ToLongFunction<RecordCursor> partitioner) {
-        List<LogEpoch> offered = cutter.cutEpoch();
+    /** Stages the first {@code maxFileCount} partitions, and returns the record counts by slice. */
+    private static Map<Integer, Long> stageFiles(
+            GroupCutter cutter, int maxFileCount, ToLongFunction<RecordCursor> partitioner) {
+        List<LogEpoch> offered = cutter.cutEpoch(maxFileCount, false);
         Map<Integer, Long> recordCounts = new HashMap<>();
         BitSet truncatedSlices = new BitSet();
-        long filePartition = 0;
+        Set<Long> partitions = new HashSet<>();
         for (StagingInput input : cutter.listInputs(offered)) {
             try (RecordCursor cursor = input.cursors().get()) {
                 while (cursor.next()) {
                     long partition = partitioner.applyAsLong(cursor);
-                    if (recordCounts.isEmpty()) {
-                        filePartition = partition;
+                    if (partitions.size() < maxFileCount && !truncatedSlices.get(cursor.getSlice())) {
+                        partitions.add(partition);
                     }
-                    if (partition != filePartition) {
+                    if (!partitions.contains(partition)) {
                         truncatedSlices.set(cursor.getSlice());
                     } else if (!truncatedSlices.get(cursor.getSlice())) {
                         recordCounts.merge(cursor.getSlice(), 1L, Long::sum);
@@ -107,7 +143,7 @@ class GroupCutterTest {
                 }
             }
         }
-        cutter.recordReportedEpoch(offered, cutter.shortenEpoch(offered, recordCounts), 1);
+        cutter.recordReportedEpoch(offered, cutter.shortenEpoch(offered, recordCounts), partitions.size(), false);
         return recordCounts;
     }
 }

@@ -72,7 +72,7 @@ public final class CloseLatencyBenchmark {
             }
         }
         decoder.finishDecoding();
-        draft.getFiles().forEach(FileDraft::encodeFile);
+        draft.listDataFileBatches().stream().flatMap(List::stream).forEach(FileDraft::encodeFile);
         return System.nanoTime() - closeNanos;
     }
 }

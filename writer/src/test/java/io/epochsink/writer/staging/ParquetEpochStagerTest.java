@@ -9,13 +9,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.collect.Maps;
+import io.epochsink.protocol.ReportSizes;
 import io.epochsink.protocol.StagedFileNames;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.BadRecordPolicy;
+import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.writer.record.RecordLimits;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +34,8 @@ import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
 class ParquetEpochStagerTest {
@@ -172,6 +177,30 @@ class ParquetEpochStagerTest {
         assertThat(staged.recordCounts())
                 .isEqualTo(Map.of(0, (long) staged.files().size()));
         assertThat(stageSlices(align, 1, 100, new StagingLimits(0, 0)).files()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"680000, 100, 100", "60000, 20, 99"})
+    void wideTableGetsAFileForEachBucketAndTheStatisticsThatFit(
+            long maxDescriptionBytes, int minColumnCount, int maxColumnCount) {
+        List<Types.NestedField> columns =
+                new ArrayList<>(SCHEMA.select("id", "tags").columns());
+        IntStream.range(10, 108).forEach(id -> columns.add(optional(id, "column" + id, Types.StringType.get())));
+        Schema schema = new Schema(columns);
+        Align align = StagingFixture.createAlign(
+                schema,
+                PartitionSpec.builderFor(schema).bucket("id", 64).build(),
+                Map.of("write.metadata.metrics.default", "truncate(16)"));
+
+        StagedEpoch staged = stageSlices(align, 2, 1_000, new StagingLimits(200, maxDescriptionBytes));
+
+        assertThat(staged.recordCounts()).isEqualTo(Map.of(0, 1_000L, 1, 1_000L));
+        assertThat(staged.files())
+                .hasSize(64)
+                .allSatisfy(file -> assertThat(file.getColumnsCount()).isBetween(minColumnCount, maxColumnCount));
+        assertThat(ReportSizes.estimateHeapBytes(
+                        Report.newBuilder().addAllFiles(staged.files()).build()))
+                .isLessThanOrEqualTo(ReportSizes.HEAP_BYTES_PER_DESCRIPTION_BYTE * maxDescriptionBytes);
     }
 
     @Test

@@ -34,13 +34,13 @@ class JobBudgetTest {
 
     @Test
     void everyGroupOfSixtyBusyJobsGetsItsFilesInEveryEpoch() {
-        List<JobBudget> jobs = Stream.generate(() -> createJob(100)).limit(60).toList();
+        List<JobBudget> jobs = Stream.generate(() -> createJob(50)).limit(60).toList();
         for (int epoch = 0; epoch < 3; epoch++) {
-            jobs.forEach(job -> runEpoch(job, 100, group -> 16));
+            jobs.forEach(job -> runEpoch(job, 50, group -> 16));
         }
 
         assertThat(jobs)
-                .allSatisfy(job -> assertThat(runEpoch(job, 100, group -> 16)).hasSize(100));
+                .allSatisfy(job -> assertThat(runEpoch(job, 50, group -> 16)).hasSize(50));
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.epochsink.coordinator.job.TestJob;
+import io.epochsink.protocol.ReportSizes;
 import io.epochsink.protocol.v1.ColumnStatistics;
 import io.epochsink.protocol.v1.FileBudget;
 import io.epochsink.protocol.v1.Report;
@@ -50,7 +51,7 @@ class ReportMemoryTest {
                 .addAllFiles(Stream.generate(() -> file).limit(fileCount).toList())
                 .build();
 
-        assertThat(reservation.tryAllocate(ReportMemory.estimateHeapBytes(report)))
+        assertThat(reservation.tryAllocate(ReportSizes.estimateHeapBytes(report)))
                 .isTrue();
         assertThat(memory.getReservedBytes()).isEqualTo(reservedBytes);
     }

@@ -1,0 +1,56 @@
+package io.epochsink.writer.staging;
+
+import io.epochsink.protocol.ReportSizes;
+import io.epochsink.protocol.v1.PartitionValue;
+import io.epochsink.protocol.v1.StagedFile;
+import java.util.List;
+
+/**
+ * Keeps the descriptions of one request's data files within a size in the heap, as {@link ReportSizes} estimates it.
+ *
+ * <p>A file is admitted by the size of its description without column statistics. Those share what remains, because a
+ * missing statistic only costs readers some pruning until the file is compacted, while a missing file ends the epoch.
+ */
+final class DescriptionBudget {
+    /** Stands for the name, the size and the row count of a file, and for the offsets of a few row groups. */
+    private static final StagedFile TEMPLATE =
+            StagedFile.newBuilder().setName("x".repeat(160)).build();
+
+    private final long maxHeapBytes;
+
+    private long admittedHeapBytes;
+    private int fileCount;
+
+    DescriptionBudget(long maxHeapBytes) {
+        this.maxHeapBytes = maxHeapBytes;
+    }
+
+    boolean hasSpace(List<PartitionValue> partition) {
+        return admittedHeapBytes + estimateMinHeapBytes(partition) <= maxHeapBytes;
+    }
+
+    void addFile(List<PartitionValue> partition) {
+        admittedHeapBytes += estimateMinHeapBytes(partition);
+        fileCount++;
+    }
+
+    /** Once all files are admitted, returns {@code file} with the statistics of as many of its first columns as fit. */
+    StagedFile trimStatistics(StagedFile file) {
+        long remainingBytes = fileCount == 1 ? Long.MAX_VALUE : (maxHeapBytes - admittedHeapBytes) / fileCount;
+        for (int index = 0; index < file.getColumnsCount(); index++) {
+            remainingBytes -= ReportSizes.estimateHeapBytes(file.getColumns(index));
+            if (remainingBytes < 0) {
+                return file.toBuilder()
+                        .clearColumns()
+                        .addAllColumns(file.getColumnsList().subList(0, index))
+                        .build();
+            }
+        }
+        return file;
+    }
+
+    private long estimateMinHeapBytes(List<PartitionValue> partition) {
+        return ReportSizes.estimateHeapBytes(
+                TEMPLATE.toBuilder().addAllPartition(partition).build());
+    }
+}

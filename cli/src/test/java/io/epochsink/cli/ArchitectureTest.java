@@ -55,8 +55,9 @@ class ArchitectureTest {
             writer.transport    | writer.session
             sources             | writer storage monitoring
             sources.options     | ''
-            sources.schema      | sources.options
-            admin               | monitoring sources.options sources.events sources.schema storage table.api table.definition
+            sources.schema      | sources.options writer.record
+            sources.binding     | sources.options sources.schema writer.record storage
+            admin               | monitoring sources.options sources.events sources.binding sources.schema storage table.api table.definition
             replay              | admin sources writer table storage parquet
             cli                 | monitoring
             tablesim            | ''

@@ -1,13 +1,16 @@
 package io.epochsink.coordinator.table;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.epochsink.coordinator.table.plan.CallSlot;
 import io.epochsink.protocol.v1.AdoptWatermark;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobUpdate;
 import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.protocol.v1.TableSettings;
+import io.epochsink.runtime.ExponentialBackoff;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.JobSourceTime;
@@ -30,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * request. Any other change of the head could be an old one that a lagging replica of the catalog shows late.
  */
 final class Adoption {
-    private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+    private static final ExponentialBackoff BACKOFF =
+            new ExponentialBackoff(Duration.ofMillis(250), Duration.ofSeconds(1));
 
     private enum Step {
         VALIDATE_TABLE,
@@ -43,9 +47,9 @@ final class Adoption {
 
     private final CommitContext context;
     private final JobState initialJob;
+    private final CallSlot calls;
     private Step step;
-    private boolean callInFlight;
-    private long nextCallNanos;
+
     private long baseLoadNumber;
     /** The last request that was built before the term was confirmed. */
     private long priorRequestNumber;
@@ -58,13 +62,13 @@ final class Adoption {
 
     private @Nullable TableView fencedView;
     private JobUpdate.@Nullable Builder update;
-    private String error = "";
 
     Adoption(CommitContext context, JobState job) {
         this.context = context;
         initialJob = job;
         step = job.getAdopted() ? Step.CONFIRM_TERM : Step.VALIDATE_TABLE;
-        nextCallNanos = context.loop.getNanoTime();
+        calls = new CallSlot(
+                context.createPlannerContext(), "continue job " + job.getSpec().getName() + " from its table", BACKOFF);
     }
 
     /** Returns whether the adoption is recorded, or its condition can no longer hold. */
@@ -92,7 +96,7 @@ final class Adoption {
     }
 
     String getError() {
-        return error;
+        return calls.getError();
     }
 
     /** Takes the next step, and returns the update to record once there is one. */
@@ -112,13 +116,12 @@ final class Adoption {
         }
         if (step == Step.CONFIRM_TERM) {
             startCall(() -> context.environment.log().append(context.createRecord(List.of())), result -> {
-                if (result.getRejection().isEmpty()) {
-                    // The validation may have created the table.
-                    baseLoadNumber = context.loader.requestLoad();
-                    priorRequestNumber = context.builtRequests.getLastNumber();
-                    confirmedSourceTime = sourceTime;
-                    step = Step.MOVE_BRANCH;
-                }
+                checkState(result.getRejection().isEmpty(), "%s", result.getRejection());
+                // The validation may have created the table.
+                baseLoadNumber = context.loader.requestLoad();
+                priorRequestNumber = context.builtRequests.getLastNumber();
+                confirmedSourceTime = sourceTime;
+                step = Step.MOVE_BRANCH;
             });
         }
         if (step == Step.MOVE_BRANCH
@@ -163,9 +166,10 @@ final class Adoption {
                 ? position.slices().size() == savedSliceCount
                 : position.slices().isEmpty() && (savedSliceCount == 0 || fixedSliceCount == savedSliceCount);
         if (!compatible) {
-            throw new InvalidJobException(("Table %s holds epochs of an earlier job with this name, whose %d slices"
+            failJob(("Table %s holds epochs of an earlier job with this name, whose %d slices"
                             + " differ from those of this job's source. Delete the job, and submit it with the earlier source or under another name")
                     .formatted(context.table, savedSliceCount));
+            return;
         }
         // The ledger is immutable, so only the table has the result of a reset.
         Checkpoint checkpoint = view.findSourceTime(job.getSpec().getName())
@@ -183,41 +187,20 @@ final class Adoption {
 
     /** Starts the current step's call, unless it is in flight or failed a moment ago. */
     private <T> void startCall(Supplier<CompletableFuture<T>> call, Consumer<T> onSuccess) {
-        if (callInFlight || !context.alarm.checkOrArmDeadline(nextCallNanos)) {
-            return;
-        }
-        callInFlight = true;
-        Step calledStep = step;
-        context.loop.whenComplete(
-                call.get(),
-                value -> {
-                    error = "";
-                    try {
-                        onSuccess.accept(value);
-                    } catch (InvalidJobException invalid) {
-                        recordError(invalid);
-                    }
-                    finishCall(calledStep);
-                },
-                failure -> {
-                    recordError(failure);
-                    finishCall(calledStep);
-                });
-    }
-
-    private void recordError(Throwable failure) {
-        error = String.valueOf(failure.getMessage());
-        if (failure instanceof InvalidJobException) {
-            update = JobUpdate.newBuilder().setFailJob(error);
-            step = Step.RECORD;
+        if (calls.isFree()) {
+            CompletableFuture<T> result = call.get();
+            calls.startCall(result, onSuccess);
+            context.loop.whenComplete(result, value -> {}, failure -> {
+                if (failure instanceof InvalidJobException) {
+                    failJob(String.valueOf(failure.getMessage()));
+                }
+            });
         }
     }
 
-    private void finishCall(Step calledStep) {
-        callInFlight = false;
-        if (step == calledStep) {
-            nextCallNanos = context.loop.getNanoTime() + RETRY_DELAY.toNanos();
-        }
+    private void failJob(String reason) {
+        update = JobUpdate.newBuilder().setFailJob(reason);
+        step = Step.RECORD;
         context.alarm.wakeNow();
     }
 }

@@ -6,6 +6,7 @@ import io.epochsink.coordinator.table.plan.RetainedEpochs;
 import io.epochsink.protocol.v1.TableSettings;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.DeadLetterBacklog;
+import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
@@ -167,12 +168,16 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
 
     /** Snapshots of release 0.2.0 do not record what they hold. */
     private Optional<String> findUnknownRollback(TableView view) {
-        return view.getVersion().watermarks().keySet().stream()
-                .filter(job -> view.findPublishedEpoch(job).isEmpty())
-                .findFirst()
-                .map(job ->
-                        "Table %s was rolled back to a snapshot that does not record which dead letters of job %s it has; undo the rollback, or rename the table"
-                                .formatted(context.table, job));
+        try {
+            return view.getVersion().watermarks().keySet().stream()
+                    .filter(job -> view.findPublishedEpoch(job).isEmpty())
+                    .findFirst()
+                    .map(job ->
+                            "Table %s was rolled back to a snapshot that does not record which dead letters of job %s it has; undo the rollback, or rename the table"
+                                    .formatted(context.table, job));
+        } catch (InvalidJobException unreadable) {
+            return Optional.of(String.valueOf(unreadable.getMessage()));
+        }
     }
 
     private boolean isLinked(TableVersion deadLetters) {

@@ -12,7 +12,6 @@ import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.runtime.ExponentialBackoff;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.InvalidJobException;
-import io.epochsink.table.api.JobSourceTime;
 import io.epochsink.table.api.TableView;
 import java.time.Duration;
 import java.util.List;
@@ -156,10 +155,7 @@ final class JobReconciler {
     }
 
     private void planProgress(TableView view, Comparison comparison, CommitPlan plan) {
-        // A retired job was deleted, unless an adoption can confirm this term.
-        boolean isRetired =
-                view.findSourceTime(getName()).filter(JobSourceTime::retired).isPresent();
-        if (!isRetired && adoption == null && comparison instanceof Comparison.Consistent consistent) {
+        if (adoption == null && comparison instanceof Comparison.Consistent consistent) {
             if (awaitsDeadLetterTable()) {
                 return;
             }
@@ -264,8 +260,8 @@ final class JobReconciler {
     }
 
     /**
-     * An unsaved epoch may hold records that were sent after a schema change, or a source time from before a reset.
-     * Only an adoption records either change, and it discards those epochs. So every prepared epoch has the schema of
+     * An unsaved epoch may hold records that were sent after a schema change, or a source time from before a reset or a retirement.
+     * Only an adoption records these changes, and it discards those epochs. So every prepared epoch has the schema of
      * the job's layout, and its request asserts the schema with which that was compared.
      */
     private boolean invalidatesStagedEpochs(TableLayout layout) {

@@ -126,7 +126,8 @@ public final class LoadedTable implements TableView {
     public Optional<JobSourceTime> findSourceTime(String job) {
         return Optional.ofNullable(watermarks.get(job)).map(watermark -> {
             SourceTimeEdits edits = SourceTimeEdits.readFrom(metadata, job);
-            return new JobSourceTime(watermark.parseSourceTime(), edits.isRetired(), edits.generation());
+            return new JobSourceTime(
+                    watermark.parseSourceTime(), edits.isRetiredAt(watermark.epoch()), edits.generation());
         });
     }
 

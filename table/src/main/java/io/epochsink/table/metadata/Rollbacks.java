@@ -1,5 +1,6 @@
 package io.epochsink.table.metadata;
 
+import io.epochsink.table.api.InvalidJobException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -51,10 +52,17 @@ public record Rollbacks(List<Lineage.Fork> forks) {
         return !Lineage.isAncestor(readFrom(table).forks, sequenceNumber, findAncestorBound(table));
     }
 
-    /** Returns the value for the commit that adds the next snapshot to {@code base}. */
+    /**
+     * Returns the value for the commit that adds the next snapshot to {@code base}. An unreadable value is kept, so that it stops
+     * replays and the publication of dead letters, and no epoch.
+     */
     public static String recordFork(TableMetadata base) {
-        List<Lineage.Fork> forks = new ArrayList<>(readFrom(base).forks);
-        forks.add(new Lineage.Fork(base.nextSequenceNumber(), findAncestorBound(base)));
-        return JsonProperties.formatValue(new Rollbacks(forks));
+        try {
+            List<Lineage.Fork> forks = new ArrayList<>(readFrom(base).forks);
+            forks.add(new Lineage.Fork(base.nextSequenceNumber(), findAncestorBound(base)));
+            return JsonProperties.formatValue(new Rollbacks(forks));
+        } catch (InvalidJobException e) {
+            return base.property(PROPERTY, "");
+        }
     }
 }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * The value of the table property {@code epochsink.source-time-edits.JOB}: what operators did to a job's source time.
  *
  * @param generation the number of resets and retirements
- * @param retiredEpoch the job's epoch at its retirement; null if it is not retired
+ * @param retiredEpoch the job is retired while its watermark is at this epoch
  */
 public record SourceTimeEdits(long generation, @Nullable Long retiredEpoch) {
     public static final String PROPERTY_PREFIX = "epochsink.source-time-edits.";
@@ -20,8 +20,8 @@ public record SourceTimeEdits(long generation, @Nullable Long retiredEpoch) {
                 : JsonProperties.parseValue(PROPERTY_PREFIX + job, json, SourceTimeEdits.class);
     }
 
-    public boolean isRetired() {
-        return retiredEpoch != null;
+    public boolean isRetiredAt(long epoch) {
+        return retiredEpoch != null && retiredEpoch == epoch;
     }
 
     public String toJson() {

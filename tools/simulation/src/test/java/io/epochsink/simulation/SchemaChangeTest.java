@@ -18,6 +18,23 @@ class SchemaChangeTest {
     }
 
     @Test
+    void jobThatKeepsRequestingColumnsLetsTheOthersSaveBetweenItsChanges() {
+        Scenario.Builder builder = new Scenario.Builder();
+        builder.jobCount = 2;
+        builder.sharesTable = true;
+        builder.run(scenario -> {
+            long firstEpoch = scenario.getSavedEpoch();
+
+            scenario.waitUntil(() -> {
+                new RequestClient(scenario.world).requestSchema("job1", true);
+                return scenario.getTable().getState().getSchemaId() == 11;
+            });
+
+            assertThat(scenario.getSavedEpoch()).isGreaterThanOrEqualTo(firstEpoch + 10);
+        });
+    }
+
+    @Test
     void secondChangeAtAnyPointOfTheRecoveryFromTheFirstIsAppliedToo() {
         new Scenario.Builder().runEachStep(30, (scenario, step) -> {
             scenario.getTable().getExternalClient().changeSchema();

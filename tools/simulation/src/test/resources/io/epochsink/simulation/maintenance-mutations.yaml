@@ -172,7 +172,7 @@
   file: DeadLetterBacklog
   guard: 'reference, <<epoch>>, committed'
   replacement: 'reference.getEpoch()'
-  violation: 'unpublished dead letters'
+  test: 'simulation.DeadLetterRollbackTest'
 
 - mechanism: a request whose outcome was evicted is not applied
   file: RequestLog
@@ -182,7 +182,7 @@
 
 - mechanism: a retired job gains no epoch
   file: JobReconciler
-  guard: 'view.findSourceTime(getName()).filter(JobSourceTime::retired).isPresent()'
+  guard: 'layout.getSourceTimeGeneration() != job.getLayout().getSourceTimeGeneration()'
   replacement: 'false'
   test: 'simulation.TableRequestTest#retiredJobGainsNoEpochFromItsCutOffCommitter'
 
@@ -196,7 +196,7 @@
   file: SchemaPlanner
   guard: 'job -> <<awaitsEpoch(view, job, waiting)>>'
   replacement: 'false'
-  violation: 'P9'
+  test: 'simulation.SchemaChangeTest#jobThatKeepsRequestingColumnsLetsTheOthersSaveBetweenItsChanges'
 
 - mechanism: the dead letters of deleted jobs are published
   file: TableCommitter

@@ -13,11 +13,12 @@ import org.slf4j.LoggerFactory;
 /** Runs one asynchronous call at a time, and delays the next after a failure. */
 public final class CallSlot {
     private static final Logger LOG = LoggerFactory.getLogger(CallSlot.class);
-    private static final ExponentialBackoff BACKOFF =
+    private static final ExponentialBackoff DEFAULT_BACKOFF =
             new ExponentialBackoff(Duration.ofMillis(200), Duration.ofMillis(25_600));
 
     private final PlannerContext context;
     private final String action;
+    private final ExponentialBackoff backoff;
     private boolean inFlight;
     private long startNanos;
     private long retryNanos;
@@ -26,6 +27,11 @@ public final class CallSlot {
 
     /** {@code action} completes the sentence "Cannot ..." in an error. */
     public CallSlot(PlannerContext context, String action) {
+        this(context, action, DEFAULT_BACKOFF);
+    }
+
+    public CallSlot(PlannerContext context, String action, ExponentialBackoff backoff) {
+        this.backoff = backoff;
         this.context = context;
         this.action = action;
         startNanos = context.loop().getNanoTime();
@@ -79,7 +85,7 @@ public final class CallSlot {
         error = "Cannot %s: %s".formatted(action, Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
         LOG.warn("Table {}: {}", context.table(), error);
         retryNanos =
-                context.loop().getNanoTime() + BACKOFF.getDelay(failureCount++).toNanos();
+                context.loop().getNanoTime() + backoff.getDelay(failureCount++).toNanos();
         context.alarm().wakeNow();
     }
 }

@@ -57,7 +57,8 @@ public final class JobFile {
             "truncate_timestamps",
             "max_snapshots_per_request",
             "event_time_column",
-            "idle_slice_timeout");
+            "idle_slice_timeout",
+            "advance_when_idle");
     private static final Duration DEFAULT_EPOCH_INTERVAL = Duration.ofSeconds(1);
     private static final Duration DEFAULT_IDLE_SLICE_TIMEOUT = Duration.ofMinutes(5);
 
@@ -168,6 +169,13 @@ public final class JobFile {
         find("partition_by").ifPresent(fields -> readTransforms(fields, spec::addPartitionBy));
         find("sort_by").ifPresent(fields -> readTransforms(fields, spec::addSortBy));
         find("event_time_column").ifPresent(column -> checkTable(column, spec.setEventTimeColumn(column.asText())));
+        find("advance_when_idle").ifPresent(value -> {
+            spec.setAdvanceWhenIdle(value.parseText(JobFile::parseBoolean));
+            if (spec.getAdvanceWhenIdle() && spec.getEventTimeColumn().isEmpty()) {
+                throw value.createError("it needs an event_time_column");
+            }
+            checkTable(value, spec);
+        });
         find("table_properties")
                 .map(YamlValue::asMapping)
                 .orElse(Map.of())

@@ -56,7 +56,9 @@ final class CompletenessStatus {
             return "The job has saved no epoch";
         }
         if (committed.hasCompleteness() && !committed.getCompleteness().hasSavedThroughUnixMs()) {
-            return "The job has not caught up with all of its source yet";
+            return committed.getCompleteness().hasSlowestSlice()
+                    ? "The job has not caught up with all of its source yet"
+                    : "The source has a topic, partition or file that is not a slice yet";
         }
         if (committed.getCompleteness().getIsIdle() && !job.getSpec().getAdvanceWhenIdle()) {
             return "Every slice is idle. If the source is expected to be quiet, set advance_when_idle: true";

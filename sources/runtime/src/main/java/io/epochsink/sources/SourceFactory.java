@@ -4,6 +4,7 @@ import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.sources.format.RecordFormats;
 import io.epochsink.sources.generator.GeneratorSource;
 import io.epochsink.sources.jsonl.JsonlSource;
+import io.epochsink.sources.jsonl.SourceFiles;
 import io.epochsink.sources.kafka.KafkaClusters;
 import io.epochsink.sources.options.GeneratorOptions;
 import io.epochsink.sources.options.JsonlOptions;
@@ -23,11 +24,13 @@ import java.util.Map;
 final class SourceFactory implements AutoCloseable {
     private final PollLoop generatorLoop;
     private final PollLoop fileLoop;
+    private final SourceFiles files;
     private final PollLoop statusLoop = new PollLoop("source-status", 1, Duration.ofSeconds(1));
     private final KafkaClusters kafkaClusters;
     private final RecordFormats formats;
 
-    SourceFactory(Map<String, String> kafkaProperties, int threadCount) {
+    SourceFactory(Map<String, String> kafkaProperties, int threadCount, SourceFiles files) {
+        this.files = files;
         this.generatorLoop = new PollLoop("generator", threadCount, GeneratorSource.POLL_INTERVAL);
         this.fileLoop = new PollLoop("jsonl", threadCount, JsonlSource.POLL_INTERVAL);
         this.formats = new RecordFormats(kafkaProperties);
@@ -51,7 +54,7 @@ final class SourceFactory implements AutoCloseable {
             return new GeneratorSource(assignment, generatorLoop, InstantSource.system());
         }
         if (options instanceof JsonlOptions jsonl) {
-            return new JsonlSource(jsonl, fileLoop, JsonlSource.DEFAULT_GRACE_PERIOD);
+            return new JsonlSource(jsonl, fileLoop, JsonlSource.DEFAULT_GRACE_PERIOD, files);
         }
         if (options instanceof KafkaOptions kafka) {
             return kafkaClusters.openSource(spec.getName(), assignment.jobUuid(), kafka);

@@ -7,6 +7,7 @@ import io.epochsink.monitoring.MonitoringServer;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.security.SecurityOptions;
 import io.epochsink.protocol.security.TransportSecurity;
+import io.epochsink.sources.jsonl.SourceFiles;
 import io.epochsink.sources.options.Durations;
 import io.epochsink.storage.CatalogOptions;
 import io.epochsink.storage.PropertiesFiles;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -105,6 +107,14 @@ public final class WriterCommand implements Callable<Integer> {
     private @Nullable Path kafkaPropertiesFile;
 
     @Option(
+            names = "--source-directory",
+            paramLabel = "DIRECTORY",
+            description =
+                    "Jobs may read only files under this directory. Repeatable. Without it, a pool process reads only"
+                            + " .jsonl, .ndjson and .json.gz files.")
+    private List<Path> sourceDirectories = new ArrayList<>();
+
+    @Option(
             names = "--source-threads",
             paramLabel = "COUNT",
             description = "The most threads that read each type of source. A Kafka job uses one of them.")
@@ -182,7 +192,8 @@ public final class WriterCommand implements Callable<Integer> {
         Map<String, String> kafkaProperties = kafkaPropertiesFile == null
                 ? Map.of()
                 : PropertiesFiles.readProperties("--kafka-properties", kafkaPropertiesFile);
-        SourceFactory factory = new SourceFactory(kafkaProperties, sourceThreadCount);
+        SourceFactory factory =
+                new SourceFactory(kafkaProperties, sourceThreadCount, new SourceFiles(sourceDirectories, pool != null));
         WriterClient client = WriterClient.open(config, factory.getFormats());
         return new WriterHost(client, factory, historyFile == null ? null : HistoryFile.openFile(historyFile));
     }

@@ -110,6 +110,10 @@ public final class FakeWriter implements Writer {
         return List.copyOf(failures);
     }
 
+    public void clearFailures() {
+        failures.clear();
+    }
+
     public String waitForFailure() {
         waitUntil(() -> !failures.isEmpty());
         return failures.get(0);

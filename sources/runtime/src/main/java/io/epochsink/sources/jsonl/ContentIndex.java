@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -69,6 +70,16 @@ final class ContentIndex {
                 indexedPaths.add(path);
             }
             return Optional.ofNullable(original);
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
+    }
+
+    /** Returns whether {@code original} starts with all the content of {@code path}. */
+    boolean isPrefixOf(Path path, Path original) throws IOException {
+        try {
+            return compareEntries(new Entry(path), new Entry(original)) == 0
+                    && !Objects.requireNonNull(matches.get(List.of(path, original))).isLeftLonger;
         } catch (UncheckedIOException e) {
             throw e.getCause();
         }

@@ -44,6 +44,7 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
 
     private final Set<String> reportedNames = new HashSet<>();
     private final Path directory;
+    private final SourceFiles sourceFiles;
     private final String pattern;
     private final Predicate<String> isSelected;
     private volatile Optional<String> unselectedFiles = Optional.empty();
@@ -54,6 +55,11 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
     private volatile Optional<String> lastError = Optional.empty();
 
     DirectoryScanner(JsonlOptions options, Duration gracePeriod) {
+        this(options, gracePeriod, new SourceFiles(List.of(), /* isPoolProcess= */ false));
+    }
+
+    DirectoryScanner(JsonlOptions options, Duration gracePeriod, SourceFiles files) {
+        this.sourceFiles = files;
         this.directory = options.directory();
         this.pattern = options.pattern();
         this.isSelected = options.createSliceFilter();
@@ -97,6 +103,7 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
     }
 
     private List<Slice> scanDirectory(List<Slice> jobSlices) throws IOException {
+        sourceFiles.checkLocation(directory);
         Set<String> knownNames = jobSlices.stream().map(Slice::getName).collect(Collectors.toSet());
         Map<String, Path> pathsByName = listFiles(knownNames);
         if (!pathsByName.keySet().containsAll(knownNames)) {
@@ -106,12 +113,14 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
         List<Path> newPaths = listNewFiles(pathsByName, knownNames);
         List<Slice> newSlices = new ArrayList<>();
         Optional<String> error = Optional.empty();
+        boolean hasOmittedLines = false;
         if (!newPaths.isEmpty()) {
             for (String name : knownNames) {
                 contentIndex.addIfDistinct(Objects.requireNonNull(pathsByName.get(name)));
             }
         }
         for (Path path : newPaths) {
+            sourceFiles.checkFile(path);
             Optional<String> identity;
             try (FileChannel file = FileChannel.open(path)) {
                 identity = FileIdentity.computeIdentity(file);
@@ -123,6 +132,7 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
             Optional<Path> counterpart = findGzipCounterpart(name, pathsByName, knownNames);
             Optional<Path> original = counterpart.isPresent() ? counterpart : contentIndex.addIfDistinct(path);
             if (original.isPresent()) {
+                hasOmittedLines |= !contentIndex.isPrefixOf(path, original.get());
                 error = Optional.of("File " + path + " is not read while it is a copy of "
                         + original.get().getFileName()
                         + ". Remove it, or "
@@ -141,7 +151,7 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
             contentIndex = new ContentIndex();
             return List.of();
         }
-        isListingComplete = error.isEmpty();
+        isListingComplete = !hasOmittedLines;
         return newSlices;
     }
 

@@ -31,12 +31,17 @@ import org.slf4j.LoggerFactory;
 final class FileFollower implements PolledSlices.SliceReader {
     /** What the followers of one job share. */
     record Context(
-            Duration gracePeriod, LinePayloads payloads, Semaphore gzipPermits, Supplier<List<Slice>> jobSlices) {}
+            Duration gracePeriod,
+            LinePayloads payloads,
+            Semaphore gzipPermits,
+            Supplier<List<Slice>> jobSlices,
+            SourceFiles files) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(FileFollower.class);
 
     private final Path path;
     private final Writer writer;
+    private final SourceFiles files;
     private final SliceWriter slice;
     private final LinePayloads payloads;
     private final IdentityUpdater identityUpdater;
@@ -60,6 +65,7 @@ final class FileFollower implements PolledSlices.SliceReader {
 
     FileFollower(Path path, Writer writer, SliceWriter slice, Context context) {
         this.writer = writer;
+        this.files = context.files;
         this.payloads = context.payloads;
         this.identityUpdater = new IdentityUpdater(path, writer, slice, context.jobSlices);
         this.gzip = GzipReader.isCompressed(slice.getName())
@@ -76,14 +82,20 @@ final class FileFollower implements PolledSlices.SliceReader {
     public ReadResult readBatch() {
         try {
             ReadResult result = readIfChanged();
+            if (result == ReadResult.CAUGHT_UP) {
+                files.clearFailure(path);
+            }
             unreadablePeriod.reset();
             lastError = Optional.empty();
             return result;
         } catch (SourceException e) {
-            if (identityUpdater.hasVerifiedPosition() || slice.getNextOffset() == slice.getSavedOffset()) {
+            if (!files.hasFailed(path)
+                    || identityUpdater.hasVerifiedPosition()
+                    || slice.getNextOffset() == slice.getSavedOffset()) {
+                files.recordFailure(path);
                 throw e;
             }
-            // The writer's log is from before a repair of the file. Only a change of saved lines stops the job.
+            // An operator has resumed the job, so the writer's log is from before a repair of the file.
             LOG.warn("{}; reading it again from the saved offset {}", e.getMessage(), slice.getSavedOffset());
             writer.discardUnsavedRecords();
             return ReadResult.UNAVAILABLE;
@@ -128,7 +140,15 @@ final class FileFollower implements PolledSlices.SliceReader {
             identityUpdater.repeatRequest();
             throw finishedError;
         }
-        warnOfUnfinishedLine(gzip == null ? version.size() : gzip.getContentLength());
+        if (gzip == null) {
+            warnOfUnfinishedLine(version.size());
+        } else if (gzip.getContentLength() > slice.getNextOffset()) {
+            if (unfinishedLinePeriod.recordFault()) {
+                gzip.finishLastLine();
+                finishedVersion = null;
+            }
+            return ReadResult.UNAVAILABLE;
+        }
         slice.markEndOffset(time, slice.getNextOffset());
         return ReadResult.CAUGHT_UP;
     }
@@ -138,6 +158,9 @@ final class FileFollower implements PolledSlices.SliceReader {
         finishedVersion = null;
         finishedError = null;
         if (gzip == null || !gzip.isOpen()) {
+            if (openedVersion == null || !Objects.equals(openedVersion.key(), version.key())) {
+                files.checkFile(path);
+            }
             openedVersion = version;
         }
         try {

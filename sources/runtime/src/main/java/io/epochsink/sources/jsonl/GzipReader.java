@@ -39,6 +39,7 @@ final class GzipReader {
     private final IdentityUpdater identityUpdater;
     private @Nullable OpenStream stream;
     private long contentLength;
+    private long finalLength = -1;
 
     GzipReader(
             Path path, SliceWriter slice, LinePayloads payloads, Semaphore permits, IdentityUpdater identityUpdater) {
@@ -61,6 +62,11 @@ final class GzipReader {
     /** Returns the decompressed length when the file was last read to its end. */
     long getContentLength() {
         return contentLength;
+    }
+
+    /** Makes the next read append the unfinished last line, if the file has not grown by then. */
+    void finishLastLine() {
+        finalLength = contentLength;
     }
 
     /** Throws {@link EOFException} after the last complete member of a file that is still being written. */
@@ -153,9 +159,10 @@ final class GzipReader {
             }
             if (end == 0) {
                 contentLength = offset;
-                // As in a plain file, a later member can continue the last line unless it is a complete object.
-                boolean isRefused = Lines.isCompleteObject(line.toByteArray(), 0, line.size()) && !appendLine();
-                return isRefused ? ReadResult.REFUSED : ReadResult.CAUGHT_UP;
+                // A member that is about to be appended can continue the last line, unless it is a complete object.
+                boolean isFinished =
+                        offset == finalLength || Lines.isCompleteObject(line.toByteArray(), 0, line.size());
+                return isFinished && !appendLine() ? ReadResult.REFUSED : ReadResult.CAUGHT_UP;
             }
             while (start < end) {
                 int terminator = Lines.findTerminator(buffer, start, end);

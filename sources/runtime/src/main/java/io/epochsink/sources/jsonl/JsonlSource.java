@@ -42,14 +42,18 @@ public final class JsonlSource implements Source {
     private volatile long nextScanNanos = System.nanoTime();
     private volatile boolean isClosed;
 
-    public JsonlSource(JsonlOptions options, PollLoop loop, Duration gracePeriod) {
+    JsonlSource(JsonlOptions options, PollLoop loop, Duration gracePeriod) {
+        this(options, loop, gracePeriod, new SourceFiles(List.of(), /* isPoolProcess= */ false));
+    }
+
+    public JsonlSource(JsonlOptions options, PollLoop loop, Duration gracePeriod, SourceFiles files) {
         this.directory = options.directory();
         this.slices = new PolledSlices(loop);
-        this.scanner = new DirectoryScanner(options, gracePeriod);
+        this.scanner = new DirectoryScanner(options, gracePeriod, files);
         this.discovery = new SliceDiscovery(List.of(scanner));
         LinePayloads payloads = options.format().isPlainJson() ? Payload::ofJson : Payload::ofSourceDefined;
-        this.followerContext =
-                new FileFollower.Context(gracePeriod, payloads, new Semaphore(MAX_OPEN_GZIP_COUNT), () -> jobSlices);
+        this.followerContext = new FileFollower.Context(
+                gracePeriod, payloads, new Semaphore(MAX_OPEN_GZIP_COUNT), () -> jobSlices, files);
         loop.addTask(this::scanIfDue);
     }
 

@@ -91,6 +91,6 @@ public final class RecordRestorer implements AutoCloseable {
         Map<String, Object> config =
                 properties.createConsumerConfig(properties.resolveBootstrapServers(options.bootstrapServers()));
         config.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, MAX_POLL_RECORD_COUNT);
-        return new KafkaConsumer<>(config, new ByteBufferDeserializer(), new ByteBufferDeserializer());
+        return BoundedConsumers.createConsumer(config, new ByteBufferDeserializer());
     }
 }

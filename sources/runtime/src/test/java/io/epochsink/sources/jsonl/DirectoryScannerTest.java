@@ -3,6 +3,7 @@ package io.epochsink.sources.jsonl;
 import static io.epochsink.sources.jsonl.JsonlSourceTest.compressText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.sources.options.FormatOptions;
@@ -12,6 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +71,32 @@ class DirectoryScannerTest {
         assertThat(new DirectoryScanner(narrower, Duration.ZERO).findNewSlices(slices))
                 .extracting(Slice::getName)
                 .containsExactly("new.json");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "a.jsonl, , true, true",
+        "settings.json, , true, false",
+        "settings.json, , false, true",
+        "settings.json, ., true, true",
+        "a.jsonl, events, false, false"
+    })
+    void addsOnlyFilesThatTheProcessMayReadAfterResolvingLinks(
+            String targetName, @Nullable String allowedName, boolean isPoolProcess, boolean isReadable)
+            throws IOException {
+        writeText(targetName, "{\"id\": 1}\n");
+        Path events = Files.createDirectory(directory.resolve("events"));
+        Files.createSymbolicLink(events.resolve("link.jsonl"), directory.resolve(targetName));
+        SourceFiles files = new SourceFiles(
+                Stream.ofNullable(allowedName).map(directory::resolve).toList(), isPoolProcess);
+        DirectoryScanner scanner = new DirectoryScanner(new JsonlOptions(events), Duration.ZERO, files);
+
+        if (isReadable) {
+            assertThat(scanner.findNewSlices(List.of())).hasSize(1);
+        } else {
+            assertThatThrownBy(() -> scanner.findNewSlices(List.of()))
+                    .hasMessageContainingAll("link.jsonl", "--source-directory");
+        }
     }
 
     private void writeText(String name, String text) throws IOException {

@@ -36,10 +36,14 @@ class GzipSourceTest {
     private JsonlSource source;
 
     @BeforeEach
-    void openSource(@TempDir Path directory) {
+    void setUp(@TempDir Path directory) {
         file = directory.resolve("a.jsonl.gz");
-        source =
-                new JsonlSource(new JsonlOptions(directory, "*.jsonl*", FormatOptions.PLAIN_JSON), loop, Duration.ZERO);
+        openSource(Duration.ZERO);
+    }
+
+    private void openSource(Duration gracePeriod) {
+        source = new JsonlSource(
+                new JsonlOptions(file.resolveSibling(""), "*.jsonl*", FormatOptions.PLAIN_JSON), loop, gracePeriod);
     }
 
     @AfterEach
@@ -107,8 +111,10 @@ class GzipSourceTest {
 
     @Test
     void joinsALineThatContinuesInAMemberWhichIsAppendedByteByByte() throws IOException {
+        source.close();
+        openSource(Duration.ofHours(1));
         FakeSliceWriter slice = followFile(compressText("{\"id\":0}\n{\"id\""));
-        waitForLines(slice, 1);
+        waitUntil(() -> !slice.getRecords().isEmpty());
 
         for (byte value : compressText(":1}\n{\"id\":2}")) {
             Files.write(file, new byte[] {value}, APPEND);
@@ -119,6 +125,14 @@ class GzipSourceTest {
             }
         }
         waitForLines(slice, 3);
+    }
+
+    @Test
+    void appendsAnInvalidLastLineOnceTheFileHasStoppedGrowing() throws IOException {
+        FakeSliceWriter slice = followFile(compressText("{\"id\":0}\n{\"id\""));
+
+        waitUntil(() -> slice.getCaughtUpCount() > 0);
+        assertThat(slice.getTexts()).containsExactly("{\"id\":0}", "{\"id\"");
     }
 
     private FakeSliceWriter followFile(byte[] content) throws IOException {

@@ -65,23 +65,29 @@ class JsonlCompletenessTest {
     }
 
     @Test
-    void listingThatLeavesOutACopyIsIncomplete() throws IOException {
+    void listingIsIncompleteOnlyWhileACopyHasLinesOfItsOwn() throws IOException {
         discoverFile(FIRST);
         Path copy = Files.writeString(file.resolveSibling("b.jsonl"), FIRST + SECOND);
         DirectoryScanner scanner = new DirectoryScanner(new JsonlOptions(file.resolveSibling("")), Duration.ZERO);
 
         assertThat(scanner.findNewSlices(writer.getAddedSlices())).isEmpty();
         assertThat(scanner.isListingComplete()).isFalse();
-        Files.delete(copy);
+        Files.writeString(copy, FIRST);
         assertThat(scanner.findNewSlices(writer.getAddedSlices())).isEmpty();
         assertThat(scanner.isListingComplete()).isTrue();
     }
 
     @Test
-    void repairOfLoggedLinesDiscardsTheLogAndContinuesAtTheSavedOffset() throws IOException {
+    void changeOfLoggedLinesStopsTheJobWhichAResumeContinuesAtTheSavedOffset() throws IOException {
         FakeSliceWriter logged = readFile(discoverFile(FIRST + "corrupt\n")).createUnsavedSuccessor();
+        source.close();
         Files.writeString(file, FIRST + SECOND);
+        openSource(file.resolveSibling(""));
+        writer.assignSlices(source, List.of(logged));
+        assertThat(writer.waitForFailure()).contains("was replaced");
+        assertThat(writer.hasDiscardedRecords()).isFalse();
 
+        writer.clearFailures();
         writer.assignSlices(source, List.of(logged));
         waitUntil(() -> writer.hasDiscardedRecords() || !writer.getFailures().isEmpty());
         logged.revoke();

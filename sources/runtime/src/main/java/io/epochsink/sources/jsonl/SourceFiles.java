@@ -1,0 +1,69 @@
+package io.epochsink.sources.jsonl;
+
+import io.epochsink.sources.spi.SourceException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+
+/**
+ * What one process knows of source files across jobs: which it may read, and which have stopped a job. Whoever submits a
+ * job chooses its path, and can read any selected file in the dead-letter table. It is thread-safe.
+ */
+public final class SourceFiles {
+    /** No key or configuration file has such a name, whereas some end in {@code .json}. */
+    private static final Pattern DATA_FILE_NAME = Pattern.compile("(?is).*\\.((jsonl|ndjson)(\\.gz)?|json\\.gz)");
+
+    private final List<Path> allowedDirectories;
+    private final boolean isPoolProcess;
+    private final Set<Path> failedPaths = ConcurrentHashMap.newKeySet();
+
+    /** Without {@code allowedDirectories}, a pool process, which runs any job, reads only files that are named as data. */
+    public SourceFiles(List<Path> allowedDirectories, boolean isPoolProcess) {
+        this.allowedDirectories = allowedDirectories.stream()
+                .map(path -> path.toAbsolutePath().normalize())
+                .toList();
+        this.isPoolProcess = isPoolProcess;
+    }
+
+    /** Throws {@link SourceException} unless {@code path}, with its links resolved, is under an allowed directory. */
+    void checkLocation(Path path) throws IOException {
+        if (allowedDirectories.isEmpty()) {
+            return;
+        }
+        Path realPath = path.toRealPath();
+        for (Path directory : allowedDirectories) {
+            if (Files.exists(directory) && realPath.startsWith(directory.toRealPath())) {
+                return;
+            }
+        }
+        throw new SourceException(
+                "The source path " + path + " is outside the writer's --source-directory " + allowedDirectories);
+    }
+
+    void checkFile(Path path) throws IOException {
+        checkLocation(path);
+        if (isPoolProcess
+                && allowedDirectories.isEmpty()
+                && !DATA_FILE_NAME.matcher(path.toRealPath().toString()).matches()) {
+            throw new SourceException(
+                    "File " + path + " is not a .jsonl, .ndjson or .json.gz file, so a pool process reads it only"
+                            + " if it was started with a --source-directory that contains it");
+        }
+    }
+
+    void recordFailure(Path path) {
+        failedPaths.add(path);
+    }
+
+    void clearFailure(Path path) {
+        failedPaths.remove(path);
+    }
+
+    boolean hasFailed(Path path) {
+        return failedPaths.contains(path);
+    }
+}

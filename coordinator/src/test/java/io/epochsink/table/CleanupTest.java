@@ -4,19 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitRequest;
-import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.definition.TableDefinition;
-import java.util.HashSet;
+import io.epochsink.table.ledger.Ledger;
+import io.epochsink.table.metadata.JobWatermark;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.IcebergGenerics;
+import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
 
 class CleanupTest extends MaintainedTableTest {
@@ -137,6 +138,58 @@ class CleanupTest extends MaintainedTableTest {
         assertTableHolds(job);
     }
 
+    @Test
+    void erasedRowsOfAnIdleTableLeaveEveryFile() {
+        TestJob job = startJob(
+                "epochsink.maintenance.enabled", "true",
+                "epochsink.expiry.history-retention-ms", "1000",
+                "epochsink.expiry.history-interval-ms", "1000",
+                "epochsink.rewrite.interval-ms", "0",
+                "epochsink.orphan-removal.grace-period-ms", "2000");
+        committer.commitEpochs(job, 3);
+        TableFixture.repeatUntil(
+                "the files are compacted",
+                this::commitPendingMaintenance,
+                () -> fixture.listLiveFiles().size() == 2);
+
+        fixture.loadTable()
+                .newDelete()
+                .deleteFromRowFilter(Expressions.alwaysTrue())
+                .commit();
+
+        waitUntilDeleted(
+                fixture.listObjects(fixture.loadTable().location() + "/data/"), this::commitPendingMaintenance);
+        assertThat(fixture.auditTable()).isEmpty();
+    }
+
+    @Test
+    void filesAndLedgerOfAJobWithoutWatermarkAreDeleted() {
+        TestJob job = startJob();
+        committer.commitEpoch(job);
+        TestJob removed = fixture.startJob(committer, TestJob.createSpec("removed"));
+        String entry = Ledger.getEntryLocation(removed.prepareEpoch().getCheckpoint());
+        fixture.loadTable()
+                .updateProperties()
+                .remove(JobWatermark.PROPERTY_PREFIX + "removed")
+                .commit();
+        SequencedTableTest.enableMaintenance(fixture.loadTable());
+
+        waitUntilDeleted(removed.getLastStagedLocations(), committer::loadTable);
+        waitForPasses(1, committer::loadTable);
+        assertThat(fixture.hasObject(entry)).isTrue();
+
+        SequencedTableTest.enableMaintenance(fixture.loadTable(), "epochsink.ledger-trimming.retention-ms", "0");
+        waitUntilDeleted(List.of(entry), committer::loadTable);
+        assertTableHolds(job);
+    }
+
+    private void commitPendingMaintenance() {
+        committer.loadTable();
+        if (getPlanners().hasPendingMaintenance() && buildMaintenanceRequest() instanceof BuildResult.Built built) {
+            committer.sendRequest(built.request());
+        }
+    }
+
     private TestJob startJobWithCleanup(String gracePeriodMillis) {
         return startJob(
                 "epochsink.maintenance.enabled", "true",
@@ -148,16 +201,5 @@ class CleanupTest extends MaintainedTableTest {
 
     private static String getMetadataLocation(Table table) {
         return ((HasTableOperations) table).operations().current().metadataFileLocation();
-    }
-
-    /** Each pass stores a marker before it sweeps, so one more marker shows that the passes have ended. */
-    private void waitForPasses(int count, Runnable step) {
-        String directory = ((LoadedTable) committer.loadTable()).getLocations().getMarkerDirectory();
-        Set<String> markers = new HashSet<>(fixture.listObjects(directory));
-        int expectedCount = markers.size() + count + 1;
-        TableFixture.repeatUntil(count + " passes have ended", step, () -> {
-            markers.addAll(fixture.listObjects(directory));
-            return markers.size() >= expectedCount;
-        });
     }
 }

@@ -233,6 +233,24 @@ class CompactionDeletesTest extends CompactedTableTest {
         assertTableHolds(job);
     }
 
+    @Test
+    void verificationOfManyFilesContinuesInFurtherTasks() throws IOException {
+        TestJob job = startJob("write.target-file-size-bytes", "10");
+        committer.commitEpochs(job, 20);
+        enableMaintenance();
+        TableFixture.repeatUntil("all files are final", this::commitOneRewrite, this::hasOnlyFinalFiles);
+        AtomicBoolean hasContinued = new AtomicBoolean();
+        taskFilter = task -> {
+            hasContinued.compareAndSet(false, task.getVerifiedFileCount() > 0);
+            return task;
+        };
+
+        deleteFirstRow(job, fixture.listLiveFiles().get(0), ExternalDelete.EQUALITY);
+
+        commitRewritesUntil(job, () -> countDeleteFiles() == 0);
+        assertThat(hasContinued).isTrue();
+    }
+
     private TestJob startJobWithFinalFiles() {
         TestJob job = startJob("write.target-file-size-bytes", "100");
         committer.commitEpochs(job, 2);

@@ -84,7 +84,7 @@ class DeletionSafetyTest extends SequencedTableTest {
                     "the copy has deleted an orphan", copyCommitter::commitFence, () -> !fixture.hasObject(firstList));
         }
 
-        assertThat(fixture.listObjects(ledger)).hasSize(3);
+        assertThat(fixture.listObjects(ledger + "/" + job.getState().getUuid())).hasSize(3);
         assertTableHolds(job);
     }
 

@@ -2,6 +2,11 @@ package io.epochsink.table;
 
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.MaintenanceStore;
+import io.epochsink.table.api.MaintenanceStore.CommitAttempt;
+import io.epochsink.table.api.MaintenanceStore.FilePage;
+import io.epochsink.table.api.MaintenanceStore.FileRange;
+import io.epochsink.table.api.MaintenanceStore.LiveManifest;
+import io.epochsink.table.api.MaintenanceStore.Marker;
 import io.epochsink.table.api.Rewrite;
 import io.epochsink.table.api.RewriteExecutor;
 import io.epochsink.table.api.StoredFile;
@@ -19,18 +24,18 @@ import io.epochsink.table.maintenance.RewriteFiles;
 import io.epochsink.table.maintenance.SharedResources;
 import io.epochsink.table.maintenance.TableFiles;
 import io.epochsink.table.metadata.MarkerFiles;
-import io.epochsink.table.metadata.StoredMessages;
 import io.epochsink.table.v1.CollectionMarker;
 import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Predicate;
 
 /** Runs the storage operations of one table's maintenance on the warehouse's threads. */
 final class IcebergMaintenanceStore implements MaintenanceStore {
@@ -97,37 +102,62 @@ final class IcebergMaintenanceStore implements MaintenanceStore {
         return calls.submitCall(() -> openFiles(view).listMarkers());
     }
 
-    @Override
-    public CompletableFuture<Void> writeMarker(TableView view, CollectionMarker marker) {
-        return calls.submitAction(() -> MarkerFiles.writeMarker(
-                storage,
-                ((LoadedTable) view).getLocations().getMarkerDirectory(),
-                marker.toBuilder()
-                        .setFormatVersion(StoredMessages.FORMAT_VERSION)
-                        .build()));
-    }
-
-    @Override
-    public CompletableFuture<CollectionMarker> readMarker(String location) {
-        return calls.submitCall(() -> MarkerFiles.readMarker(storage, location));
-    }
-
     /** It has no timeout, because its duration grows with the table. */
     @Override
-    public CompletableFuture<Predicate<String>> readReferencedFiles(TableView view, List<String> formerManifestLists) {
+    public CompletableFuture<StoredMarker> writeMarker(TableView view, CollectionMarker marker) {
+        LoadedTable table = (LoadedTable) view;
         return CompletableFuture.supplyAsync(
-                () -> ReferencedFiles.readSnapshots(
-                                storage,
-                                ((LoadedTable) view).getMetadata(),
-                                formerManifestLists,
-                                calls,
-                                this::throwIfCancelled)::mayContain,
+                () -> {
+                    ReferencedFiles files =
+                            ReferencedFiles.readSnapshots(storage, table.getMetadata(), calls, this::throwIfCancelled);
+                    return new StoredMarker(
+                            MarkerFiles.writeMarker(
+                                    storage,
+                                    table.getLocations().getMarkerDirectory(),
+                                    marker.toBuilder()
+                                            .setReferencedFiles(files.encodeFilter())
+                                            .build()),
+                            files.getFormerDirectories());
+                },
                 calls);
     }
 
     @Override
-    public List<FileRange> getFileRanges(TableView view) {
-        return openFiles(view).getRanges();
+    public CompletableFuture<Marker> readMarker(String location) {
+        return calls.submitCall(() -> {
+            CollectionMarker marker = MarkerFiles.readMarker(storage, location);
+            return new Marker(
+                    marker.toBuilder().clearReferencedFiles().build(),
+                    marker.hasReferencedFiles()
+                            ? ReferencedFiles.decodeFilter(marker.getReferencedFiles())
+                            : file -> true);
+        });
+    }
+
+    @Override
+    public Set<String> getFilePrefixes(TableView view) {
+        return openFiles(view).getPrefixes(((LoadedTable) view).getMetadata().location());
+    }
+
+    @Override
+    public CompletableFuture<Set<String>> recordFilePrefixes(TableView view, Set<String> prefixes) {
+        return calls.submitCall(() -> MarkerFiles.recordPrefixes(
+                storage, ((LoadedTable) view).getLocations().getPrefixRecordDirectory(), prefixes));
+    }
+
+    @Override
+    public CompletableFuture<Map<String, String>> listLedgers(TableView view) {
+        return calls.submitCall(() -> openFiles(view).listLedgers());
+    }
+
+    @Override
+    public String getCatalogId() {
+        return client.getCatalogId();
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> findTableOfLocation(TableView view) {
+        return calls.submitCall(() -> client.findTableOfLocation(((LoadedTable) view).getMetadata()));
     }
 
     @Override

@@ -162,6 +162,8 @@ final class IcebergTableStore implements TableStore {
                 deadLetters.appendDeadLetters(request, letters.jobs());
             } else if (intent instanceof CommitIntent.Rewrites rewrites) {
                 RewriteFiles.appendRewrites(request, rewrites.rewrites());
+            } else if (intent instanceof CommitIntent.Properties properties) {
+                properties.values().forEach(request::setProperty);
             } else if (intent instanceof CommitIntent.GuardTag) {
                 request.addGuardTag();
             } else if (intent instanceof CommitIntent.RestoreReference reference) {

@@ -88,7 +88,10 @@ class DamagedMetadataTest extends SimulatedTableTest {
                 fixture.loadTable().currentSnapshot().manifestListLocation())) {
             truncateObject(location, truncation);
 
-            assertThatThrownBy(committer.store().getMaintenanceStore().readReferencedFiles(view, List.of())::join)
+            assertThatThrownBy(committer
+                            .store()
+                            .getMaintenanceStore()
+                            .writeMarker(view, CollectionMarker.getDefaultInstance())::join)
                     .hasMessageContaining(location + " is damaged");
         }
     }

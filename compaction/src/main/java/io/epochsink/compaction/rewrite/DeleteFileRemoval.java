@@ -1,5 +1,8 @@
 package io.epochsink.compaction.rewrite;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
+import io.epochsink.table.api.ManifestCounts;
 import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.rows.DeleteFiles;
 import io.epochsink.table.rows.DeletedRows;
@@ -18,23 +21,55 @@ import org.apache.iceberg.ManifestWriter;
  * to every data file that they may affect, and removes them only if they name no row.
  */
 record DeleteFileRemoval(TaskContext context, GroupCompactor compactor) {
+    /** A few minutes of reading key columns. A further task continues the verification. */
+    private static final long MAX_SCANNED_ROWS = 500_000_000;
+
+    private static final int FILES_PER_BATCH = 16;
+
     RewriteResult removeUnusedFiles() throws IOException {
         DeletedRows deletes = context.readDeletes(context.task().getInputsList());
-        List<String> affected = context.task().getUnaffectedManifestsList().stream()
-                .filter(manifest -> mayHaveDeletedRows(manifest, deletes))
-                .map(ManifestInfo::getLocation)
-                .toList();
-        return affected.isEmpty()
-                ? writeRemovedEntries()
-                : RewriteResult.newBuilder()
-                        .addAllAffectedManifestLocations(affected)
-                        .build();
+        long verifiedCount = context.task().getVerifiedFileCount();
+        long scannedRowCount = 0;
+        long manifestStart = 0;
+        for (ManifestInfo manifest : context.task().getUnaffectedManifestsList()) {
+            for (List<DataFile> batch :
+                    Lists.partition(readFiles(manifest, verifiedCount - manifestStart), FILES_PER_BATCH)) {
+                if (scannedRowCount >= getMaxScannedRows()) {
+                    return RewriteResult.newBuilder()
+                            .setVerifiedFileCount(verifiedCount)
+                            .build();
+                }
+                List<DataFile> candidates = batch.stream()
+                        .filter(file -> !deletes.findCandidates(file).isEmpty())
+                        .toList();
+                if (mayHaveDeletedRows(candidates, deletes)) {
+                    return RewriteResult.newBuilder()
+                            .addAffectedManifestLocations(manifest.getLocation())
+                            .build();
+                }
+                scannedRowCount +=
+                        candidates.stream().mapToLong(DataFile::recordCount).sum();
+                verifiedCount += batch.size();
+            }
+            manifestStart += ManifestCounts.countLiveFiles(manifest);
+        }
+        return writeRemovedEntries();
     }
 
-    private boolean mayHaveDeletedRows(ManifestInfo manifest, DeletedRows deletes) {
+    /** Like the work of other tasks, it scales with the target file size. */
+    private long getMaxScannedRows() {
+        return Longs.constrainToRange(context.task().getTargetFileBytes(), 1, MAX_SCANNED_ROWS);
+    }
+
+    private List<DataFile> readFiles(ManifestInfo manifest, long skippedCount) {
         List<DataFile> files = new ArrayList<>();
-        Manifests.forEachDataFile(manifest, context.io(), context.specs(), files::add);
-        files.removeIf(file -> deletes.findCandidates(file).isEmpty());
+        if (skippedCount < ManifestCounts.countLiveFiles(manifest)) {
+            Manifests.forEachDataFile(manifest, context.io(), context.specs(), files::add);
+        }
+        return files.stream().skip(skippedCount).toList();
+    }
+
+    private boolean mayHaveDeletedRows(List<DataFile> files, DeletedRows deletes) {
         return !files.stream()
                         .allMatch(file -> context.locations().isOwnFile(file.location()) && deletes.canResolve(file))
                 || compactor.hasDeletedRows(context, files, deletes);

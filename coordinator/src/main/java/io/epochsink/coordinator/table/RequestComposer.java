@@ -42,10 +42,12 @@ final class RequestComposer {
 
     /** Returns whether intents of maintenance wait that no request with data will carry. */
     boolean needsMaintenanceRequest(TableView base) {
-        return (hasOmittedIntent || loop.getElapsed(dataRequestNanos).compareTo(IDLE_TIMEOUT) >= 0)
-                && planMaintenance(base).stream()
-                        .anyMatch(intent -> intent instanceof CommitIntent.RestoreReference
-                                || !awaitsRollbackRepair(base.getVersion()));
+        boolean isIdle = loop.getElapsed(dataRequestNanos).compareTo(IDLE_TIMEOUT) >= 0;
+        return (hasOmittedIntent || isIdle)
+                && (isIdle ? planOwnRequest(base) : planMaintenance(base))
+                        .stream()
+                                .anyMatch(intent -> intent instanceof CommitIntent.RestoreReference
+                                        || !awaitsRollbackRepair(base.getVersion()));
     }
 
     /** Maintenance shares the request of {@code data}, so it costs no catalog call and never races with an epoch. */
@@ -62,7 +64,7 @@ final class RequestComposer {
 
     /** Returns no intent if maintenance has none. */
     List<CommitIntent> composeMaintenanceRequest(TableView base) {
-        List<CommitIntent> optional = new ArrayList<>(planMaintenance(base));
+        List<CommitIntent> optional = new ArrayList<>(planOwnRequest(base));
         if (optional.isEmpty()) {
             return List.of();
         }
@@ -90,6 +92,11 @@ final class RequestComposer {
                         .isEmpty();
     }
 
+    private List<CommitIntent> planOwnRequest(TableView base) {
+        List<CommitIntent> intents = planMaintenance(base);
+        return intents.isEmpty() && maintenance.needsCommit(base) ? List.of(new CommitIntent.Fence(Map.of())) : intents;
+    }
+
     private List<CommitIntent> planMaintenance(TableView base) {
         return maintenance.planSnapshots(base).stream()
                 .filter(intent -> capabilities.allowsProbe(List.of(intent)))
@@ -104,6 +111,7 @@ final class RequestComposer {
         }
         request.sort(Comparator.comparing(CommitIntent::movesMain));
         if (request.stream().anyMatch(CommitIntent::movesMain)) {
+            maintenance.planProperties(base).ifPresent(request::add);
             maintenance.planExpiry(base).ifPresent(expiry -> insertIfAllowed(request, request.size(), expiry));
         }
         return List.copyOf(request);

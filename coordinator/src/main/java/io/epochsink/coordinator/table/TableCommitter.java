@@ -4,6 +4,8 @@ import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.FormatVersions;
 import io.epochsink.coordinator.state.Proposer;
 import io.epochsink.coordinator.state.TableRequests;
+import io.epochsink.coordinator.table.plan.RetainedEpochs;
+import io.epochsink.coordinator.table.plan.TableJobs;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.FinishDrain;
 import io.epochsink.protocol.v1.JobState;
@@ -14,6 +16,8 @@ import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The owner of one table for one term: a sequencer for the table, and one for its dead-letter table. */
@@ -39,11 +43,13 @@ public final class TableCommitter {
     private @Nullable DeadLetters deadLetters;
 
     private @Nullable Drain drain;
+    private List<JobState> jobStates = List.of();
+    private String clusterUuid = "";
 
     public TableCommitter(CommitEnvironment environment, String table, long term) {
         context = new CommitContext(environment, table, term, new Alarm(environment.loop(), this::advanceState));
         epochs = new EpochPlanner(context, this::planFence, () -> drain != null);
-        sequencer = new TableSequencer(context, epochs, this::getFirstNeededEpoch, () -> true);
+        sequencer = new TableSequencer(context, epochs, describeJobs(this::getFirstNeededEpoch), () -> true);
         drainProposer = new Proposer(environment.log(), context.loop, context.alarm);
     }
 
@@ -54,11 +60,13 @@ public final class TableCommitter {
     /** Takes the replicated state of every job that writes to the table. */
     public void onJobStates(List<JobState> jobs) {
         epochs.setJobs(jobs);
+        jobStates = jobs;
         context.alarm.wakeNow();
     }
 
     /** Takes the table's requests and its entry in {@code dead_letter_drains}. */
     public void onClusterState(ClusterState state) {
+        clusterUuid = state.getClusterUuid();
         context.hasStateVersion3 = FormatVersions.hasVersion(state, 3);
         epochs.setRequests(TableRequests.listPending(state, context.table));
         long drainId = state.getDeadLetterDrainsOrDefault(context.table, 0);
@@ -121,7 +129,20 @@ public final class TableCommitter {
         // The ledger belongs to the main table, whose sequencer trims it.
         return new DeadLetters(
                 planner,
-                new TableSequencer(deadLetterContext, planner, (job, watermark) -> 0, sequencer::chainsSnapshots));
+                new TableSequencer(
+                        deadLetterContext, planner, describeJobs((job, watermark) -> 0), sequencer::chainsSnapshots));
+    }
+
+    /** A job gets a watermark in the dead-letter table only with its first published dead letter. */
+    private TableJobs describeJobs(RetainedEpochs retainedEpochs) {
+        return new TableJobs(
+                () -> clusterUuid,
+                () -> Stream.concat(
+                                jobStates.stream().map(JobState::getUuid),
+                                DeadLetterPlanner.getWatermarks(context).values().stream()
+                                        .map(Watermark::jobUuid))
+                        .collect(Collectors.toSet()),
+                retainedEpochs);
     }
 
     private long getFirstNeededEpoch(String job, Watermark watermark) {

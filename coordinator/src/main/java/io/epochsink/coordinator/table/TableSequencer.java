@@ -1,6 +1,6 @@
 package io.epochsink.coordinator.table;
 
-import io.epochsink.coordinator.table.plan.RetainedEpochs;
+import io.epochsink.coordinator.table.plan.TableJobs;
 import io.epochsink.coordinator.table.plan.TableMaintenance;
 import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.table.api.BuildResult;
@@ -46,12 +46,11 @@ final class TableSequencer {
     private long dataCommitNanos;
 
     /** {@code allowsChaining} can forbid, in addition to the table's own settings, that maintenance shares a request. */
-    TableSequencer(
-            CommitContext context, DataPlanner planner, RetainedEpochs retainedEpochs, BooleanSupplier allowsChaining) {
+    TableSequencer(CommitContext context, DataPlanner planner, TableJobs jobs, BooleanSupplier allowsChaining) {
         this.context = context;
         this.planner = planner;
         capabilities = new CatalogCapabilities(context.table, context.loop);
-        maintenance = new TableMaintenance(context.createPlannerContext(), retainedEpochs);
+        maintenance = new TableMaintenance(context.createPlannerContext(), jobs);
         composer = new RequestComposer(
                 context.loop, capabilities, maintenance, () -> chainsSnapshots() && allowsChaining.getAsBoolean());
         calls = new CallScheduler(context, capabilities, this::onUnbuilt, planner::onCallEnded);
@@ -120,23 +119,17 @@ final class TableSequencer {
         }
         Optional<CommitIntent> data = planner.planIntent(view);
         if (planner.allowsMaintenance()) {
-            maintenance.advanceState(view, getDeletionBlocker(view));
+            maintenance.advanceState(view, getDeletionBlocker());
         }
         return data;
     }
 
-    private String getDeletionBlocker(TableView view) {
+    private String getDeletionBlocker() {
         if (context.loader.getViewAge().compareTo(MAX_VIEW_AGE_FOR_DELETION) > 0) {
             return "The catalog has not returned the table for more than %d s"
                     .formatted(MAX_VIEW_AGE_FOR_DELETION.toSeconds());
         }
-        // A new term has learned nothing yet. Our requests never expire their base, so they leave two snapshots.
-        boolean showsHistory = view.findVersion()
-                .filter(version -> version.snapshots().size() > 1 || version.lastSequenceNumber() <= 1)
-                .isPresent();
-        return !showsHistory && planner.getDeletionBlocker().isEmpty()
-                ? "The catalog does not return earlier snapshots, so the files that it may retain are unknown"
-                : planner.getDeletionBlocker();
+        return planner.getDeletionBlocker();
     }
 
     private void sendNextRequest(TableView view, Optional<CommitIntent> data) {

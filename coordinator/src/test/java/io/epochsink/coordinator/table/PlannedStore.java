@@ -2,6 +2,7 @@ package io.epochsink.coordinator.table;
 
 import com.google.common.collect.Iterables;
 import io.epochsink.coordinator.table.plan.PlannerContext;
+import io.epochsink.coordinator.table.plan.TableJobs;
 import io.epochsink.coordinator.table.plan.TableMaintenance;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.runtime.Alarm;
@@ -17,6 +18,7 @@ import io.epochsink.table.api.TableStore;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +45,7 @@ public final class PlannedStore implements TableStore {
         this.store = store;
         maintenance = new TableMaintenance(
                 new PlannerContext(table, loop, alarm, store.getMaintenanceStore()),
-                (job, watermark) -> watermark.epoch());
+                new TableJobs(() -> "cluster", Set::of, (job, watermark) -> watermark.epoch()));
         capabilities = new CatalogCapabilities(table, loop);
         composer = new RequestComposer(
                 loop,

@@ -120,6 +120,19 @@ public sealed interface CommitIntent {
         }
     }
 
+    /** Sets table properties of maintenance. It is left out of a request that does not move {@code main}. */
+    record Properties(Map<String, String> values) implements CommitIntent {
+        @Override
+        public int getSnapshotCount() {
+            return 0;
+        }
+
+        @Override
+        public boolean movesMain() {
+            return false;
+        }
+    }
+
     /** Removes snapshots from the metadata, and with them any reference to them. It deletes no file, and is left out of a request that does not move {@code main}. */
     record Expiry(List<Long> snapshotIds) implements CommitIntent {
         @Override

@@ -6,7 +6,9 @@ import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -28,6 +30,17 @@ public interface MaintenanceStore {
 
     /** The first files of a range, and disjoint ranges that cover the rest of it. */
     record FilePage(List<StoredFile> files, List<FileRange> remaining) {}
+
+    /** {@code referencedPrefixes} cover the table's own files among those that the marker references. */
+    record StoredMarker(String location, Set<String> referencedPrefixes) {}
+
+    /**
+     * A marker that was read.
+     *
+     * @param isReferenced holds for the location of each manifest list, manifest and live file of its snapshots, and for a
+     *     few other files. It holds for every file if an earlier release wrote the marker.
+     */
+    record Marker(CollectionMarker state, Predicate<String> isReferenced) {}
 
     /** Returns the manifests of the head of {@code main}, newest first. */
     CompletableFuture<List<LiveManifest>> readManifests(TableView view);
@@ -52,21 +65,29 @@ public interface MaintenanceStore {
 
     CompletableFuture<List<StoredFile>> listMarkers(TableView view);
 
-    /** Stores {@code marker} under a new name, with the current format version. */
-    CompletableFuture<Void> writeMarker(TableView view, CollectionMarker marker);
+    /**
+     * Reads which files the view's snapshots reference, and stores {@code marker} with them under a new name. Fails if a
+     * manifest list or manifest is damaged or missing.
+     */
+    CompletableFuture<StoredMarker> writeMarker(TableView view, CollectionMarker marker);
 
     /** Fails if the marker does not exist. */
-    CompletableFuture<CollectionMarker> readMarker(String location);
+    CompletableFuture<Marker> readMarker(String location);
 
-    /**
-     * Returns a predicate that holds for the location of each manifest list, manifest and live file of the view's
-     * snapshots and of {@code formerManifestLists}. It may hold for a few other files. Fails if a file is damaged, or if
-     * one of the view's is missing.
-     */
-    CompletableFuture<Predicate<String>> readReferencedFiles(TableView view, List<String> formerManifestLists);
+    /** Returns prefixes that cover the files in the view's directories and in the default ones. It performs no I/O. */
+    Set<String> getFilePrefixes(TableView view);
 
-    /** Returns disjoint ranges that cover the table's data and metadata files. It performs no I/O. */
-    List<FileRange> getFileRanges(TableView view);
+    /** Adds {@code prefixes} to those that the table's ledger records, and returns all of them. */
+    CompletableFuture<Set<String>> recordFilePrefixes(TableView view, Set<String> prefixes);
+
+    /** Returns the prefix of each ledger in the table's ledger directory, by job UUID. */
+    CompletableFuture<Map<String, String>> listLedgers(TableView view);
+
+    /** Returns a value that differs between catalogs. It performs no I/O. */
+    String getCatalogId();
+
+    /** Returns the name of the table for which the view's location is the default, if that table has the view's UUID. */
+    CompletableFuture<Optional<String>> findTableOfLocation(TableView view);
 
     /** The page can hold files of other tables that share a directory with this one. */
     CompletableFuture<FilePage> listFiles(TableView view, FileRange range);

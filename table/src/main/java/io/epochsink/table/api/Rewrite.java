@@ -1,10 +1,12 @@
 package io.epochsink.table.api;
 
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
 import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -18,6 +20,14 @@ import java.util.stream.Collectors;
  * @param checkedDeleteManifests the locations of delete manifests that are known not to conflict with the rewrite
  */
 public record Rewrite(String tableUuid, RewriteTask task, RewriteResult result, Set<String> checkedDeleteManifests) {
+    /** The table property that revokes every lease below its value. */
+    public static final String LEASE_FLOOR_PROPERTY = "epochsink.lease-floor";
+
+    public static long getLeaseFloor(TableVersion version) {
+        return Objects.requireNonNullElse(
+                Longs.tryParse(version.properties().getOrDefault(LEASE_FLOOR_PROPERTY, "")), 0L);
+    }
+
     public static Set<String> getLocations(List<ManifestInfo> manifests) {
         return manifests.stream().map(ManifestInfo::getLocation).collect(Collectors.toSet());
     }
@@ -31,6 +41,7 @@ public record Rewrite(String tableUuid, RewriteTask task, RewriteResult result, 
     public boolean isApplicable(TableVersion base, ManifestIndex manifests) {
         return base.uuid().equals(tableUuid)
                 && base.lastSequenceNumber() <= task.getMaxBaseSequenceNumber()
+                && getLeaseFloor(base) <= task.getMaxBaseSequenceNumber()
                 && manifests.locations().containsAll(getLocations(task.getInputsList()))
                 && (!dropsDeleteFiles(task) || areDeletesUnused(manifests))
                 && (result.getPurgedRowCount() == 0 || areDeletesInForce(manifests));

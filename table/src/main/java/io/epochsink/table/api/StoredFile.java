@@ -18,8 +18,14 @@ public record StoredFile(String location, Instant modifiedAt, String tableUuid, 
     /** A staged file, the manifest or the ledger entry of an epoch. */
     public record EpochFile(String jobUuid, long epoch) implements Kind {}
 
-    /** A manifest list or the output of a rewrite, which only a request on a base up to this number can add. */
+    /** A manifest list, which only a request on a base up to this number can add. */
     public record RequestFile(long maxBaseSequenceNumber) implements Kind {}
+
+    /** The output of a rewrite, which only a request on a base up to {@code lease} can add, and none once the lease is revoked. */
+    public record RewriteFile(long lease) implements Kind {}
+
+    /** Any object in the ledger of a job. */
+    public record LedgerFile(String jobUuid) implements Kind {}
 
     /** A version of a table's metadata. */
     public record MetadataFile(long version) implements Kind {

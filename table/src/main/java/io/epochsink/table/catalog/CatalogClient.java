@@ -5,9 +5,11 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
+import com.google.common.hash.Hashing;
 import io.epochsink.protocol.v1.StorageProperty;
 import io.epochsink.runtime.Secrets;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -79,6 +81,16 @@ public final class CatalogClient implements AutoCloseable {
                 !isRestCatalog() || uri.matches("(?i)(https?://|env:).+"),
                 "The catalog property uri must be an http://, https:// or jdbc: address, but is '%s'",
                 Secrets.redactText(uri));
+    }
+
+    /** Returns a hash of the catalog's address and warehouse. It omits the parameters of the address, which can hold credentials. */
+    public String getId() {
+        String address = properties.getOrDefault(CatalogProperties.URI, "").replaceFirst("/*([?;].*)?$", "");
+        return Hashing.crc32c()
+                .hashString(
+                        address + " " + properties.getOrDefault(CatalogProperties.WAREHOUSE_LOCATION, ""),
+                        StandardCharsets.UTF_8)
+                .toString();
     }
 
     /** Connects now instead of at the first call. */

@@ -18,13 +18,19 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 
 /** Loads one table and sends requests to it. Methods are thread-safe and block. */
 public final class TableClient {
     private static final int CONFLICT = 409;
+    private static final Set<Integer> UNKNOWN_NAME_STATUSES = Set.of(400, 403, 422);
+    private static final Pattern DEFAULT_LOCATION =
+            Pattern.compile("[^/]/([\\w-]+)(?:\\.db)?/([\\w-]+?)(?:[-_][0-9a-f-]{32,36})?$");
     private static final Set<Integer> THROTTLING_STATUSES = Set.of(429, 503);
 
     private static final Set<Integer> REFUSAL_STATUSES = Set.of(400, 403, 405, 406, 422, 501);
@@ -46,6 +52,35 @@ public final class TableClient {
 
     public String getName() {
         return identifier.toString();
+    }
+
+    public String getCatalogId() {
+        return catalog.getId();
+    }
+
+    /** Catalogs put a table at {@code NAMESPACE/NAME} or {@code NAMESPACE.db/NAME}, and some append a UUID. */
+    public Optional<String> findTableOfLocation(TableMetadata table) {
+        Matcher location = DEFAULT_LOCATION.matcher(table.location());
+        if (!location.find()) {
+            return Optional.empty();
+        }
+        String[] levels = identifier.namespace().levels().clone();
+        levels[levels.length - 1] = location.group(1);
+        TableIdentifier candidate = TableIdentifier.of(Namespace.of(levels), location.group(2));
+        // Some catalogs ignore letter case.
+        if (candidate.toString().equalsIgnoreCase(getName())) {
+            return Optional.of(getName());
+        }
+        try {
+            return catalog.loadTable(candidate, null)
+                    .filter(other -> other.metadata().uuid().equals(table.uuid()))
+                    .map(other -> candidate.toString());
+        } catch (CatalogException e) {
+            if (UNKNOWN_NAME_STATUSES.contains(e.getHttpStatus())) {
+                return Optional.empty();
+            }
+            throw e;
+        }
     }
 
     /** Returns a {@link LoadedTable} or a {@link MissingTable}; the same instance while the table is unchanged. */

@@ -60,7 +60,7 @@ public final class RewriteFiles {
         TableLayout layout = table.getDataLayout();
         return task.toBuilder()
                 .setFormatVersion(
-                        task.getDeleteManifestsCount() == 0
+                        task.getDeleteManifestsCount() == 0 && !Rewrite.dropsDeleteFiles(task)
                                 ? RewriteExecutor.PREVIOUS_TASK_FORMAT_VERSION
                                 : RewriteExecutor.TASK_FORMAT_VERSION)
                 .setTable(table.getName())
@@ -158,7 +158,7 @@ public final class RewriteFiles {
             outputs.put(removed.getLocation(), removed.getSizeBytes());
         }
         var outputName = Optional.of(new TableLocations.FileName(
-                rewrite.tableUuid(), new StoredFile.RequestFile(rewrite.task().getMaxBaseSequenceNumber())));
+                rewrite.tableUuid(), new StoredFile.RewriteFile(rewrite.task().getMaxBaseSequenceNumber())));
         for (ManifestInfo manifest : rewrite.result().getLiveFilesList()) {
             Manifests.forEachDataFile(manifest, io, table.getMetadata().specsById(), file -> {
                 if (TableLocations.parseFileName(file.location()).equals(outputName)) {

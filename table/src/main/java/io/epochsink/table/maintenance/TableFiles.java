@@ -1,5 +1,6 @@
 package io.epochsink.table.maintenance;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -14,12 +15,16 @@ import io.epochsink.table.api.Watermark;
 import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.metadata.TableLocations;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Lists the files in a table's directories. Methods block. */
 public record TableFiles(ObjectStorage storage, TableLocations locations) {
@@ -27,6 +32,7 @@ public record TableFiles(ObjectStorage storage, TableLocations locations) {
     private static final int PAGE_SIZE = 1_000;
 
     private static final int MAX_LISTED_ATTEMPTS = 10_000;
+    private static final Pattern LEDGER_OBJECT_NAME = Pattern.compile("/((?:[a-z]+-)?[0-9a-f-]{36})/[^/]+");
     private static final Pattern ATTEMPT_NAME = Pattern.compile("(\\d{1,19})-(\\d{1,9})-[^/]+\\.avro");
 
     /** Iceberg's Java library names the manifest list of each attempt {@code snap-SNAPSHOT_ID-ATTEMPT-UUID.avro}. */
@@ -64,21 +70,51 @@ public record TableFiles(ObjectStorage storage, TableLocations locations) {
         return entries;
     }
 
-    /** The names of metadata files start with a digit. */
-    public List<FileRange> getRanges() {
-        return Stream.concat(
-                        Stream.of(locations.getOwnDataDirectory(), locations.getOwnMetadataDirectory())
-                                .distinct(),
-                        IntStream.range(0, 10).mapToObj(digit -> locations.metadata() + "/" + digit))
-                .map(prefix -> new FileRange(prefix, ""))
-                .toList();
+    /** Also covers the default directories of a table at {@code tableLocation}. The names of metadata files start with a digit. */
+    public Set<String> getPrefixes(String tableLocation) {
+        Set<String> prefixes = new TreeSet<>();
+        for (TableLocations directories : List.of(locations, locations.withDefaultDirectories(tableLocation))) {
+            prefixes.add(directories.getOwnDataDirectory());
+            prefixes.add(directories.getOwnMetadataDirectory());
+            IntStream.range(0, 10).forEach(digit -> prefixes.add(directories.metadata() + "/" + digit));
+        }
+        return prefixes;
+    }
+
+    /** Returns the directory of each job's ledger by its UUID, with one request for each. */
+    public Map<String, String> listLedgers() {
+        Map<String, String> directories = new TreeMap<>();
+        String root = locations.ledger() + "/";
+        Iterator<StoredObject> objects = storage.listObjects(root);
+        while (objects.hasNext()) {
+            String location = objects.next().location();
+            findLedgerOwner(location).ifPresent(uuid -> directories.put(uuid, locations.getLedgerDirectory(uuid)));
+            int directoryEnd = location.indexOf('/', root.length());
+            objects = storage.listObjects(
+                    root,
+                    Comparators.max(
+                            location,
+                            location.substring(0, directoryEnd < 0 ? location.length() : directoryEnd) + "/~"));
+        }
+        return directories;
+    }
+
+    private Optional<String> findLedgerOwner(String location) {
+        if (!location.startsWith(locations.ledger())) {
+            return Optional.empty();
+        }
+        Matcher name =
+                LEDGER_OBJECT_NAME.matcher(location.substring(locations.ledger().length()));
+        return name.matches() ? Optional.of(name.group(1)) : Optional.empty();
     }
 
     public FilePage listPage(FileRange range) {
         List<StoredObject> page =
                 Lists.newArrayList(Iterators.limit(storage.listObjects(range.prefix(), range.startAfter()), PAGE_SIZE));
         return new FilePage(
-                page.stream().flatMap(object -> describeFile(object).stream()).toList(),
+                page.stream()
+                        .flatMap(object -> describeFile(range, object).stream())
+                        .toList(),
                 page.size() < PAGE_SIZE
                         ? List.of()
                         : splitRemainder(range, page.get(page.size() - 1).location()));
@@ -107,9 +143,14 @@ public record TableFiles(ObjectStorage storage, TableLocations locations) {
     }
 
     /** Omits a staged file without a table UUID in its location, whose owner only its manifest can prove. */
-    private Optional<StoredFile> describeFile(StoredObject object) {
+    private Optional<StoredFile> describeFile(FileRange range, StoredObject object) {
         String location = object.location();
-        if (location.lastIndexOf('/') == locations.metadata().length() && location.endsWith(".json")) {
+        Optional<String> jobUuid = findLedgerOwner(location);
+        if (jobUuid.isPresent()) {
+            return Optional.of(new StoredFile(
+                    location, object.modifiedAt(), locations.tableUuid(), new StoredFile.LedgerFile(jobUuid.get())));
+        }
+        if (location.lastIndexOf('/') == range.prefix().length() - 2 && location.endsWith(".json")) {
             return StoredFile.MetadataFile.parseLocation(location)
                     .map(kind -> new StoredFile(location, object.modifiedAt(), "", kind));
         }

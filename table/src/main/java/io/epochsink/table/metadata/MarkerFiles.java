@@ -1,40 +1,78 @@
 package io.epochsink.table.metadata;
 
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.v1.CollectionMarker;
+import io.epochsink.table.v1.PrefixRecord;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 
 /**
- * Stores and reads the markers of orphan removal. A protobuf message that is truncated between two fields still parses,
- * so the name of a marker ends with the checksum of its content.
+ * Stores and reads the markers and the prefix records of orphan removal. A protobuf message that is truncated between two fields still
+ * parses, so each name ends with the checksum of its content. Every {@code directory} ends with a slash.
  */
 public final class MarkerFiles {
     private static final String CHECKSUM_PREFIX = ".crc32c-";
 
     private MarkerFiles() {}
 
-    /** Stores {@code marker} under a new name, and returns its location. {@code directory} ends with a slash. */
+    /** Stores {@code marker} under a new name, and returns its location. */
     public static String writeMarker(ObjectStorage storage, String directory, CollectionMarker marker) {
-        byte[] content = marker.toBuilder()
-                .setFormatVersion(StoredMessages.FORMAT_VERSION)
-                .build()
-                .toByteArray();
+        return writeObject(
+                storage,
+                directory,
+                marker.toBuilder()
+                        .setFormatVersion(StoredMessages.FORMAT_VERSION)
+                        .build()
+                        .toByteArray());
+    }
+
+    public static CollectionMarker readMarker(ObjectStorage storage, String location) {
+        return StoredMessages.parseMessage(
+                location, readObject(storage, location), CollectionMarker.parser(), CollectionMarker::getFormatVersion);
+    }
+
+    /** Stores those of {@code prefixes} that no record has, and returns the prefixes of all records. */
+    public static Set<String> recordPrefixes(ObjectStorage storage, String directory, Set<String> prefixes) {
+        Set<String> recorded = new TreeSet<>();
+        storage.listObjects(directory)
+                .forEachRemaining(object -> recorded.addAll(StoredMessages.parseMessage(
+                                object.location(),
+                                readObject(storage, object.location()),
+                                PrefixRecord.parser(),
+                                PrefixRecord::getFormatVersion)
+                        .getPrefixesList()));
+        if (!recorded.containsAll(prefixes)) {
+            writeObject(
+                    storage,
+                    directory,
+                    PrefixRecord.newBuilder()
+                            .setFormatVersion(StoredMessages.FORMAT_VERSION)
+                            .addAllPrefixes(Sets.difference(prefixes, recorded))
+                            .build()
+                            .toByteArray());
+            recorded.addAll(prefixes);
+        }
+        return recorded;
+    }
+
+    private static String writeObject(ObjectStorage storage, String directory, byte[] content) {
         String location = directory + UUID.randomUUID() + computeSuffix(content);
         storage.putObject(location, content);
         return location;
     }
 
     /** Throws {@link DamagedFileException} on a checksum mismatch. The names of release 0.1.0 have no checksum. */
-    public static CollectionMarker readMarker(ObjectStorage storage, String location) {
+    private static ByteString readObject(ObjectStorage storage, String location) {
         byte[] content = storage.getObject(location);
         if (location.lastIndexOf(CHECKSUM_PREFIX) > location.lastIndexOf('/')
                 && !location.endsWith(computeSuffix(content))) {
             throw new DamagedFileException(location, "its content does not match the checksum in its name");
         }
-        return StoredMessages.parseMessage(
-                location, ByteString.copyFrom(content), CollectionMarker.parser(), CollectionMarker::getFormatVersion);
+        return ByteString.copyFrom(content);
     }
 
     private static String computeSuffix(byte[] content) {

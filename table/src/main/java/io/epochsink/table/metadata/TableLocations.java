@@ -34,6 +34,8 @@ public record TableLocations(String tableUuid, String data, String metadata, Str
     /** The table property, and the key in a layout, that holds the locations of the dead-letter table. */
     public static final String DEAD_LETTER_PROPERTY = TableVersion.DEAD_LETTER_PROPERTY;
 
+    private static final String DEFAULT_DATA_DIRECTORY = "/data";
+    private static final String DEFAULT_METADATA_DIRECTORY = "/metadata";
     private static final String OWN_DIRECTORY = "/epochsink/";
     private static final String FINAL_FILE_SUFFIX = "-f.parquet";
     private static final String LIST_DIRECTORY = "lists-";
@@ -61,8 +63,8 @@ public record TableLocations(String tableUuid, String data, String metadata, Str
         }
         return new TableLocations(
                 table.uuid(),
-                readDirectory(table, TableProperties.WRITE_DATA_LOCATION, location + "/data"),
-                readDirectory(table, TableProperties.WRITE_METADATA_LOCATION, location + "/metadata"),
+                readDirectory(table, TableProperties.WRITE_DATA_LOCATION, location + DEFAULT_DATA_DIRECTORY),
+                readDirectory(table, TableProperties.WRITE_METADATA_LOCATION, location + DEFAULT_METADATA_DIRECTORY),
                 readDirectory(table, LEDGER_PATH_PROPERTY, ledgerRoot) + "/" + table.uuid());
     }
 
@@ -78,6 +80,11 @@ public record TableLocations(String tableUuid, String data, String metadata, Str
 
     public String toJson() {
         return JsonProperties.formatValue(this);
+    }
+
+    public TableLocations withDefaultDirectories(String tableLocation) {
+        return new TableLocations(
+                tableUuid, tableLocation + DEFAULT_DATA_DIRECTORY, tableLocation + DEFAULT_METADATA_DIRECTORY, ledger);
     }
 
     public String getOwnDataDirectory() {
@@ -98,6 +105,10 @@ public record TableLocations(String tableUuid, String data, String metadata, Str
 
     public String getMarkerDirectory() {
         return ledger + "/markers/";
+    }
+
+    public String getPrefixRecordDirectory() {
+        return ledger + "/prefixes/";
     }
 
     public String getLedgerDirectory(String jobUuid) {
@@ -143,10 +154,22 @@ public record TableLocations(String tableUuid, String data, String metadata, Str
         }
         String group = name.group(2);
         long number = Long.parseLong(name.group(3));
+        String groupUuid = group.substring(group.indexOf('-') + 1);
+        if (group.startsWith(LIST_DIRECTORY)) {
+            return Optional.of(new FileName(groupUuid, new StoredFile.RequestFile(number)));
+        }
         return Optional.of(
-                group.startsWith(LIST_DIRECTORY) || group.startsWith(REWRITE_DIRECTORY)
-                        ? new FileName(group.substring(group.indexOf('-') + 1), new StoredFile.RequestFile(number))
+                group.startsWith(REWRITE_DIRECTORY)
+                        ? new FileName(groupUuid, new StoredFile.RewriteFile(number))
                         : new FileName(Strings.nullToEmpty(name.group(1)), new StoredFile.EpochFile(group, number)));
+    }
+
+    /** Returns what was {@link #getOwnDataDirectory} or {@link #getOwnMetadataDirectory} when this table wrote the file. */
+    public Optional<String> findOwnDirectory(String location) {
+        Matcher name = OWN_NAME.matcher(location);
+        return isOwnFile(location) && name.find()
+                ? Optional.of(location.substring(0, name.start()) + OWN_DIRECTORY)
+                : Optional.empty();
     }
 
     private static String readDirectory(TableMetadata table, String property, String defaultValue) {

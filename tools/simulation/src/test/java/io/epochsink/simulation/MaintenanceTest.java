@@ -123,21 +123,6 @@ class MaintenanceTest {
         });
     }
 
-    /** Another sequencer deletes a marker before the manifests of its snapshots. */
-    @Test
-    void passWhoseMarkerIsDeletedDoesNotSweep() {
-        cluster.runEachStep(5, (scenario, step) -> {
-            waitForDeletion(scenario);
-            scenario.world
-                    .objects
-                    .listFiles("ledger/table0/markers/", "")
-                    .toList()
-                    .forEach(marker -> scenario.world.objects.deleteObject(marker.location()));
-
-            assertThat(countDeletions(scenario, 5)).isZero();
-        });
-    }
-
     @Test
     void purgeOfADeleteThatWasRolledBackIsNotCommitted() {
         cluster.run(scenario -> {

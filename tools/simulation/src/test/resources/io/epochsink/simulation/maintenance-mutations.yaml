@@ -2,7 +2,7 @@
 
 - mechanism: a sweep keeps referenced files
   file: Sweep
-  guard: '!isReferenced.test(file.location())'
+  guard: '!rule.isReferenced().test(file.location())'
   replacement: 'true'
   violation: 'although'
 
@@ -14,15 +14,40 @@
 
 - mechanism: a sweep keeps the files of its marker's snapshots
   file: OrphanRemover
-  guard: 'rule.marker().getManifestListsList()'
-  replacement: 'List.<String>of()'
+  guard: 'location -> <<markers.stream()>>'
+  replacement: 'markers.stream().skip(1)'
   violation: 'grace period'
 
-- mechanism: a sweep confirms its marker after it has read the references
+- mechanism: a sweep needs the marker of its own pass
   file: OrphanRemover
-  guard: 'markers.contains(rule.markerFile())'
+  guard: 'locations.indexOf(pass.markerLocation()) >= startIndex'
   replacement: 'true'
-  test: 'simulation.MaintenanceTest#passWhoseMarkerIsDeletedDoesNotSweep'
+  test: 'coordinator.table.plan.OrphanRemoverTest'
+- mechanism: a table must descend from its marker
+  file: DeletionRule
+  guard: 'MarkedSnapshots.descendsFrom(version, marker.getNewestSnapshotId())'
+  replacement: 'true'
+  test: 'coordinator.table.plan.DeletionRuleTest'
+- mechanism: a copy deletes nothing
+  file: FileOwnership
+  guard: 'first.getTable().equals(second.getTable())'
+  replacement: 'true'
+  test: 'simulation.OrphanRemovalTest#renamedTableDeletesFilesOnlyOnceAnOperatorHasConfirmedIt'
+- mechanism: the marker of a copy blocks the owner's sweep
+  file: OrphanRemover
+  guard: 'return <<copyBlocker.isEmpty()>>'
+  replacement: 'true'
+  test: 'simulation.OrphanRemovalTest'
+- mechanism: a revoked rewrite is not committed
+  file: api/Rewrite
+  guard: 'getLeaseFloor(base) <= task.getMaxBaseSequenceNumber()'
+  replacement: 'true'
+  test: 'simulation.OrphanRemovalTest#rewriteWhoseLeaseAnotherCommitterRevokedIsNotCommitted'
+- mechanism: a job without a watermark keeps its files while it can commit
+  file: DeletionRule
+  guard: '<<jobUuids.stream()>>,'
+  replacement: 'Stream.<String>empty()'
+  violation: 'deleted file|although'
 
 - mechanism: a suspended sweep is abandoned
   file: OrphanRemover
@@ -38,7 +63,7 @@
 
 - mechanism: the files of uncommitted epochs are kept
   file: DeletionRule
-  guard: 'epochFile.epoch() <= state.getCommittedEpochsOrDefault(epochFile.jobUuid(), -1)'
+  guard: 'epochFile.epoch() <= state.getCommittedEpochsOrDefault(epochFile.jobUuid(), Long.MAX_VALUE)'
   replacement: 'true'
   violation: 'deleted file|although'
 
@@ -115,8 +140,8 @@
   test: 'simulation.MaintenanceTest#nothingIsDeletedWhileARollbackIsUnresolved'
 
 - mechanism: a hidden history blocks deletion
-  file: TableSequencer
-  guard: 'return <<!showsHistory>>'
+  file: TableMaintenance
+  guard: '= <<!showsHistory>>'
   replacement: 'false'
   violation: 'hidden snapshot'
 

@@ -1,28 +1,41 @@
 package io.epochsink.coordinator.table.plan;
 
+import io.epochsink.table.api.MaintenanceSettings;
 import io.epochsink.table.api.ReplayFiles;
+import io.epochsink.table.api.Rewrite;
 import io.epochsink.table.api.StoredFile;
 import io.epochsink.table.api.StoredFile.EpochFile;
 import io.epochsink.table.api.StoredFile.MetadataFile;
 import io.epochsink.table.api.StoredFile.RequestFile;
 import io.epochsink.table.api.TableVersion;
+import io.epochsink.table.api.Watermark;
 import io.epochsink.table.v1.CollectionMarker;
 import java.time.Duration;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Decides, from a marker and the current version of the table, which files no request can add to the table any more.
  *
  * @param age how much older {@code markerFile} is than the newest marker
+ * @param isReferenced holds for the files that the marker or a newer one references
  */
-record DeletionRule(CollectionMarker marker, StoredFile markerFile, Duration age) {
+record DeletionRule(CollectionMarker marker, StoredFile markerFile, Duration age, Predicate<String> isReferenced) {
     private static final String DELETE_METADATA_PROPERTY = "write.metadata.delete-after-commit.enabled";
 
-    static CollectionMarker createMarker(TableVersion version) {
-        CollectionMarker.Builder marker =
-                CollectionMarker.newBuilder().setLastSequenceNumber(version.lastSequenceNumber());
-        version.snapshots().values().forEach(snapshot -> marker.addManifestLists(snapshot.manifestList()));
+    /** {@code jobUuids} are those of {@link TableJobs}. */
+    static CollectionMarker createMarker(TableVersion version, Set<String> jobUuids) {
+        CollectionMarker.Builder marker = CollectionMarker.newBuilder()
+                .setLastSequenceNumber(version.lastSequenceNumber())
+                .setLeaseFloor(Rewrite.getLeaseFloor(version));
+        version.snapshots()
+                .values()
+                .forEach(snapshot ->
+                        marker.addManifestLists(snapshot.manifestList()).setNewestSnapshotId(snapshot.id()));
+        Stream.concat(jobUuids.stream(), version.watermarks().values().stream().map(Watermark::jobUuid))
+                .forEach(uuid ->
+                        marker.putCommittedEpochs(uuid, 0).putCommittedEpochs(ReplayFiles.getStagingId(uuid), 0));
         version.watermarks()
                 .values()
                 .forEach(watermark -> marker.putCommittedEpochs(watermark.jobUuid(), watermark.epoch()));
@@ -43,6 +56,7 @@ record DeletionRule(CollectionMarker marker, StoredFile markerFile, Duration age
         Set<String> markedLists = Set.copyOf(marker.getManifestListsList());
         return age.compareTo(gracePeriod) >= 0
                 && version.lastSequenceNumber() >= marker.getLastSequenceNumber()
+                && MarkedSnapshots.descendsFrom(version, marker.getNewestSnapshotId())
                 && version.snapshots().values().stream()
                         .filter(snapshot -> snapshot.sequenceNumber() <= marker.getLastSequenceNumber())
                         .allMatch(snapshot -> markedLists.contains(snapshot.manifestList()));
@@ -53,17 +67,38 @@ record DeletionRule(CollectionMarker marker, StoredFile markerFile, Duration age
      * of the catalog, epochs, sequence numbers and versions repeat. So the file must also be older than the marker, and
      * settled in {@code current}.
      */
-    Predicate<StoredFile> createSettlementTest(TableVersion current) {
-        CollectionMarker currentMarker = createMarker(current);
+    Predicate<StoredFile> createSettlementTest(TableVersion current, Set<String> jobUuids) {
+        CollectionMarker currentMarker = createMarker(current, jobUuids);
         return file -> file.modifiedAt().isBefore(markerFile.modifiedAt())
                 && isSettled(file, marker)
                 && isSettled(file, currentMarker)
                 && (!(file.kind() instanceof MetadataFile) || isDeletableMetadata(file, current));
     }
 
+    /** Returns whether neither the table nor the cluster had the job at the marker, as after a restore to before its submission. */
+    boolean isUnknownJob(String jobUuid) {
+        return !marker.containsCommittedEpochs(jobUuid);
+    }
+
+    boolean isRetainedLedgerFile(StoredFile file, MaintenanceSettings.Cleanup settings) {
+        return file.kind() instanceof StoredFile.LedgerFile
+                && (!settings.trimsLedger()
+                        || Duration.between(file.modifiedAt(), markerFile.modifiedAt())
+                                        .plus(age)
+                                        .compareTo(settings.ledgerRetention())
+                                < 0);
+    }
+
+    /** A job that {@code state} does not know can commit no epoch. */
     private static boolean isSettled(StoredFile file, CollectionMarker state) {
+        if (file.kind() instanceof StoredFile.LedgerFile ledgerFile) {
+            return !state.containsCommittedEpochs(ledgerFile.jobUuid());
+        }
+        if (file.kind() instanceof StoredFile.RewriteFile output) {
+            return output.lease() < Math.max(state.getLastSequenceNumber(), state.getLeaseFloor());
+        }
         if (file.kind() instanceof EpochFile epochFile) {
-            return epochFile.epoch() <= state.getCommittedEpochsOrDefault(epochFile.jobUuid(), -1);
+            return epochFile.epoch() <= state.getCommittedEpochsOrDefault(epochFile.jobUuid(), Long.MAX_VALUE);
         }
         if (file.kind() instanceof RequestFile requestFile) {
             return requestFile.maxBaseSequenceNumber() < state.getLastSequenceNumber();

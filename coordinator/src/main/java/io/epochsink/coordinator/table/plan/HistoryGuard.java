@@ -6,6 +6,7 @@ import io.epochsink.table.api.MaintenanceSettings.Expiry;
 import io.epochsink.table.api.SnapshotInfo;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -29,6 +30,7 @@ final class HistoryGuard {
     /** For how many snapshots a table can lack the tag before it loses its older history, relative to the limit. */
     private static final long UNTAGGED_SNAPSHOT_FACTOR = 8;
 
+    private static final Duration MAX_PLAN_AGE = Duration.ofSeconds(5);
     private static final long NOT_MISSING = Long.MAX_VALUE;
 
     /** The table's last sequence number when the tag was first needed and absent. */
@@ -37,15 +39,19 @@ final class HistoryGuard {
     private @Nullable TableView plannedView;
     private List<SnapshotInfo> removals = List.of();
     private boolean needsTag;
+    private long plannedUnixMillis;
+    private long erasureSequenceNumber;
 
     /** Plans the next request on {@code view}. */
-    void planExpiry(TableView view, Expiry settings) {
-        if (view.equals(plannedView)) {
+    void planExpiry(TableView view, Expiry settings, long unixMillis) {
+        if (view.equals(plannedView) && Math.abs(unixMillis - plannedUnixMillis) < MAX_PLAN_AGE.toMillis()) {
             return;
         }
         plannedView = view;
+        plannedUnixMillis = unixMillis;
         TableVersion base = view.getVersion();
-        SnapshotExpiry expiry = new SnapshotExpiry(base, settings);
+        erasureSequenceNumber = SnapshotExpiry.findErasureSequenceNumber(base, settings, unixMillis);
+        SnapshotExpiry expiry = new SnapshotExpiry(base, settings, erasureSequenceNumber);
         removals = settings.enabled() ? expiry.selectExpiredSnapshots() : List.of();
         TableVersion.Reference tag = base.references().get(CommitIntent.GuardTag.TAG);
         if (tag == null) {
@@ -63,6 +69,11 @@ final class HistoryGuard {
     /** Returns whether the tag is needed and absent, or is on a snapshot that has rows. */
     boolean needsTag() {
         return needsTag;
+    }
+
+    /** Returns whether a snapshot that is due to expire has rows that were deleted since. */
+    boolean isErasureDue() {
+        return removals.stream().anyMatch(snapshot -> snapshot.sequenceNumber() < erasureSequenceNumber);
     }
 
     Optional<CommitIntent> findExpiry() {

@@ -1,21 +1,25 @@
 package io.epochsink.coordinator.table.plan;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import io.epochsink.runtime.Futures;
 import io.epochsink.table.api.MaintenanceSettings.Cleanup;
 import io.epochsink.table.api.MaintenanceStore;
+import io.epochsink.table.api.MaintenanceStore.Marker;
 import io.epochsink.table.api.StoredFile;
+import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.v1.CollectionMarker;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,194 +35,225 @@ final class OrphanRemover {
     /** While deletion is off or blocked, an operator may add unreferenced files to the table again. */
     private static final Duration MAX_PASS_SUSPENSION = Duration.ofSeconds(15);
 
-    /** Starts the next call of a pass, given the view and the settings at that time. */
-    private interface Step {
-        void start(TableView view, Cleanup settings);
-    }
+    /** The states of a pass, in order. A state whose call fails is repeated. */
+    private sealed interface State {}
 
-    /** The markers around that of {@code rule}. {@code previous} is the latest of the older ones, or empty. */
-    private record Markers(
-            List<String> olderLocations, CollectionMarker previous, DeletionRule rule, List<CollectionMarker> newer) {}
+    private record Idle() implements State {}
+
+    private record StoringMarker() implements State {}
+
+    private record ListingMarkers(Pass pass) implements State {}
+
+    private record ReadingMarkers(Pass pass, MarkerWindow window) implements State {}
+
+    private record Sweeping(Sweep sweep) implements State {}
+
+    /** The marker that a pass has stored, and its view. */
+    private record Pass(TableView view, String markerLocation) {}
+
+    /**
+     * The markers of a sweep.
+     *
+     * @param retained the latest marker that has outlived the grace period by {@code age}, and then all newer ones
+     * @param supersededLocations of the older ones
+     */
+    private record MarkerWindow(List<StoredFile> retained, Duration age, List<String> supersededLocations) {}
 
     private final PlannerContext context;
     private final MaintenanceStore store;
+    private final TableJobs jobs;
+    private final FileOwnership ownership;
+    private final FilePrefixes prefixes;
+    private final RewriteLeases leases;
     private final CallSlot calls;
 
-    /** The read of all manifests has its own backoff, which the cheap calls before its retry do not reset. */
-    private final CallSlot referenceReads;
-
-    /** Null between passes, and after a failed call. */
-    private @Nullable Step nextStep;
-
-    /** Whether this pass has stored its marker, so that a retry continues with the choice of the sweep's marker. */
-    private boolean hasStoredMarker;
-
-    /** Whether the pass was suspended for too long since it read the references. */
+    private State state = new Idle();
+    /** Whether the pass was suspended for too long since it took the view of its marker. */
     private boolean isPassOutdated;
 
-    private @Nullable Sweep sweep;
+    private OptionalLong markedSnapshotId = OptionalLong.empty();
     private long markerNanos;
     private long advancedNanos;
     private long deletedFileCount;
     private String sweepError = "";
+    private String copyBlocker = "";
 
-    OrphanRemover(PlannerContext context) {
+    OrphanRemover(
+            PlannerContext context,
+            TableJobs jobs,
+            FileOwnership ownership,
+            FilePrefixes prefixes,
+            RewriteLeases leases) {
         this.context = context;
+        this.jobs = jobs;
+        this.ownership = ownership;
+        this.prefixes = prefixes;
+        this.leases = leases;
         store = context.store();
+        markerNanos = context.loop().getNanoTime();
         calls = new CallSlot(context, "prepare the removal of orphans");
-        referenceReads = new CallSlot(context, "read the files that the snapshots reference");
     }
 
-    void advanceState(TableView view, Cleanup settings) {
+    /** A table that does not own its files only stores markers, by which the owner learns of it. */
+    void advanceState(TableView view, Cleanup settings, boolean isOwner) {
         if (!settings.removesOrphans() || view.getVersion().firstCommitUnixMillis() == 0) {
             return;
         }
-        isPassOutdated |= context.loop().getElapsed(advancedNanos).compareTo(MAX_PASS_SUSPENSION) > 0;
+        isPassOutdated |= !isOwner || context.loop().getElapsed(advancedNanos).compareTo(MAX_PASS_SUSPENSION) > 0;
         advancedNanos = context.loop().getNanoTime();
-        if (!calls.isFree() || !referenceReads.isFree()) {
+        if (!calls.isFree()) {
             return;
         }
-        // A pass that keeps failing gives way to the next, whose later markers supersede a damaged one.
-        hasStoredMarker &= calls.getFailureCount() == 0
-                || context.loop().getElapsed(markerNanos).compareTo(settings.getPassInterval()) < 0;
-        Step step = nextStep;
-        nextStep = null;
-        if (sweep != null) {
-            advanceSweep(sweep, view, settings);
-        } else if (step != null) {
-            step.start(view, settings);
-        } else if (hasStoredMarker) {
-            startCall(store.listMarkers(view), markers -> (later, current) -> selectMarker(markers, current));
-        } else if (calls.isDue(settings.getCheckInterval())) {
-            startCall(store.listMarkers(view), markers -> (later, current) -> storeMarker(markers, later, current));
+        boolean isMarkerDue = markedSnapshotId.isEmpty()
+                || context.loop().getElapsed(markerNanos).compareTo(settings.getPassInterval()) >= 0;
+        if (state instanceof Idle) {
+            if (calls.isDue(settings.getCheckInterval())) {
+                startCall(
+                        store.listMarkers(view),
+                        markers -> (isOwner ? isPassDue(markers, settings) : isMarkerDue)
+                                ? new StoringMarker()
+                                : new Idle());
+            }
+        } else if (state instanceof StoringMarker) {
+            storeMarker(view);
+        } else if (isPassOutdated || (calls.getFailureCount() > 0 && isMarkerDue)) {
+            // A pass that keeps failing gives way to the next, whose later markers supersede a damaged one.
+            endPass();
+        } else if (state instanceof ListingMarkers listing) {
+            startCall(store.listMarkers(view), markers -> selectMarkers(listing.pass(), markers, settings));
+        } else if (state instanceof ReadingMarkers reading) {
+            readMarkers(reading);
+        } else if (state instanceof Sweeping sweeping && sweeping.sweep().advanceState(view.getVersion(), settings)) {
+            endPass();
         }
+    }
+
+    /** Every view that this object is given descends from the earlier ones, and so from that of its last marker. */
+    Map<String, String> planProperties(TableVersion base) {
+        return markedSnapshotId.isPresent()
+                ? MarkedSnapshots.addSnapshot(base, markedSnapshotId.getAsLong())
+                : Map.of();
     }
 
     long getDeletedFileCount() {
-        return deletedFileCount + (sweep == null ? 0 : sweep.getDeletedFileCount());
+        return deletedFileCount
+                + (state instanceof Sweeping sweeping ? sweeping.sweep().getDeletedFileCount() : 0);
+    }
+
+    /** Returns which copy of the table kept the last pass from sweeping; empty if none did. */
+    String getBlocker() {
+        return copyBlocker;
     }
 
     String getError() {
-        return Stream.of(calls.getError(), referenceReads.getError(), sweep == null ? "" : sweep.getError(), sweepError)
+        return Stream.of(
+                        calls.getError(),
+                        prefixes.getError(),
+                        state instanceof Sweeping sweeping ? sweeping.sweep().getError() : "",
+                        sweepError)
                 .filter(error -> !error.isEmpty())
                 .findFirst()
                 .orElse("");
     }
 
-    /** Does nothing if a marker is newer than the pass interval, so a failover does not cause a pass. */
-    private void storeMarker(List<StoredFile> markers, TableView view, Cleanup settings) {
+    /** A failover does not cause a pass. But the markers of a copy must not delay the owner's for ever. */
+    private boolean isPassDue(List<StoredFile> markers, Cleanup settings) {
         Instant now = Instant.ofEpochMilli(context.loop().getUnixMillis());
-        if (markers.stream()
-                .allMatch(marker ->
-                        Duration.between(marker.modifiedAt(), now).abs().compareTo(settings.getPassInterval()) >= 0)) {
+        return context.loop()
+                                .getElapsed(markerNanos)
+                                .compareTo(settings.getPassInterval().multipliedBy(2))
+                        >= 0
+                || markers.stream()
+                        .allMatch(marker ->
+                                Duration.between(marker.modifiedAt(), now).abs().compareTo(settings.getPassInterval())
+                                        >= 0);
+    }
+
+    private void storeMarker(TableView view) {
+        isPassOutdated = false;
+        CollectionMarker marker = DeletionRule.createMarker(
+                        view.getVersion(), jobs.jobUuids().get())
+                .toBuilder()
+                .setWriter(ownership.getIdentity())
+                .build();
+        startCall(store.writeMarker(view, marker), stored -> {
             markerNanos = context.loop().getNanoTime();
-            calls.startCall(
-                    store.writeMarker(view, DeletionRule.createMarker(view.getVersion())),
-                    done -> hasStoredMarker = true);
-        }
-    }
-
-    private void selectMarker(List<StoredFile> markers, Cleanup settings) {
-        Instant now = markers.stream()
-                .map(StoredFile::modifiedAt)
-                .max(Comparator.naturalOrder())
-                .orElse(Instant.EPOCH);
-        List<StoredFile> expiredMarkers = markers.stream()
-                .filter(marker -> Duration.between(marker.modifiedAt(), now).compareTo(settings.gracePeriod()) >= 0)
-                .sorted(Comparator.comparing(StoredFile::modifiedAt))
-                .toList();
-        if (expiredMarkers.isEmpty()) {
-            hasStoredMarker = false;
-            return;
-        }
-        StoredFile selected = expiredMarkers.get(expiredMarkers.size() - 1);
-        Duration age = Duration.between(selected.modifiedAt(), now);
-        List<String> older =
-                Lists.transform(expiredMarkers.subList(0, expiredMarkers.size() - 1), StoredFile::location);
-        // An older marker that is unreadable must not prevent its own deletion.
-        CompletableFuture<CollectionMarker> previous = older.isEmpty()
-                ? CompletableFuture.completedFuture(CollectionMarker.getDefaultInstance())
-                : store.readMarker(older.get(older.size() - 1))
-                        .exceptionally(failure -> CollectionMarker.getDefaultInstance());
-        CompletableFuture<List<CollectionMarker>> contents = Futures.collectResults(Stream.concat(
-                        Stream.of(selected),
-                        markers.stream().filter(marker -> marker.modifiedAt().isAfter(selected.modifiedAt())))
-                .map(marker -> store.readMarker(marker.location()))
-                .toList());
-        startCall(
-                contents.thenCombine(
-                        previous,
-                        (read, before) -> new Markers(
-                                older,
-                                before,
-                                new DeletionRule(read.get(0), selected, age),
-                                read.subList(1, read.size()))),
-                read -> (view, current) -> deleteOlderMarkers(read, view, current));
-    }
-
-    /** They go before their snapshots' files, so that a deposed sequencer which is reading those notices and stops. */
-    private void deleteOlderMarkers(Markers markers, TableView view, Cleanup settings) {
-        DeletionRule rule = markers.rule();
-        if (rule.marker().getLastSequenceNumber() < markers.previous().getLastSequenceNumber()) {
-            // It is of a stale view, so an earlier sweep may have deleted the manifests that tell what it references.
-            calls.startCall(
-                    store.deleteFiles(Stream.concat(
-                                    markers.olderLocations().stream(),
-                                    Stream.of(rule.markerFile().location()))
-                            .toList()),
-                    done -> hasStoredMarker = false);
-        } else if (continuePass(rule, view, settings)) {
-            startCall(
-                    store.deleteFiles(markers.olderLocations()),
-                    done -> (later, current) -> readReferences(rule, markers.newer(), later, current));
-        }
-    }
-
-    /** After a stale load or a restore, a newer marker does not descend from the rule's, and needs its files for its own sweep. */
-    private void readReferences(DeletionRule rule, List<CollectionMarker> newer, TableView view, Cleanup settings) {
-        if (continuePass(rule, view, settings)) {
-            isPassOutdated = false;
-            referenceReads.startCall(
-                    store.readReferencedFiles(
-                            view,
-                            Stream.concat(
-                                            rule.marker().getManifestListsList().stream(),
-                                            newer.stream().flatMap(marker -> marker.getManifestListsList().stream()))
-                                    .distinct()
-                                    .toList()),
-                    isReferenced -> nextStep = (later, current) -> confirmMarker(rule, isReferenced, view));
-        }
-    }
-
-    /** Without the marker, another sweep may have deleted manifests of its snapshots before they were read. */
-    private void confirmMarker(DeletionRule rule, Predicate<String> isReferenced, TableView view) {
-        calls.startCall(store.listMarkers(view), markers -> {
-            hasStoredMarker = false;
-            if (markers.contains(rule.markerFile())) {
-                sweep = new Sweep(context, view, rule, isReferenced);
-            }
+            markedSnapshotId = OptionalLong.of(marker.getNewestSnapshotId());
+            prefixes.addPrefixes(stored.referencedPrefixes());
+            return new ListingMarkers(new Pass(view, stored.location()));
         });
     }
 
-    private void advanceSweep(Sweep current, TableView view, Cleanup settings) {
-        if (isPassOutdated
-                || !continuePass(current.getRule(), view, settings)
-                || current.advanceState(view.getVersion())) {
-            LOG.info("Table {}: deleted {} unreferenced files", context.table(), current.getDeletedFileCount());
-            deletedFileCount += current.getDeletedFileCount();
-            sweepError = current.getError();
-            sweep = null;
+    private static State selectMarkers(Pass pass, List<StoredFile> markers, Cleanup settings) {
+        List<StoredFile> sorted = markers.stream()
+                .sorted(Comparator.comparing(StoredFile::modifiedAt))
+                .toList();
+        Instant now =
+                sorted.isEmpty() ? Instant.EPOCH : sorted.get(sorted.size() - 1).modifiedAt();
+        Optional<Instant> start = Streams.findLast(sorted.stream()
+                .map(StoredFile::modifiedAt)
+                .filter(time -> Duration.between(time, now).compareTo(settings.gracePeriod()) >= 0));
+        if (start.isEmpty()) {
+            return new Idle();
         }
+        int startIndex = Lists.transform(sorted, StoredFile::modifiedAt).indexOf(start.get());
+        List<String> locations = Lists.transform(sorted, StoredFile::location);
+        // Only the pass's own marker is known to have the files that are referenced now.
+        return locations.indexOf(pass.markerLocation()) >= startIndex
+                ? new ReadingMarkers(
+                        pass,
+                        new MarkerWindow(
+                                sorted.subList(startIndex, sorted.size()),
+                                Duration.between(start.get(), now),
+                                locations.subList(0, startIndex)))
+                : new Idle();
     }
 
-    /** Ends the pass and returns false if the table was restored to before the marker, or its grace period has grown. */
-    private boolean continuePass(DeletionRule rule, TableView view, Cleanup settings) {
-        boolean isValid = rule.isValidFor(view.getVersion(), settings.gracePeriod());
-        hasStoredMarker &= isValid;
-        return isValid;
+    private void readMarkers(ReadingMarkers reading) {
+        MarkerWindow window = reading.window();
+        startCall(
+                Futures.collectResults(window.retained().stream()
+                                .map(marker -> store.readMarker(marker.location()))
+                                .toList())
+                        .thenCombine(store.deleteFiles(window.supersededLocations()), (markers, deleted) -> markers),
+                markers -> startSweep(reading.pass().view(), window, markers));
     }
 
-    private <T> void startCall(CompletableFuture<T> call, Function<T, Step> selectNextStep) {
-        calls.startCall(call, result -> nextStep = selectNextStep.apply(result));
+    private State startSweep(TableView view, MarkerWindow window, List<Marker> markers) {
+        copyBlocker = markers.stream()
+                .map(Marker::state)
+                .filter(marker ->
+                        marker.hasWriter() && !FileOwnership.isSameTable(marker.getWriter(), ownership.getIdentity()))
+                .map(marker -> "Table %s of catalog %s has used the same files within the grace period"
+                        .formatted(
+                                marker.getWriter().getTable(),
+                                marker.getWriter().getCatalogId()))
+                .findFirst()
+                .orElse("");
+        DeletionRule rule = new DeletionRule(
+                markers.get(0).state(),
+                window.retained().get(0),
+                window.age(),
+                location -> markers.stream()
+                        .anyMatch(marker -> marker.isReferenced().test(location)));
+        return copyBlocker.isEmpty()
+                ? new Sweeping(new Sweep(context, view, rule, prefixes.getPrefixes(view), jobs, leases))
+                : new Idle();
+    }
+
+    private void endPass() {
+        if (state instanceof Sweeping sweeping) {
+            LOG.info(
+                    "Table {}: deleted {} unreferenced files",
+                    context.table(),
+                    sweeping.sweep().getDeletedFileCount());
+            deletedFileCount += sweeping.sweep().getDeletedFileCount();
+            sweepError = sweeping.sweep().getError();
+        }
+        state = new Idle();
+    }
+
+    private <T> void startCall(CompletableFuture<T> call, Function<T, State> selectNextState) {
+        calls.startCall(call, result -> state = selectNextState.apply(result));
     }
 }

@@ -60,6 +60,7 @@ final class RewriteScheduler {
     }
 
     private final PlannerContext context;
+    private final RewriteLeases leases;
     private final CallSlot reads;
     private final RewritePlanner planner = new RewritePlanner();
     private final List<RewriteTask> running = new ArrayList<>();
@@ -71,7 +72,8 @@ final class RewriteScheduler {
     private long settledNanos;
     private String taskError = "";
 
-    RewriteScheduler(PlannerContext context) {
+    RewriteScheduler(PlannerContext context, RewriteLeases leases) {
+        this.leases = leases;
         this.context = context;
         reads = new CallSlot(context, "read the table's manifest list");
         settledNanos = context.loop().getNanoTime();
@@ -114,6 +116,14 @@ final class RewriteScheduler {
                 .map(entry -> entry.rewrite)
                 .toList();
         return rewrites.isEmpty() ? Optional.empty() : Optional.of(new CommitIntent.Rewrites(rewrites));
+    }
+
+    /** Returns the lowest lease of a rewrite that is running or waits for its commit. */
+    long getLowestLease() {
+        return streamOutstandingTasks()
+                .mapToLong(RewriteTask::getMaxBaseSequenceNumber)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     void populateStatus(TableStatus.Builder status) {
@@ -166,9 +176,13 @@ final class RewriteScheduler {
         });
     }
 
+    private Stream<RewriteTask> streamOutstandingTasks() {
+        return Stream.concat(running.stream(), finished.stream().map(entry -> entry.rewrite.task()));
+    }
+
     private void startTasks(Head current, Rewrites settings) {
         // Two rewrites of one input would add its rows twice, if they shared a snapshot.
-        Set<String> claimed = Stream.concat(running.stream(), finished.stream().map(entry -> entry.rewrite.task()))
+        Set<String> claimed = streamOutstandingTasks()
                 .flatMap(task ->
                         Stream.concat(task.getInputsList().stream(), task.getUnaffectedManifestsList().stream()))
                 .map(ManifestInfo::getLocation)
@@ -191,7 +205,8 @@ final class RewriteScheduler {
     private void startTask(Head current, RewriteTask.Builder planned, Rewrites settings) {
         TableVersion version = current.view().getVersion();
         RewriteTask task = planned.addAllDeleteManifests(current.index().deleteManifests())
-                .setMaxBaseSequenceNumber(version.lastSequenceNumber() + settings.leaseCommitCount())
+                .setTargetFileBytes(settings.targetFileBytes())
+                .setMaxBaseSequenceNumber(leases.issueLease(version, settings))
                 .build();
         String tableUuid = version.uuid();
         long startNanos = context.loop().getNanoTime();
@@ -220,6 +235,11 @@ final class RewriteScheduler {
             finished.add(new FinishedRewrite(rewrite, startNanos));
         }
         endTask(task);
+        long verifiedCount = rewrite.result().getVerifiedFileCount();
+        if (verifiedCount > 0 && head != null && head.settings().compactsFiles()) {
+            startTask(
+                    head, task.toBuilder().clearDeleteManifests().setVerifiedFileCount(verifiedCount), head.settings());
+        }
     }
 
     private void failTask(RewriteTask task, String cause) {

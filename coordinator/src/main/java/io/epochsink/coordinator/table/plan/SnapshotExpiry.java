@@ -33,11 +33,13 @@ final class SnapshotExpiry {
     private final TableVersion table;
     private final Expiry settings;
     private final long nowMillis;
+    private final long erasureSequenceNumber;
     private final Set<Long> referencedIds = new HashSet<>();
     private final Set<Long> retainedIds = new HashSet<>();
 
     /** Ages are relative to the head of {@code main}, so they depend on the catalog's clock alone. */
-    SnapshotExpiry(TableVersion table, Expiry settings) {
+    SnapshotExpiry(TableVersion table, Expiry settings, long erasureSequenceNumber) {
+        this.erasureSequenceNumber = erasureSequenceNumber;
         this.table = table;
         this.settings = settings;
         nowMillis = table.findHead().map(SnapshotInfo::timestampMillis).orElse(0L);
@@ -50,6 +52,23 @@ final class SnapshotExpiry {
                 .stream()
                 .limit(MAX_ANALYZED_COUNT)
                 .forEach(snapshot -> referencedIds.add(snapshot.id()));
+    }
+
+    /**
+     * Returns the sequence number of the latest snapshot that removed deleted rows from data files, longer ago than the
+     * history goes back; 0 if there is none. Earlier snapshots still have those rows, and expire even if the table has few commits.
+     */
+    static long findErasureSequenceNumber(TableVersion table, Expiry settings, long unixMillis) {
+        long maxTimestampMillis = unixMillis
+                - Comparators.max(settings.historyRetention(), settings.historyInterval())
+                        .toMillis();
+        return table.listAncestors(table.headSnapshotId()).stream()
+                .filter(snapshot -> snapshot.timestampMillis() <= maxTimestampMillis
+                        && snapshot.summary()
+                                .containsKey(snapshot.isOwnCommit() ? "removed-delete-files" : "deleted-records"))
+                .mapToLong(SnapshotInfo::sequenceNumber)
+                .findFirst()
+                .orElse(0);
     }
 
     /** Returns them oldest first. Never selects another client's snapshot, or one that a reference retains. */
@@ -80,7 +99,8 @@ final class SnapshotExpiry {
                 }
             } else if (isYoungerThan(snapshot, settings.maxSnapshotAge())) {
                 retainedIds.add(snapshot.id());
-            } else if (isYoungerThan(snapshot, settings.historyRetention())) {
+            } else if (isYoungerThan(snapshot, settings.historyRetention())
+                    && snapshot.sequenceNumber() >= erasureSequenceNumber) {
                 byInterval.putIfAbsent(
                         snapshot.timestampMillis() / settings.historyInterval().toMillis(), snapshot);
             }
@@ -97,6 +117,9 @@ final class SnapshotExpiry {
         for (SnapshotInfo snapshot : Lists.reverse(oldestFirst)) {
             if (snapshot.origin() == SnapshotInfo.Origin.ROLLED_BACK) {
                 continue;
+            }
+            if (count >= settings.minSnapshotCount() && snapshot.sequenceNumber() < erasureSequenceNumber) {
+                return;
             }
             bytes += estimateBytes(snapshot);
             if (count >= minCount

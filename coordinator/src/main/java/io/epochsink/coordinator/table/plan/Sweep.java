@@ -2,9 +2,11 @@ package io.epochsink.coordinator.table.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multimaps;
+import com.google.common.collect.Maps;
+import io.epochsink.table.api.MaintenanceSettings;
 import io.epochsink.table.api.MaintenanceStore.FileRange;
 import io.epochsink.table.api.StoredFile;
 import io.epochsink.table.api.TableVersion;
@@ -14,6 +16,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -36,6 +39,8 @@ final class Sweep {
 
     private record Listing(FileRange range) implements WorkItem {}
 
+    private record LedgerSearch() implements WorkItem {}
+
     private record Resolution(List<StoredFile> files) implements WorkItem {}
 
     private record Deletion(List<StoredFile> files) implements WorkItem {}
@@ -43,25 +48,38 @@ final class Sweep {
     private final PlannerContext context;
     private final TableView startView;
     private final DeletionRule rule;
-    private final Predicate<String> isReferenced;
+    private final TableJobs jobs;
+    private final RewriteLeases leases;
     private final Predicate<StoredFile> wasSettled;
     private final Deque<WorkItem> queue = new ArrayDeque<>();
     private final Map<CallSlot, WorkItem> started = new LinkedHashMap<>();
     private long deletedFileCount;
     private String skippedItemError = "";
 
-    /** {@code isReferenced} covers the snapshots of the rule's marker and of {@code startView}. */
-    Sweep(PlannerContext context, TableView startView, DeletionRule rule, Predicate<String> isReferenced) {
+    /** {@code rule} must take the files of {@code startView} for referenced. */
+    Sweep(
+            PlannerContext context,
+            TableView startView,
+            DeletionRule rule,
+            Set<String> prefixes,
+            TableJobs jobs,
+            RewriteLeases leases) {
         this.context = context;
         this.startView = startView;
         this.rule = rule;
-        this.isReferenced = isReferenced;
-        wasSettled = rule.createSettlementTest(startView.getVersion());
-        context.store().getFileRanges(startView).forEach(range -> queue.add(new Listing(range)));
+        this.jobs = jobs;
+        this.leases = leases;
+        wasSettled = rule.createSettlementTest(
+                startView.getVersion(), jobs.jobUuids().get());
+        prefixes.forEach(prefix -> queue.add(new Listing(new FileRange(prefix, ""))));
+        queue.add(new LedgerSearch());
     }
 
-    /** Starts the calls that are due, and returns whether the sweep has ended. */
-    boolean advanceState(TableVersion current) {
+    /** Starts the calls that are due, and returns whether the sweep has ended. It ends early if its marker is no longer valid. */
+    boolean advanceState(TableVersion current, MaintenanceSettings.Cleanup settings) {
+        if (!rule.isValidFor(current, settings.gracePeriod())) {
+            return true;
+        }
         while (started.size() < MAX_CALLS_IN_FLIGHT && !queue.isEmpty()) {
             started.put(new CallSlot(context, "remove orphans"), queue.removeFirst());
         }
@@ -71,14 +89,10 @@ final class Sweep {
                 started.remove(slot);
                 context.alarm().wakeNow();
             } else if (slot.isFree()) {
-                startItem(slot, requireNonNull(started.get(slot)), current);
+                startItem(slot, requireNonNull(started.get(slot)), current, settings);
             }
         }
         return started.isEmpty() && queue.isEmpty();
-    }
-
-    DeletionRule getRule() {
-        return rule;
     }
 
     long getDeletedFileCount() {
@@ -93,17 +107,25 @@ final class Sweep {
                 .orElse(skippedItemError);
     }
 
-    private void startItem(CallSlot slot, WorkItem item, TableVersion current) {
+    private void startItem(CallSlot slot, WorkItem item, TableVersion current, MaintenanceSettings.Cleanup settings) {
         if (item instanceof Listing listing) {
             startCall(slot, context.store().listFiles(startView, listing.range()), page -> {
                 page.remaining().forEach(range -> queue.addFirst(new Listing(range)));
                 enqueueOrphans(page.files());
             });
+        } else if (item instanceof LedgerSearch) {
+            startCall(
+                    slot,
+                    context.store().listLedgers(startView),
+                    prefixes -> Maps.filterKeys(prefixes, rule::isUnknownJob)
+                            .values()
+                            .forEach(prefix -> queue.add(new Listing(new FileRange(prefix, "")))));
         } else if (item instanceof Resolution resolution) {
             startCall(slot, context.store().resolveOwners(startView, resolution.files()), this::enqueueOrphans);
         } else if (item instanceof Deletion deletion) {
             List<String> locations = deletion.files().stream()
-                    .filter(rule.createSettlementTest(current))
+                    .filter(rule.createSettlementTest(current, jobs.jobUuids().get()))
+                    .filter(file -> !rule.isRetainedLedgerFile(file, settings))
                     .map(StoredFile::location)
                     .toList();
             startCall(slot, context.store().deleteFiles(locations), done -> deletedFileCount += locations.size());
@@ -111,12 +133,15 @@ final class Sweep {
     }
 
     private void enqueueOrphans(List<StoredFile> files) {
-        ListMultimap<String, StoredFile> orphansByTable = Multimaps.index(
-                files.stream()
-                        .filter(wasSettled)
-                        .filter(file -> !isReferenced.test(file.location()))
-                        .iterator(),
-                StoredFile::tableUuid);
+        ListMultimap<String, StoredFile> orphansByTable = ArrayListMultimap.create();
+        for (StoredFile file : files) {
+            if (wasSettled.test(file) && !rule.isReferenced().test(file.location())) {
+                orphansByTable.put(file.tableUuid(), file);
+            } else if (file.kind() instanceof StoredFile.RewriteFile output
+                    && file.tableUuid().equals(startView.getVersion().uuid())) {
+                leases.observeLease(output.lease());
+            }
+        }
         Lists.partition(orphansByTable.get(""), RESOLUTION_BATCH_SIZE)
                 .forEach(batch -> queue.addFirst(new Resolution(batch)));
         List<StoredFile> own = orphansByTable.get(startView.getVersion().uuid());

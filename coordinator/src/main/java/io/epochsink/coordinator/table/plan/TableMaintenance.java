@@ -11,7 +11,9 @@ import io.epochsink.table.api.TableView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,33 +34,44 @@ public final class TableMaintenance {
             ReferenceRestorer references,
             ExternalCommitWatcher externalCommits,
             OrphanRemover orphans,
-            LedgerTrimmer ledger) {
-        Planners(PlannerContext context) {
-            this(
-                    new RewriteScheduler(context),
+            LedgerTrimmer ledger,
+            RewriteLeases leases,
+            FileOwnership ownership,
+            FilePrefixes prefixes) {
+        static Planners create(PlannerContext context, TableJobs jobs) {
+            RewriteLeases leases = new RewriteLeases(context.loop());
+            FileOwnership ownership = new FileOwnership(context, jobs);
+            FilePrefixes prefixes = new FilePrefixes(context);
+            return new Planners(
+                    new RewriteScheduler(context, leases),
                     new HistoryGuard(),
                     new ReferenceRestorer(context),
                     new ExternalCommitWatcher(context),
-                    new OrphanRemover(context),
-                    new LedgerTrimmer(context));
+                    new OrphanRemover(context, jobs, ownership, prefixes, leases),
+                    new LedgerTrimmer(context),
+                    leases,
+                    ownership,
+                    prefixes);
         }
     }
 
     private final PlannerContext context;
-    private final RetainedEpochs retainedEpochs;
+    private final TableJobs jobs;
     private Planners planners;
     private @Nullable TableView latestView;
     private long latestViewNanos;
+    private long lastCommitNanos;
+    private boolean needsCommit;
     private MaintenanceSettings settings = MaintenanceSettings.DISABLED;
     private String settingsError = "";
     private String deletionBlocker = "";
     private String plannerError = "";
     private long plannerErrorNanos;
 
-    public TableMaintenance(PlannerContext context, RetainedEpochs retainedEpochs) {
-        this.retainedEpochs = retainedEpochs;
+    public TableMaintenance(PlannerContext context, TableJobs jobs) {
+        this.jobs = jobs;
         this.context = context;
-        planners = new Planners(context);
+        planners = Planners.create(context, jobs);
     }
 
     /**
@@ -79,7 +92,7 @@ public final class TableMaintenance {
             LOG.error("Table {}: maintenance restarts after an unexpected exception", context.table(), error);
             plannerError = "Maintenance restarts after " + error;
             plannerErrorNanos = context.loop().getNanoTime();
-            planners = new Planners(context);
+            planners = Planners.create(context, jobs);
         }
     }
 
@@ -109,6 +122,24 @@ public final class TableMaintenance {
         return isPlannable(base) ? planners.history().findExpiry() : Optional.empty();
     }
 
+    /** Returns the changes of table properties that the next request on {@code base} should hold. */
+    public Optional<CommitIntent> planProperties(TableView base) {
+        if (!isPlannable(base)) {
+            return Optional.empty();
+        }
+        TableVersion version = base.getVersion();
+        Map<String, String> changes = new TreeMap<>(planners.ownership().planProperties(version));
+        changes.putAll(planners.leases().planProperties(version));
+        changes.putAll(planners.orphans().planProperties(version));
+        changes.entrySet().removeIf(version.properties().entrySet()::contains);
+        return changes.isEmpty() ? Optional.empty() : Optional.of(new CommitIntent.Properties(changes));
+    }
+
+    /** Returns whether the deletion of files waits for a commit, even an empty one. */
+    public boolean needsCommit(TableView base) {
+        return isPlannable(base) && needsCommit;
+    }
+
     public void recordFailedRestoration(BuildResult.Unrestorable reference) {
         planners.references().recordFailure(reference);
     }
@@ -126,7 +157,10 @@ public final class TableMaintenance {
         report.addHistory();
         report.addTask(Task.EXPIRY, expiryBlocker, planners.references().getError());
         report.addTask(Task.COMPACTION, "", planners.rewrites().getError());
-        report.addTask(Task.ORPHAN_REMOVAL, deletionBlocker, planners.orphans().getError());
+        report.addTask(
+                Task.ORPHAN_REMOVAL,
+                deletionBlocker.isEmpty() ? planners.orphans().getBlocker() : deletionBlocker,
+                planners.orphans().getError());
         report.addTask(Task.LEDGER_TRIMMING, deletionBlocker, planners.ledger().getError());
     }
 
@@ -139,12 +173,15 @@ public final class TableMaintenance {
         TableVersion version = view.getVersion();
         TableVersion previous = latestView == null ? version : latestView.getVersion();
         if (!version.uuid().equals(previous.uuid())) {
-            planners = new Planners(context);
+            planners = Planners.create(context, jobs);
         } else if (version.lastSequenceNumber() < previous.lastSequenceNumber()) {
             if (context.loop().getElapsed(latestViewNanos).compareTo(MAX_REPLICA_LAG) < 0) {
                 return false;
             }
-            planners = new Planners(context);
+            planners = Planners.create(context, jobs);
+        }
+        if (latestView == null || version.lastSequenceNumber() != previous.lastSequenceNumber()) {
+            lastCommitNanos = context.loop().getNanoTime();
         }
         if (!view.equals(latestView)) {
             settings = parseSettings(version);
@@ -155,16 +192,41 @@ public final class TableMaintenance {
     }
 
     private void advancePlanners(TableView view, String blocker) {
-        planners.history().planExpiry(view, settings.expiry());
+        planners.history().planExpiry(view, settings.expiry(), context.loop().getUnixMillis());
         planners.rewrites().advanceState(view, settings.rewrites());
         planners.externalCommits().advanceState(view, settings.maxPause());
         planners.references().advanceState(view.getVersion(), settings);
-        deletionBlocker =
-                blocker.isEmpty() ? findDeletionBlocker(view.getVersion()).orElse("") : blocker;
-        if (deletionBlocker.isEmpty()) {
-            planners.orphans().advanceState(view, settings.cleanup());
-            planners.ledger().advanceState(view.getVersion(), settings.cleanup(), retainedEpochs);
+        planners.ownership().advanceState(view);
+        TableVersion version = view.getVersion();
+        Optional<String> ownerBlocker = planners.ownership().findBlocker(version);
+        if (ownerBlocker.isEmpty()) {
+            planners.prefixes().advanceState(view, settings.cleanup().getPassInterval());
         }
+        String damage = blocker.isEmpty() ? findDeletionBlocker(version).orElse("") : blocker;
+        // A new term has learned nothing yet. Our requests never expire their base, so they leave two snapshots.
+        boolean showsHistory = version.snapshots().size() > 1 || version.lastSequenceNumber() <= 1;
+        deletionBlocker = !showsHistory && damage.isEmpty()
+                ? "The catalog does not return earlier snapshots, so the files that it may retain are unknown"
+                : damage;
+        if (deletionBlocker.isEmpty()) {
+            planners.orphans().advanceState(view, settings.cleanup(), ownerBlocker.isEmpty());
+            deletionBlocker = ownerBlocker.orElse("");
+            if (ownerBlocker.isEmpty()) {
+                planners.ledger().advanceState(version, settings.cleanup(), jobs.retainedEpochs());
+                planners.leases()
+                        .planRevocation(version, settings, planners.rewrites().getLowestLease());
+            }
+        }
+        // A catalog may refuse the expiry or hide the history for ever, so those cause at most one commit in a pass
+        // interval.
+        boolean isQuiet = context.loop()
+                        .getElapsed(lastCommitNanos)
+                        .compareTo(settings.cleanup().getPassInterval())
+                >= 0;
+        needsCommit = damage.isEmpty()
+                && settings.cleanup().removesOrphans()
+                && (!planners.leases().planProperties(version).isEmpty()
+                        || (isQuiet && (!showsHistory || planners.history().isErasureDue())));
     }
 
     /** The watermarks of deleted jobs count too: to undo a rollback, the operator needs every file. */

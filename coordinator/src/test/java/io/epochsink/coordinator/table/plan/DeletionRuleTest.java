@@ -3,6 +3,8 @@ package io.epochsink.coordinator.table.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.epochsink.table.api.ReplayFiles;
+import io.epochsink.table.api.Rewrite;
 import io.epochsink.table.api.SnapshotInfo;
 import io.epochsink.table.api.StoredFile;
 import io.epochsink.table.api.StoredFile.EpochFile;
@@ -14,20 +16,27 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** Each condition by itself. In a running table most of them overlap, and matter only after a restore of the catalog. */
 class DeletionRuleTest {
+    private static final Set<String> JOB_UUIDS = Set.of("other-uuid");
     private static final Duration AGE = Duration.ofHours(1);
     private static final Instant FIRST_COMMIT_TIME = Instant.ofEpochSecond(1_000);
     private static final Instant FILE_TIME = Instant.ofEpochSecond(2_000);
     private static final Instant MARKER_TIME = Instant.ofEpochSecond(3_000);
 
-    private final TableVersion marked = createVersion(5, "list-5", Map.of());
-    private final TableVersion later = createVersion(9, "list-9", Map.of());
+    private final TableVersion marked = createVersion(5, "list-5", Map.of(Rewrite.LEASE_FLOOR_PROPERTY, "100"));
+    private final TableVersion later =
+            createVersion(9, "list-9", Map.of(MarkedSnapshots.PROPERTY, "7,5", Rewrite.LEASE_FLOOR_PROPERTY, "200"));
     private final DeletionRule rule = new DeletionRule(
-            DeletionRule.createMarker(marked), createFile(new StoredFile.MarkerFile(), MARKER_TIME), AGE);
+            DeletionRule.createMarker(marked, JOB_UUIDS),
+            createFile(new StoredFile.MarkerFile(), MARKER_TIME),
+            AGE,
+            location -> false);
 
     @Test
     void markerIsValidOnlyAfterTheGracePeriod() {
@@ -37,7 +46,8 @@ class DeletionRuleTest {
 
     @Test
     void markerIsInvalidForAVersionThatDoesNotDescendFromIt() {
-        assertThat(rule.isValidFor(createVersion(4, "list-5", Map.of()), AGE)).isFalse();
+        assertThat(rule.isValidFor(createVersion(4, "list-5", later.properties()), AGE))
+                .isFalse();
         assertThat(rule.isValidFor(createVersion(5, "other-list-5", Map.of()), AGE))
                 .isFalse();
     }
@@ -45,15 +55,15 @@ class DeletionRuleTest {
     @Test
     void fileMustBeSettledInTheMarkerAndInTheCurrentVersion() {
         for (StoredFile.Kind kind : List.of(new EpochFile("uuid", 5), new RequestFile(4), new MetadataFile(4))) {
-            assertThat(rule.createSettlementTest(later))
+            assertThat(createSettlementTest(later))
                     .accepts(createFile(kind, FILE_TIME))
                     .rejects(createFile(kind, MARKER_TIME));
-            assertThat(rule.createSettlementTest(createVersion(4, "list-4", Map.of())))
+            assertThat(createSettlementTest(createVersion(4, "list-4", Map.of())))
                     .rejects(createFile(kind, FILE_TIME));
         }
         for (StoredFile.Kind kind : List.of(
                 new EpochFile("uuid", 6), new EpochFile("other-uuid", 1), new RequestFile(5), new MetadataFile(5))) {
-            assertThat(rule.createSettlementTest(later)).rejects(createFile(kind, FILE_TIME));
+            assertThat(createSettlementTest(later)).rejects(createFile(kind, FILE_TIME));
         }
     }
 
@@ -62,8 +72,33 @@ class DeletionRuleTest {
         TableVersion retaining =
                 createVersion(9, "list-9", Map.of("write.metadata.delete-after-commit.enabled", "false"));
 
-        assertThat(rule.createSettlementTest(later)).rejects(createFile(new MetadataFile(1), FIRST_COMMIT_TIME));
-        assertThat(rule.createSettlementTest(retaining)).rejects(createFile(new MetadataFile(1), FILE_TIME));
+        assertThat(createSettlementTest(later)).rejects(createFile(new MetadataFile(1), FIRST_COMMIT_TIME));
+        assertThat(createSettlementTest(retaining)).rejects(createFile(new MetadataFile(1), FILE_TIME));
+    }
+
+    @Test
+    void markerIsInvalidOnceARestoredTableHasOvertakenIt() {
+        assertThat(rule.isValidFor(createVersion(9, "list-9", Map.of(MarkedSnapshots.PROPERTY, "7,3")), AGE))
+                .isFalse();
+    }
+
+    @Test
+    void outputOfARewriteIsSettledIfItsLeaseWasRevokedAtTheMarker() {
+        assertThat(createSettlementTest(later))
+                .accepts(createFile(new StoredFile.RewriteFile(99), FILE_TIME))
+                .rejects(createFile(new StoredFile.RewriteFile(100), FILE_TIME));
+    }
+
+    @Test
+    void allFilesOfAJobAreSettledOnlyIfNeitherTheTableNorTheClusterHasIt() {
+        Map.of("uuid", false, "other-uuid", false, ReplayFiles.getStagingId("uuid"), false, "unknown", true)
+                .forEach((uuid, isSettled) -> assertThat(
+                                List.of(new EpochFile(uuid, 99), new StoredFile.LedgerFile(uuid)))
+                        .allMatch(kind -> createSettlementTest(later).test(createFile(kind, FILE_TIME)) == isSettled));
+    }
+
+    private Predicate<StoredFile> createSettlementTest(TableVersion current) {
+        return rule.createSettlementTest(current, JOB_UUIDS);
     }
 
     private static StoredFile createFile(StoredFile.Kind kind, Instant modifiedAt) {

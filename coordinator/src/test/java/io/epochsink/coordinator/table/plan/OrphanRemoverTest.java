@@ -3,6 +3,7 @@ package io.epochsink.coordinator.table.plan;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
 import io.epochsink.runtime.Alarm;
 import io.epochsink.table.api.MaintenanceSettings;
@@ -10,7 +11,6 @@ import io.epochsink.table.api.MaintenanceStore;
 import io.epochsink.table.api.StoredFile;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
-import io.epochsink.table.v1.CollectionMarker;
 import io.epochsink.testing.ManualEventLoop;
 import java.io.IOException;
 import java.time.Duration;
@@ -18,97 +18,98 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Markers whose order in storage is not that of their versions, after a stale load or a restore of the catalog. */
+/** Which markers a pass uses. A marker's location is its time in seconds, and it references one file that is named after it. */
 class OrphanRemoverTest {
     private static final MaintenanceSettings.Cleanup SETTINGS =
             new MaintenanceSettings.Cleanup(true, Duration.ofSeconds(40), false, Duration.ZERO);
-    private static final TableVersion VERSION =
-            new TableVersion("uuid", 100, -1, Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), List.of(), 1, "");
+    private static final TableVersion VERSION = new TableVersion(
+            "uuid",
+            100,
+            -1,
+            Map.of(),
+            Map.of(),
+            Map.of(MarkedSnapshots.PROPERTY, "0"),
+            Map.of(),
+            Map.of(),
+            List.of(),
+            1,
+            "");
+    private static final String OWN_MARKER = "55";
 
-    private final List<StoredFile> markers = new ArrayList<>();
-    private final List<Object> protectedLists = new ArrayList<>();
-    private final List<Object> deletedMarkers = new ArrayList<>();
+    private final List<String> markers = Lists.newArrayList("5", "10", "30", OWN_MARKER);
+    private final List<Object> deletedLocations = new ArrayList<>();
+    private String damagedMarker = "";
     private int storedMarkerCount;
 
     @Test
-    void sweepKeepsTheFilesOfYoungerMarkers() {
-        addMarker(0, 20);
-        addMarker(10, 15);
-        addMarker(45, 30);
-
-        runPass();
-
-        assertThat(protectedLists).containsExactlyInAnyOrder("list-20", "list-15", "list-30");
+    void sweepKeepsTheFilesOfItsMarkerAndOfNewerOnes() {
+        runPasses();
+        assertThat(deletedLocations).containsOnly("5", "file-5");
     }
 
     @Test
-    void markerThatIsBehindAnOlderOneIsDeletedWithoutASweep() {
-        addMarker(0, 20);
-        addMarker(10, 15);
-        addMarker(55, 30);
-
-        runPass();
-
-        assertThat(protectedLists).isEmpty();
-        assertThat(deletedMarkers).containsExactly("20", "15");
+    void passWhoseOwnMarkerIsMissingDoesNotSweep() {
+        markers.remove(OWN_MARKER);
+        markers.add("56");
+        runPasses();
+        assertThat(deletedLocations).isEmpty();
     }
 
     @Test
     void damagedMarkerDoesNotKeepNewOnesFromBeingStored() {
-        addMarker(0, -1);
-        addMarker(45, 30);
-
-        runPass();
-
+        damagedMarker = "10";
+        runPasses();
         assertThat(storedMarkerCount).isGreaterThan(1);
+        assertThat(deletedLocations).doesNotContain("file-5");
     }
 
-    /** A marker with a negative {@code sequenceNumber} is damaged. */
-    private void addMarker(long unixSeconds, long sequenceNumber) {
-        markers.add(new StoredFile(
-                Long.toString(sequenceNumber),
-                Instant.ofEpochSecond(unixSeconds),
-                "uuid",
-                new StoredFile.MarkerFile()));
-    }
-
-    private void runPass() {
+    private void runPasses() {
         ManualEventLoop loop = new ManualEventLoop();
         MaintenanceStore store = Reflection.newProxy(
                 MaintenanceStore.class, (proxy, method, arguments) -> callStore(method.getName(), arguments));
         TableView view = Reflection.newProxy(TableView.class, (proxy, getVersion, arguments) -> VERSION);
-        OrphanRemover remover =
-                new OrphanRemover(new PlannerContext("db.table", loop, new Alarm(loop, () -> {}), store));
-        loop.advance(SETTINGS.getCheckInterval());
-        for (int step = 0; step < 20; step++) {
-            remover.advanceState(view, SETTINGS);
+        PlannerContext context = new PlannerContext("db.table", loop, new Alarm(loop, () -> {}), store);
+        TableJobs jobs = new TableJobs(() -> "cluster", Set::of, (job, watermark) -> 0);
+        OrphanRemover remover = new OrphanRemover(
+                context, jobs, new FileOwnership(context, jobs), new FilePrefixes(context), new RewriteLeases(loop));
+        for (int step = 0; step < 60; step++) {
+            remover.advanceState(view, SETTINGS, true);
             loop.advance(Duration.ofSeconds(1));
         }
     }
 
-    private CompletableFuture<?> callStore(String method, Object[] arguments) {
-        if (method.equals("readReferencedFiles")) {
-            protectedLists.addAll((List<?>) arguments[1]);
-            return new CompletableFuture<>();
-        }
+    private Object callStore(String method, Object[] arguments) {
         if (method.equals("deleteFiles")) {
-            deletedMarkers.addAll((List<?>) arguments[0]);
-            markers.removeIf(marker -> deletedMarkers.contains(marker.location()));
+            deletedLocations.addAll((List<?>) arguments[0]);
         }
         storedMarkerCount += method.equals("writeMarker") ? 1 : 0;
-        if (method.equals("readMarker") && ((String) arguments[0]).startsWith("-")) {
-            return CompletableFuture.failedFuture(new IOException("damaged"));
-        }
         return switch (method) {
-            case "listMarkers" -> completedFuture(List.copyOf(markers));
+            case "getCatalogId" -> "catalog";
+            case "getFilePrefixes" -> Set.of("file-");
+            case "writeMarker" -> completedFuture(new MaintenanceStore.StoredMarker(OWN_MARKER, Set.of()));
+            case "listMarkers" ->
+                completedFuture(markers.stream()
+                        .map(name -> new StoredFile(
+                                name, Instant.ofEpochSecond(Long.parseLong(name)), "uuid", new StoredFile.MarkerFile()))
+                        .toList());
             case "readMarker" ->
-                completedFuture(CollectionMarker.newBuilder()
-                        .setLastSequenceNumber(Long.parseLong((String) arguments[0]))
-                        .addManifestLists("list-" + arguments[0])
-                        .build());
+                arguments[0].equals(damagedMarker)
+                        ? CompletableFuture.failedFuture(new IOException("damaged"))
+                        : completedFuture(new MaintenanceStore.Marker(
+                                DeletionRule.createMarker(VERSION, Set.of()), ("file-" + arguments[0])::equals));
+            case "listFiles" ->
+                completedFuture(new MaintenanceStore.FilePage(
+                        Stream.of("5", "10", "30", OWN_MARKER)
+                                .map(name -> new StoredFile(
+                                        "file-" + name, Instant.EPOCH, "uuid", new StoredFile.RequestFile(1)))
+                                .toList(),
+                        List.of()));
+            case "listLedgers" -> completedFuture(Map.of());
             default -> completedFuture(null);
         };
     }

@@ -82,8 +82,6 @@ final class DeletionChecker implements TableListener {
         Map<String, String> reasons = findPendingFiles();
         long graceStartNanos = scheduler.getNowNanos()
                 - TableSettings.getGracePeriod(table).minusMillis(1).toNanos();
-        // The manifests that another client deletes are the only record of what their snapshots referenced.
-        boolean hasGracePeriod = !table.getExternalClient().hasDeletedFiles();
         for (String location : locations) {
             StoredFile file = objects.describeFile(location).orElse(null);
             if (file == null || !file.tableUuid().equals(table.getName())) {
@@ -92,12 +90,13 @@ final class DeletionChecker implements TableListener {
                 reportDeletion(location, "the table references it");
             } else if (reasons.containsKey(location)) {
                 reportDeletion(location, reasons.get(location));
-            } else if (hasGracePeriod && references.wasReferencedAfter(location, graceStartNanos)) {
+            } else if (references.wasReferencedAfter(location, graceStartNanos)) {
                 reportDeletion(location, "a snapshot referenced it within the grace period");
             } else if (table.hasLimitation(CatalogLimitation.HIDES_HISTORY)
                     && references.wasReferencedAfter(location, 0)) {
                 reportDeletion(location, "the catalog retains a hidden snapshot that references it");
             } else if (isLedgerEntry(file)
+                    && hasWatermark(((StoredFile.EpochFile) file.kind()).jobUuid())
                     && ((StoredFile.EpochFile) file.kind()).epoch() >= objects.getLedgerFloor(location)) {
                 reportDeletion(location, "the ledger's floor is not above it");
             } else {
@@ -107,6 +106,12 @@ final class DeletionChecker implements TableListener {
                                 : file.kind().getClass().getSimpleName()));
             }
         }
+    }
+
+    /** A reader finds a ledger, and so its floor, only through a watermark. */
+    private boolean hasWatermark(String jobUuid) {
+        return tables.getWatermarks().values().stream()
+                .anyMatch(watermark -> watermark.jobUuid().equals(jobUuid));
     }
 
     static boolean isLedgerEntry(StoredFile file) {

@@ -34,7 +34,7 @@ final class MaintenanceBacklog {
 
     /** Describes some of the work that remains. */
     Optional<String> findRemainingWork() {
-        if (tables.isRolledBack() || hasDamagedReference() || mayHideHistory()) {
+        if (tables.isRolledBack() || table.hasLimitation(CatalogLimitation.HIDES_HISTORY)) {
             return Optional.empty();
         }
         return orphans.stream()
@@ -58,7 +58,7 @@ final class MaintenanceBacklog {
                     && initialVersion.firstCommitUnixMillis() > 0
                     && file.modifiedAt().toEpochMilli() > initialVersion.firstCommitUnixMillis();
         }
-        if (table.equals(tables.main())) {
+        if (table.equals(tables.main()) || file.kind() instanceof StoredFile.RewriteFile) {
             return true;
         }
         if (file.kind() instanceof StoredFile.EpochFile epochFile) {
@@ -97,20 +97,5 @@ final class MaintenanceBacklog {
 
     private boolean lacksTags() {
         return table.hasLimitation(CatalogLimitation.REFUSES_TAGS, CatalogLimitation.IGNORES_TAGS);
-    }
-
-    /** Another client's expiry can delete the files of a reference while a request restores it. */
-    private boolean hasDamagedReference() {
-        return table.getExternalClient().hasDeletedFiles()
-                && table.getState().getSnapshots().values().stream()
-                        .flatMap(snapshot -> snapshot.manifests().stream())
-                        .anyMatch(manifest -> !tables.objects().hasObject(manifest.getLocation()));
-    }
-
-    /** Without further commits, a table that another client has expired to one snapshot looks the same. */
-    private boolean mayHideHistory() {
-        return table.hasLimitation(CatalogLimitation.HIDES_HISTORY)
-                || (!table.equals(tables.main())
-                        && table.getState().getSnapshots().size() == 1);
     }
 }

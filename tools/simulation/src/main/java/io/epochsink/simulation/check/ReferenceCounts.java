@@ -12,7 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
 
-/** Tracks which files the retained snapshots of a table reference, and when each file first left them. A restore of the catalog does not restart a grace period. */
+/** Tracks which files the retained snapshots of a table reference, and when each file last left them. */
 final class ReferenceCounts {
     private final Multiset<String> counts = HashMultiset.create();
     private final Map<String, Long> releaseNanos = new HashMap<>();
@@ -35,7 +35,7 @@ final class ReferenceCounts {
     private boolean releaseFile(String location, long nowNanos) {
         boolean wasLastReference = counts.remove(location, 1) == 1;
         if (wasLastReference) {
-            releaseNanos.putIfAbsent(location, nowNanos);
+            releaseNanos.put(location, nowNanos);
         }
         return wasLastReference;
     }

@@ -23,7 +23,6 @@ public final class ExternalClient {
     private final ObjectStore objects;
     private final SimulatedTable table;
     private List<CommitAttempt> commitAttempts = List.of();
-    private boolean hasDeletedFiles;
 
     ExternalClient(Scheduler scheduler, ObjectStore objects, SimulatedTable table) {
         this.scheduler = scheduler;
@@ -100,11 +99,6 @@ public final class ExternalClient {
                 .flatMap(Snapshot::streamLocations)
                 .filter(location -> !retained.contains(location))
                 .forEach(objects::deleteObject);
-        hasDeletedFiles |= !expired.isEmpty();
-    }
-
-    public boolean hasDeletedFiles() {
-        return hasDeletedFiles;
     }
 
     /** Creates or moves a tag or branch, if the table retains {@code snapshot}. A move of {@code main} leaves the watermarks alone. */
@@ -131,6 +125,13 @@ public final class ExternalClient {
 
     public void changeSchema() {
         table.updateState(next -> next.schemaId++);
+    }
+
+    /** Moves the directory of staged files away from its default, or back to it. */
+    public void changeDataPath() {
+        table.updateState(next -> next.properties.compute(
+                TableState.DATA_PATH_PROPERTY,
+                (key, path) -> path == null ? next.name + TableState.MOVED_DIRECTORY_SUFFIX : null));
     }
 
     public void setProperty(String key, String value) {

@@ -2,6 +2,8 @@ package io.epochsink.simulation.store;
 
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
+import com.google.common.collect.SortedSetMultimap;
+import com.google.common.collect.TreeMultimap;
 import com.google.protobuf.ByteString;
 import io.epochsink.protocol.StagedFileNames;
 import io.epochsink.protocol.v1.Checkpoint;
@@ -27,6 +29,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +56,7 @@ public final class ObjectStore {
     private final Map<String, Manifest> manifests = new HashMap<>();
 
     private final Map<String, Long> ledgerFloorsByDirectory = new HashMap<>();
+    private final SortedSetMultimap<String, String> recordedPrefixesByTable = TreeMultimap.create();
     private long nextId = 1;
 
     public ObjectStore(Scheduler scheduler) {
@@ -63,7 +67,7 @@ public final class ObjectStore {
     public void putFile(String location, List<Row> rows) {
         List<String> parts = Splitter.on('/').splitToList(location);
         long epoch = Long.parseLong(parts.get(4), 0, parts.get(4).indexOf('-'), 10);
-        putObject(location, parts.get(0), new EpochFile(parts.get(2), epoch), new StagedRows(rows));
+        putObject(location, getOwner(parts.get(0)), new EpochFile(parts.get(2), epoch), new StagedRows(rows));
         unrequestedFiles.add(location);
     }
 
@@ -136,6 +140,15 @@ public final class ObjectStore {
 
     void raiseLedgerFloor(String entryLocation, long firstEpoch) {
         ledgerFloorsByDirectory.merge(getDirectory(entryLocation), firstEpoch, Math::max);
+    }
+
+    Set<String> recordPrefixes(String table, Set<String> prefixes) {
+        recordedPrefixesByTable.putAll(table, prefixes);
+        return new TreeSet<>(recordedPrefixesByTable.get(table));
+    }
+
+    private static String getOwner(String dataLocation) {
+        return dataLocation.replace(TableState.MOVED_DIRECTORY_SUFFIX, "");
     }
 
     static String getDirectory(String location) {
@@ -238,7 +251,8 @@ public final class ObjectStore {
                 .toList();
         return files.isEmpty()
                 ? Optional.empty()
-                : Optional.of(putManifest(getDataLocation(epoch, deadLetters), describeEpoch(epoch), 0, files));
+                : Optional.of(
+                        putManifest(getOwner(getDataLocation(epoch, deadLetters)), describeEpoch(epoch), 0, files));
     }
 
     private static EpochFile describeEpoch(CompletedEpoch epoch) {

@@ -150,6 +150,8 @@ final class RequestEncoder {
                     Set.of());
         } else if (intent instanceof CommitIntent.Rewrites rewrites) {
             appendRewrites(rewrites.rewrites());
+        } else if (intent instanceof CommitIntent.Properties properties) {
+            request.updates().add(next -> next.properties.putAll(properties.values()));
         } else if (intent instanceof CommitIntent.GuardTag) {
             request.references()
                     .put(

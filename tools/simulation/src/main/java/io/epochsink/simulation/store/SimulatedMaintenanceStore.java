@@ -9,7 +9,9 @@ import io.epochsink.table.api.MaintenanceStore.CommitAttempt;
 import io.epochsink.table.api.MaintenanceStore.FilePage;
 import io.epochsink.table.api.MaintenanceStore.FileRange;
 import io.epochsink.table.api.MaintenanceStore.LiveManifest;
+import io.epochsink.table.api.MaintenanceStore.Marker;
 import io.epochsink.table.api.Rewrite;
+import io.epochsink.table.api.SnapshotInfo;
 import io.epochsink.table.api.StoredFile;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
@@ -22,10 +24,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** The storage operations of one table's maintenance. A table and its dead-letter table share their directories. */
@@ -81,37 +85,60 @@ record SimulatedMaintenanceStore(StoreConnection connection, ObjectStore objects
     }
 
     @Override
-    public CompletableFuture<Void> writeMarker(TableView view, CollectionMarker marker) {
-        return connection.runInStore(() -> {
-            objects.putObject(
-                    getMarkerDirectory() + objects.createId(), table.getName(), new StoredFile.MarkerFile(), marker);
-            throwIfFaulty();
-        });
-    }
-
-    @Override
-    public CompletableFuture<CollectionMarker> readMarker(String location) {
-        return callStorage(() -> objects.readObject(location, CollectionMarker.class));
-    }
-
-    @Override
-    public CompletableFuture<Predicate<String>> readReferencedFiles(TableView view, List<String> formerManifestLists) {
+    public CompletableFuture<StoredMarker> writeMarker(TableView view, CollectionMarker marker) {
         return callStorage(() -> {
-            Set<String> locations = new HashSet<>();
-            ((TableState) view)
-                    .snapshots
-                    .values()
-                    .forEach(snapshot -> addReferences(snapshot.manifestList(), location -> true, locations));
-            formerManifestLists.forEach(list -> addReferences(list, objects::hasObject, locations));
-            return locations::contains;
+            String location = getMarkerDirectory() + objects.createId();
+            objects.putObject(
+                    location,
+                    table.getName(),
+                    new StoredFile.MarkerFile(),
+                    new Marker(marker, readReferences((TableState) view)::contains));
+            throwIfFaulty();
+            return new StoredMarker(location, Set.of());
         });
     }
 
     @Override
-    public List<FileRange> getFileRanges(TableView view) {
+    public CompletableFuture<Marker> readMarker(String location) {
+        return callStorage(() -> objects.readObject(location, Marker.class));
+    }
+
+    @Override
+    public Set<String> getFilePrefixes(TableView view) {
         String mainTable = table.getName().replace(TableState.DEAD_LETTER_SUFFIX, "");
-        return List.of(
-                new FileRange(mainTable + "/", ""), new FileRange(mainTable + TableState.DEAD_LETTER_SUFFIX + "/", ""));
+        return new TreeSet<>(List.of(
+                mainTable + "/",
+                mainTable + TableState.DEAD_LETTER_SUFFIX + "/",
+                view.getVersion().locations() + "/"));
+    }
+
+    @Override
+    public CompletableFuture<Set<String>> recordFilePrefixes(TableView view, Set<String> prefixes) {
+        return callStorage(() -> objects.recordPrefixes(table.getName(), prefixes));
+    }
+
+    @Override
+    public CompletableFuture<Map<String, String>> listLedgers(TableView view) {
+        return callStorage(() -> {
+            Map<String, String> directories = new TreeMap<>();
+            objects.listFiles(ObjectStore.LEDGER_ROOT + table.getName() + "/", "")
+                    .forEach(file -> {
+                        if (file.kind() instanceof StoredFile.EpochFile entry) {
+                            directories.put(entry.jobUuid(), ObjectStore.getDirectory(file.location()));
+                        }
+                    });
+            return directories;
+        });
+    }
+
+    @Override
+    public String getCatalogId() {
+        return "catalog";
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> findTableOfLocation(TableView view) {
+        return callStorage(Optional::empty);
     }
 
     @Override
@@ -119,7 +146,7 @@ record SimulatedMaintenanceStore(StoreConnection connection, ObjectStore objects
         return callStorage(() -> {
             List<StoredFile> page = objects.listFiles(range.prefix(), range.startAfter())
                     .limit(PAGE_SIZE)
-                    .map(file -> file.kind() instanceof StoredFile.MetadataFile ? replaceOwner(file, "") : file)
+                    .map(SimulatedMaintenanceStore::describeListedFile)
                     .toList();
             return new FilePage(
                     page,
@@ -170,17 +197,36 @@ record SimulatedMaintenanceStore(StoreConnection connection, ObjectStore objects
         });
     }
 
-    private void addReferences(String manifestList, Predicate<String> isRead, Set<String> locations) {
-        if (locations.add(manifestList) && isRead.test(manifestList)) {
+    /** As in the product, only a manifest of a restored reference may be missing. */
+    private Set<String> readReferences(TableState version) {
+        Set<String> locations = new HashSet<>();
+        Set<String> optional = new HashSet<>();
+        version.snapshots.values().stream()
+                .filter(snapshot -> snapshot.origin() == SnapshotInfo.Origin.RESTORED_COPY)
+                .forEach(copy -> copy.manifests().forEach(manifest -> optional.add(manifest.getLocation())));
+        version.findSnapshot(TableState.MAIN)
+                .ifPresent(head -> head.manifests().forEach(manifest -> optional.remove(manifest.getLocation())));
+        for (Snapshot snapshot : version.snapshots.values()) {
+            locations.add(snapshot.manifestList());
             for (Manifest manifest :
-                    objects.readObject(manifestList, Snapshot.class).manifests()) {
-                if (locations.add(manifest.getLocation()) && isRead.test(manifest.getLocation())) {
-                    objects.readObject(manifest.getLocation(), Manifest.class)
+                    objects.readObject(snapshot.manifestList(), Snapshot.class).manifests()) {
+                String location = manifest.getLocation();
+                if (locations.add(location) && (objects.hasObject(location) || !optional.contains(location))) {
+                    objects.readObject(location, Manifest.class)
                             .files()
                             .forEach(file -> locations.add(file.location()));
                 }
             }
         }
+        return locations;
+    }
+
+    private static StoredFile describeListedFile(StoredFile file) {
+        if (file.kind() instanceof StoredFile.EpochFile entry && file.location().startsWith(ObjectStore.LEDGER_ROOT)) {
+            return new StoredFile(
+                    file.location(), file.modifiedAt(), file.tableUuid(), new StoredFile.LedgerFile(entry.jobUuid()));
+        }
+        return file.kind() instanceof StoredFile.MetadataFile ? replaceOwner(file, "") : file;
     }
 
     private <T> CompletableFuture<T> callStorage(Supplier<T> operation) {

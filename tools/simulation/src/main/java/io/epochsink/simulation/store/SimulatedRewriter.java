@@ -17,7 +17,7 @@ record SimulatedRewriter(ObjectStore objects, SimulatedTable table) {
     private static final int FINAL_ROW_COUNT = 100;
 
     RewriteResult runTask(RewriteTask task) {
-        StoredFile.Kind kind = new StoredFile.RequestFile(task.getMaxBaseSequenceNumber());
+        StoredFile.Kind kind = new StoredFile.RewriteFile(task.getMaxBaseSequenceNumber());
         List<ContentFile> inputs = readFiles(task.getInputsList());
         RewriteResult.Builder result = RewriteResult.newBuilder();
         if (!task.getInputs(0).getHoldsDeleteFiles()) {

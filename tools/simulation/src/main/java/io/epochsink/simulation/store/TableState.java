@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class TableState implements TableView {
     public static final String MAIN = "main";
     public static final String DEAD_LETTER_SUFFIX = "_dead_letters";
+    static final String DATA_PATH_PROPERTY = "write.data.path";
+    static final String MOVED_DIRECTORY_SUFFIX = "-moved";
 
     final String name;
     /** By id, in the order of their sequence numbers. */
@@ -123,7 +125,7 @@ public final class TableState implements TableView {
         return TableLayout.newBuilder()
                 .setTableUuid(name)
                 .setSchemaJson(Integer.toString(schemaId))
-                .setDataLocation(name)
+                .setDataLocation(getVersion().locations())
                 .setSourceTimeGeneration(findSourceTime(spec.getName())
                         .map(JobSourceTime::generation)
                         .orElse(0L))
@@ -176,7 +178,7 @@ public final class TableState implements TableView {
                 Map.of(),
                 metadataLog,
                 firstCommitUnixMillis,
-                name);
+                properties.getOrDefault(DATA_PATH_PROPERTY, name));
     }
 
     private Map<Long, SnapshotInfo> describeSnapshots(@Nullable Snapshot head) {

@@ -2,7 +2,7 @@ description: One job in 6 processes saves a backlog, and then a steady load, int
 duration: 60s
 start_delay: 12s
 max_event_age: 10s
-cluster: {writer_processes: 6, max_log_bytes: 268435456}
+cluster: {coordinators: 1, writer_processes: 6, max_log_bytes: 268435456}
 jobs:
   writers: 6
   slices: 24

@@ -93,7 +93,8 @@ public final class ReportBuilder {
                 history, new Checker.Limits(maxClockSkew, scenario.cluster().maxLogBytes(), recording.endMicros())));
         violations.addAll(ReadingCheck.checkStatuses(history, recording.healthyStatuses()));
         violations.addAll(IsolationCheck.checkEventAges(history, recording.faults(), scenario.maxEventAge()));
-        violations.addAll(SavedThroughCheck.checkTimes(history, maxClockSkew, /* isRequired= */ false));
+        violations.addAll(SavedThroughCheck.checkTimes(
+                history, maxClockSkew, scenario.cluster().launcher().isEmpty()));
         violations.addAll(ledgerViolations);
         violations.addAll(recording.violations());
         if (baseline != null) {

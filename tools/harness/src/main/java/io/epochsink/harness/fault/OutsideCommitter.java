@@ -111,7 +111,7 @@ final class OutsideCommitter {
         });
     }
 
-    /** Tries to add each of {@code names} that the table lacks as a long column, and returns whether it lacked none. */
+    /** Tries to add each of {@code names} that the table lacks as a string column, and returns whether it lacked none. */
     @CanIgnoreReturnValue
     boolean addMissingColumns(List<String> names) {
         if (findMissingColumns(tables.loadTable(load.table()), names).isEmpty()) {
@@ -120,7 +120,7 @@ final class OutsideCommitter {
         commitChange(table -> transaction -> {
             UpdateSchema update = transaction.updateSchema();
             findMissingColumns(transaction.table(), names)
-                    .forEach(name -> update.addColumn(name, Types.LongType.get()));
+                    .forEach(name -> update.addColumn(name, Types.StringType.get()));
             update.commit();
         });
         return false;

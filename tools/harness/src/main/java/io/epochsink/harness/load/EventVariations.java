@@ -51,7 +51,7 @@ public final class EventVariations {
     }
 
     /** Returns the event's keys beyond those of the model. Each value depends on its key and its event. */
-    public Map<String, Long> createExtraFields(int slice, long offset) {
+    public Map<String, String> createExtraFields(int slice, long offset) {
         if (!isProduced) {
             return Map.of();
         }
@@ -69,7 +69,7 @@ public final class EventVariations {
         if (isInBurst(Scenario.BurstType.INVALID_KEY, slice, offset)) {
             keys.add("event_time_hour");
         }
-        return Maps.toMap(keys, key -> (long) (1e6 * drawFraction(key, slice, offset)));
+        return Maps.toMap(keys, key -> "v" + drawFraction(key, slice, offset));
     }
 
     boolean canMakeDeadLetters() {

@@ -89,7 +89,7 @@ public record JobLoad(
 
     private byte[] encodeJson(int slice, long offset) {
         byte[] json = model.encodeJson(slice, offset);
-        Map<String, Long> extraFields = variations.createExtraFields(slice, offset);
+        Map<String, String> extraFields = variations.createExtraFields(slice, offset);
         if (extraFields.isEmpty() && variations.getTimeShiftMicros(slice, offset) == 0) {
             return json;
         }

@@ -156,7 +156,7 @@ public record RunPlan(Scenario scenario, long startUnixMs) {
         ObjectNode columns = job.putObject("columns");
         EventModel.COLUMNS.forEach(column -> columns.put(column.getName(), column.getType()));
         IntStream.range(0, scenario.load().extraColumns())
-                .forEach(column -> columns.put(EventVariations.getExtraColumnName(column), "long"));
+                .forEach(column -> columns.put(EventVariations.getExtraColumnName(column), "string"));
         if (scenario.load().newKeyFraction() > 0 && index > 0) {
             job.put("on_unknown_field", "add_column");
         }

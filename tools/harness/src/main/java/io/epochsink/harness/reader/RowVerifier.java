@@ -45,7 +45,7 @@ final class RowVerifier {
         if (!actual.equals(expected)) {
             throw new IllegalArgumentException("found " + actual + ", expected " + expected);
         }
-        Map<String, Long> expectedFields = getLoad(id).variations().createExtraFields(id.slice(), id.offset());
+        Map<String, String> expectedFields = getLoad(id).variations().createExtraFields(id.slice(), id.offset());
         Map<String, Object> actualFields = readExtraFields(row);
         if (!actualFields.equals(expectedFields)) {
             throw new IllegalArgumentException(

@@ -4,6 +4,7 @@ import static io.epochsink.admin.Formats.formatBytes;
 import static io.epochsink.admin.Formats.formatCount;
 import static io.epochsink.admin.Formats.formatMillis;
 
+import io.epochsink.protocol.v1.Blocker;
 import io.epochsink.protocol.v1.ClusterStatus;
 import io.epochsink.protocol.v1.JobDetails;
 import io.epochsink.protocol.v1.JobStatus;
@@ -100,6 +101,17 @@ final class StatusText {
         table.addRow("Job", job.getName() + " -> " + job.getTable());
         table.addRow("Phase", job.getPhase());
         table.addRow("Blocked by", replaceEmpty(job.getBlockedBy(), "nothing"));
+        if (job.getBlockersCount() > 0) {
+            table.addRow(
+                    "Cause",
+                    job.getBlockersList().stream()
+                            .map(Blocker::getCause)
+                            .distinct()
+                            .collect(Collectors.joining(", ")));
+        }
+        if (job.getWaitingSlicesCount() > 0) {
+            table.addRow("Waiting slices", formatSlices(job.getWaitingSlicesList()));
+        }
         if (job.getMissingSlicesCount() > 0) {
             table.addRow("Missing slices", formatSlices(job.getMissingSlicesList()));
         }

@@ -1,5 +1,7 @@
 package io.epochsink.coordinator.job;
 
+import io.epochsink.coordinator.job.context.BlockerCause;
+import io.epochsink.coordinator.job.context.Blockers;
 import io.epochsink.coordinator.job.context.JobContext;
 import io.epochsink.coordinator.job.context.JobSettings;
 import io.epochsink.coordinator.job.epoch.EpochContext;
@@ -10,6 +12,7 @@ import io.epochsink.coordinator.job.membership.RegisteredWriter;
 import io.epochsink.coordinator.job.membership.RegisteredWriter.Role;
 import io.epochsink.coordinator.job.membership.SliceAssigner;
 import io.epochsink.coordinator.state.Jobs;
+import io.epochsink.protocol.v1.Blocker;
 import io.epochsink.protocol.v1.CoordinatorMessage;
 import io.epochsink.protocol.v1.CoordinatorRecord;
 import io.epochsink.protocol.v1.JobState;
@@ -55,6 +58,7 @@ final class Alignment implements Phase {
         this.epochs = epochs;
         this.round = round;
         summary = context.history.recordOpening(round, reason);
+        epochs.delayMonitor.recordRound(reason);
         invitedSessions = Set.copyOf(membership.sessions.getAll());
         CoordinatorMessage invitation = context.newMessage()
                 .setRoundOpened(RoundOpened.newBuilder().setRound(round))
@@ -117,21 +121,27 @@ final class Alignment implements Phase {
 
     @Override
     public void populateStatus(JobStatus.Builder status) {
+        Blockers.appendBlocker(status, getBlocker());
+    }
+
+    private Blocker getBlocker() {
         JobState job = context.getJob();
         int joinedCount = membership.sessions.listWithRole(Role.JOINED).size();
         if (joinedCount < job.getSpec().getMinWriterCount()) {
-            status.setBlockedBy("%d writers have joined, and the job needs %d (min_writers)"
-                    .formatted(joinedCount, job.getSpec().getMinWriterCount()));
+            return BlockerCause.MISSING_WRITERS.createBlocker(
+                    "%d writers have joined, and the job needs %d (min_writers)"
+                            .formatted(joinedCount, job.getSpec().getMinWriterCount()));
         } else if (job.getPreparedCount() > 0) {
-            status.setBlockedBy(EpochPipeline.describeUncommittedEpoch(job));
+            return EpochPipeline.describeUncommittedEpoch(job);
         } else if (!Jobs.isVerified(job)) {
-            status.setBlockedBy(
+            return BlockerCause.CATALOG.createBlocker(
                     "Table " + job.getSpec().getTable() + " has not been read since this node took the job");
         } else if (decision == null && Jobs.isInRound(job, round, RoundStatus.ROUND_STATUS_OPEN)) {
-            status.setBlockedBy("%d of %d writers have joined"
+            return BlockerCause.MISSING_WRITERS.createBlocker("%d of %d writers have joined"
                     .formatted(joinedCount, job.getSpec().getWriterCount()));
         } else {
-            status.setBlockedBy("The replicated log has not recorded round " + round.getNumber());
+            return BlockerCause.REPLICATED_LOG.createBlocker(
+                    "The replicated log has not recorded round " + round.getNumber());
         }
     }
 

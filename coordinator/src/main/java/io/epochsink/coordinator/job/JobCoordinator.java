@@ -117,7 +117,7 @@ public final class JobCoordinator {
     }
 
     public JobStatus getStatus() {
-        return JobStatusReader.readStatus(context, membership, phase);
+        return JobStatusReader.readStatus(context, membership, epochs.delayMonitor, phase);
     }
 
     /** Ends the term. The writers learn of that from the new owner's announcement. */

@@ -1,6 +1,9 @@
 package io.epochsink.coordinator.job;
 
+import io.epochsink.coordinator.job.context.BlockerCause;
+import io.epochsink.coordinator.job.context.Blockers;
 import io.epochsink.coordinator.job.context.JobContext;
+import io.epochsink.coordinator.job.epoch.DelayMonitor;
 import io.epochsink.coordinator.job.membership.JobMembership;
 import io.epochsink.coordinator.job.membership.RegisteredWriter;
 import io.epochsink.coordinator.job.membership.RegisteredWriter.Role;
@@ -24,7 +27,6 @@ public final class JobStatusReader {
                 .setTable(job.getSpec().getTable())
                 .setJobUuid(job.getUuid())
                 .setPhase(getPhaseName(job))
-                .setBlockedBy(job.getFailure())
                 .setOwner(job.getOwner().getNodeId())
                 .setTerm(job.getOwner().getTerm())
                 .setRound(job.getRound().getNumber())
@@ -36,11 +38,14 @@ public final class JobStatusReader {
                 .setSavedEpoch(committed.getEpoch())
                 .setSavedRowCount(committed.getTotalRowCount())
                 .setDeadLetterCount(committed.getTotalDeadLetterCount());
+        if (Jobs.isFailed(job)) {
+            Blockers.appendBlocker(status, BlockerCause.STOPPED.createBlocker(job.getFailure()));
+        }
         CompletenessStatus.populateStatus(job, status);
         return committed.hasSourceTimeMicros() ? status.setSourceTimeMicros(committed.getSourceTimeMicros()) : status;
     }
 
-    static JobStatus readStatus(JobContext context, JobMembership membership, Phase phase) {
+    static JobStatus readStatus(JobContext context, JobMembership membership, DelayMonitor delayMonitor, Phase phase) {
         JobStatus.Builder status = readReplicatedStatus(context.getJob());
         CompletenessStatus.populateLag(context.getJob(), status, context.loop.getUnixMillis());
         int standbyCount = 0;
@@ -63,8 +68,9 @@ public final class JobStatusReader {
                     .storageChecker
                     .findError()
                     .or(membership.exclusions::findProcessReason)
-                    .ifPresent(error -> status.setBlockedBy(
-                            status.getBlockedBy().isEmpty() ? error : error + ". " + status.getBlockedBy()));
+                    .ifPresent(
+                            error -> Blockers.prependBlocker(status, BlockerCause.OBJECT_STORAGE.createBlocker(error)));
+            delayMonitor.populateStatus(status);
         }
         return status.build();
     }

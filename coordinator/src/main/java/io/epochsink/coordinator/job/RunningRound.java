@@ -3,6 +3,8 @@ package io.epochsink.coordinator.job;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
+import io.epochsink.coordinator.job.context.BlockerCause;
+import io.epochsink.coordinator.job.context.Blockers;
 import io.epochsink.coordinator.job.context.JobContext;
 import io.epochsink.coordinator.job.context.WriterStream;
 import io.epochsink.coordinator.job.epoch.EpochContext;
@@ -178,27 +180,35 @@ public final class RunningRound implements Phase {
 
     @Override
     public void populateStatus(JobStatus.Builder status) {
-        status.setPhase("running").setClosedEpoch(pipeline.getClosedEpoch()).setBlockedBy(pipeline.describeDelay());
+        status.setPhase("running").setClosedEpoch(pipeline.getClosedEpoch());
+        membership
+                .memberLimit
+                .describeDelay()
+                .map(BlockerCause.FILE_LIMIT::createBlocker)
+                .or(pipeline::findBlocker)
+                .ifPresent(blocker -> Blockers.appendBlocker(status, blocker));
         for (WriterStatus.Builder writer : status.getWritersBuilderList()) {
             Member member = membersByWriterId.get(writer.getWriterId());
             if (member != null) {
                 member.populateStatus(writer);
-                if (status.getBlockedBy().isEmpty() && !member.getSourceError().isEmpty()) {
-                    status.setBlockedBy("Writer %s cannot read its source: %s"
-                            .formatted(writer.getWriterId(), member.getSourceError()));
-                }
             }
         }
         PendingEpoch incomplete = pipeline.findIncompleteEpoch();
         if (incomplete != null && pipeline.isOverdue(incomplete)) {
             List<MemberGroup> missing = listMissingGroups(incomplete);
-            status.setBlockedBy(MissingReports.describeDelay(incomplete.number, missing));
+            Blockers.appendBlocker(status, MissingReports.describeDelay(incomplete.number, missing));
             MissingReports.listMembers(missing).stream()
                     .flatMapToInt(member -> Arrays.stream(member.getSlices()))
                     .sorted()
                     .forEach(status::addMissingSlices);
         }
-        membership.memberLimit.describeDelay().ifPresent(status::setBlockedBy);
+        membersByWriterId.values().stream()
+                .filter(member -> !member.getSourceError().isEmpty())
+                .findFirst()
+                .ifPresent(member -> Blockers.appendBlocker(
+                        status,
+                        BlockerCause.SOURCE.createBlocker("Writer %s cannot read its source: %s"
+                                .formatted(member.session.writerId, member.getSourceError()))));
     }
 
     /** Forms the groups of one process, and sends its Align. */

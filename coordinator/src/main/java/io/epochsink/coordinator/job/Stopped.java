@@ -1,5 +1,7 @@
 package io.epochsink.coordinator.job;
 
+import io.epochsink.coordinator.job.context.BlockerCause;
+import io.epochsink.coordinator.job.context.Blockers;
 import io.epochsink.coordinator.job.context.JobContext;
 import io.epochsink.coordinator.job.membership.JobMembership;
 import io.epochsink.coordinator.job.membership.RegisteredWriter;
@@ -37,7 +39,10 @@ final class Stopped implements Phase {
 
     @Override
     public void populateStatus(JobStatus.Builder status) {
-        status.setBlockedBy(getReason());
+        BlockerCause cause = context.getJob().getPaused() || Jobs.isFailed(context.getJob())
+                ? BlockerCause.STOPPED
+                : BlockerCause.CATALOG;
+        Blockers.replaceBlockers(status, cause.createBlocker(getReason()));
     }
 
     String getReason() {

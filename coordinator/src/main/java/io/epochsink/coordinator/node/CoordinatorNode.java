@@ -6,6 +6,8 @@ import com.google.common.collect.EvictingQueue;
 import io.epochsink.coordinator.job.JobCoordinator;
 import io.epochsink.coordinator.job.JobStatusReader;
 import io.epochsink.coordinator.job.budget.ReportMemory;
+import io.epochsink.coordinator.job.context.BlockerCause;
+import io.epochsink.coordinator.job.context.Blockers;
 import io.epochsink.coordinator.pool.PoolStatus;
 import io.epochsink.coordinator.pool.Pools;
 import io.epochsink.coordinator.state.ClusterTransitions;
@@ -137,18 +139,21 @@ public final class CoordinatorNode {
             if (status.getPhase().equals("aligning")) {
                 pools.runTask(current -> current.findBlocker(
                                 routing.state().getJobsOrThrow(job).getSpec())
-                        .ifPresent(status::setBlockedBy));
+                        .map(BlockerCause.MISSING_WRITERS::createBlocker)
+                        .ifPresent(blocker -> Blockers.replaceBlockers(status, blocker)));
                 streams.stream()
                         .filter(stream -> stream.isWatching(job))
                         .flatMap(stream -> stream.findVersionError(job).stream())
                         .findFirst()
-                        .ifPresent(status::setBlockedBy);
+                        .map(BlockerCause.MISSING_WRITERS::createBlocker)
+                        .ifPresent(blocker -> Blockers.replaceBlockers(status, blocker));
             }
-            return status.setBlockedBy(
-                            inContact
-                                    ? supervisor.describeBlocker(status.getBlockedBy())
-                                    : "Node " + nodeId + " has no contact with a quorum of coordinators")
-                    .build();
+            Optional<String> nodeError = inContact
+                    ? supervisor.findFailure(status.getBlockersCount() > 0)
+                    : Optional.of("Node " + nodeId + " has no contact with a quorum of coordinators");
+            nodeError.ifPresent(
+                    error -> Blockers.prependBlocker(status, BlockerCause.COORDINATOR.createBlocker(error)));
+            return status.build();
         });
     }
 

@@ -99,12 +99,17 @@ final class TermSupervisor<T> {
         return results.stream().findFirst();
     }
 
+    /** Returns the failure if the machine is not running, or if it is recent and the machine {@code isBlocked}. */
+    Optional<String> findFailure(boolean isBlocked) {
+        return Optional.of(failure)
+                .filter(text -> !text.isEmpty() && (machine == null || (isBlocked && hasRecentFailure())));
+    }
+
     /** Adds a recent failure to {@code blockedBy}, which is what a running machine waits for, or empty. */
     String describeBlocker(String blockedBy) {
-        if (machine == null) {
-            return failure;
-        }
-        return hasRecentFailure() && !blockedBy.isEmpty() ? failure + ". " + blockedBy : blockedBy;
+        return findFailure(!blockedBy.isEmpty())
+                .map(text -> blockedBy.isEmpty() ? text : text + ". " + blockedBy)
+                .orElse(blockedBy);
     }
 
     void close() {

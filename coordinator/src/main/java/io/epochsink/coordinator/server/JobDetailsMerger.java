@@ -1,6 +1,8 @@
 package io.epochsink.coordinator.server;
 
 import io.epochsink.coordinator.job.JobStatusReader;
+import io.epochsink.coordinator.job.context.BlockerCause;
+import io.epochsink.coordinator.job.context.Blockers;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobDetails;
@@ -24,8 +26,7 @@ final class JobDetailsMerger {
                 || !job.getRequestedSchemaJson().isEmpty()
                 || status.getPreparedEpoch() > status.getSavedEpoch();
         if (needsCommitter && !Jobs.isFailed(job) && !committer.getBlockedBy().isEmpty()) {
-            status.setBlockedBy(
-                    committer.getBlockedBy() + (status.getBlockedBy().isEmpty() ? "" : ". " + status.getBlockedBy()));
+            Blockers.prependBlocker(status, BlockerCause.CATALOG.createBlocker(committer.getBlockedBy()));
         }
         return JobDetails.newBuilder()
                 .setStatus(status)
@@ -45,12 +46,19 @@ final class JobDetailsMerger {
                 .findFirst();
         boolean isStopped = job.getPaused() || Jobs.isFailed(job);
         if (reported.isEmpty()) {
-            return isStopped
-                    ? replicated
-                    : replicated.setBlockedBy(describeSilence("job's coordinator", job.getOwner()));
+            if (!isStopped) {
+                Blockers.appendBlocker(
+                        replicated,
+                        BlockerCause.COORDINATOR.createBlocker(describeSilence("job's coordinator", job.getOwner())));
+            }
+            return replicated;
         }
         // The owner may not yet have applied a change that this node has just acknowledged.
         JobStatus.Builder status = reported.get().toBuilder().setTargetWriterCount(replicated.getTargetWriterCount());
+        if (status.getBlockersCount() == 0 && !status.getBlockedBy().isEmpty()) {
+            // An owner of release 0.2.0 sends only the text.
+            status.addBlockers(BlockerCause.UNKNOWN.createBlocker(status.getBlockedBy()));
+        }
         return isStopped ? status.setPhase(replicated.getPhase()) : status;
     }
 

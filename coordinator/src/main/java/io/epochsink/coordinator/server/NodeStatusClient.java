@@ -105,6 +105,7 @@ final class NodeStatusClient implements AutoCloseable {
         return job.toBuilder()
                 .clearWriters()
                 .clearMissingSlices()
+                .clearWaitingSlices()
                 .clearRecentRounds()
                 .clearRecentRefusals()
                 .clearRecentEpochs()

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import io.epochsink.coordinator.node.CoordinatorNode;
 import io.epochsink.coordinator.pool.PoolStatus;
 import io.epochsink.coordinator.raft.ClusterMember;
+import io.epochsink.protocol.v1.Blocker;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobStatus;
 import io.epochsink.protocol.v1.LocalStatus;
@@ -59,6 +60,10 @@ final class StatusGauges implements MultiCollector {
                             : Math.min(job.getTargetWriterCount(), job.getSliceCount())),
             new JobGauge("standbys", "Writers that wait for a round.", JobStatus::getStandbyCount),
             new JobGauge("missing_slices", "Slices whose report is overdue.", JobStatus::getMissingSlicesCount),
+            new JobGauge(
+                    "waiting_slices",
+                    "Slices whose records a limit keeps out of epochs.",
+                    JobStatus::getWaitingSlicesCount),
             new JobGauge(
                     "log_utilization_ratio",
                     "The used fraction of the fullest writer log.",
@@ -118,7 +123,8 @@ final class StatusGauges implements MultiCollector {
                         raft.members().size()))
                 .metricSnapshot(
                         createGauge("cluster_live_members", "Members that can own jobs.", state.getNodesCount()))
-                .metricSnapshot(createPhaseGauge(jobs));
+                .metricSnapshot(createPhaseGauge(jobs))
+                .metricSnapshot(createBlockerGauge(jobs));
         for (JobGauge gauge : Iterables.concat(JOB_GAUGES, List.of(createSourceTimeGauge(state)))) {
             GaugeSnapshot.Builder snapshot =
                     GaugeSnapshot.builder().name("epochsink_job_" + gauge.name).help(gauge.help);
@@ -158,6 +164,20 @@ final class StatusGauges implements MultiCollector {
         for (JobStatus job : jobs) {
             PHASES.forEach(phase -> snapshot.dataPoint(createPoint(
                     job.getPhase().equals(phase) ? 1 : 0, EventMetrics.JOB_LABEL, job.getName(), "phase", phase)));
+        }
+        return snapshot.build();
+    }
+
+    private static GaugeSnapshot createBlockerGauge(List<JobStatus> jobs) {
+        GaugeSnapshot.Builder snapshot = GaugeSnapshot.builder()
+                .name("epochsink_job_blocked")
+                .help("1 for each cause that delays the job's records.");
+        for (JobStatus job : jobs) {
+            job.getBlockersList().stream()
+                    .map(Blocker::getCause)
+                    .distinct()
+                    .forEach(cause ->
+                            snapshot.dataPoint(createPoint(1, EventMetrics.JOB_LABEL, job.getName(), "cause", cause)));
         }
         return snapshot.build();
     }

@@ -78,6 +78,7 @@ class MonitoringTest {
         assertThat(job.get("saved_through_unix_ms").numberValue()).isEqualTo(50_000);
         assertThat(job.get("session_count").numberValue()).isEqualTo(2);
         assertThat(job.get("blocked_by").textValue()).contains("Epoch 2 lacks reports", "w-0");
+        assertThat(job.at("/blockers/0/cause").textValue()).isEqualTo("missing_reports");
     }
 
     @ParameterizedTest
@@ -92,6 +93,7 @@ class MonitoringTest {
         assertThat(fetchBody("/metrics").lines())
                 .contains(
                         "epochsink_node_ready 1.0",
+                        "epochsink_job_blocked{cause=\"missing_reports\",job_name=\"parcels\"} 1.0",
                         "epochsink_job_saved_epoch{job_name=\"parcels\"} 1.0",
                         "epochsink_job_saved_through_timestamp_seconds{job_name=\"parcels\"} 50.0",
                         "epochsink_job_source_time_timestamp_seconds{job_name=\"parcels\"} 40.0",

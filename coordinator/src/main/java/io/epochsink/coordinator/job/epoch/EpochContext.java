@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 
 /** What the epochs of all rounds of one job coordinator share. */
 public final class EpochContext {
+    public final DelayMonitor delayMonitor;
     final CloseSchedule schedule;
     final JobBudget budget;
     final EpochWindow window;
@@ -18,6 +19,7 @@ public final class EpochContext {
         budget = new JobBudget(
                 context.environment.reportMemory(),
                 context.environment.settings().maxInlineBytes());
+        delayMonitor = new DelayMonitor(context);
         window = new EpochWindow(context.loop);
     }
 

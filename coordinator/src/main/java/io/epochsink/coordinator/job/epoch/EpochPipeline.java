@@ -3,12 +3,14 @@ package io.epochsink.coordinator.job.epoch;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.epochsink.coordinator.job.context.BlockerCause;
 import io.epochsink.coordinator.job.context.JobContext;
 import io.epochsink.coordinator.job.context.WriterStream;
 import io.epochsink.coordinator.job.membership.JobMembership;
 import io.epochsink.coordinator.job.membership.MemberGroup;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.ReportSizes;
+import io.epochsink.protocol.v1.Blocker;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.CoordinatorMessage;
 import io.epochsink.protocol.v1.CoordinatorRecord;
@@ -26,6 +28,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -186,34 +189,38 @@ public final class EpochPipeline {
     }
 
     /** Returns what delays the oldest unsaved epoch once it is complete; empty if that is less than an interval. */
-    public String describeDelay() {
+    public Optional<Blocker> findBlocker() {
         if (Jobs.getSliceCount(alignedJob) == 0) {
-            return "The writers have found no file or partition in the source";
+            return Optional.of(
+                    BlockerCause.SOURCE.createBlocker("The writers have found no file or partition in the source"));
         }
-        PendingEpoch oldest = unsavedEpochs.peekFirst();
-        if (oldest == null || !oldest.isComplete() || !isOverdue(oldest)) {
-            return "";
-        }
-        if (oldest.isPrepared()) {
-            return describeUncommittedEpoch(context.getJob());
-        }
-        if (oldest.getWritten() != null) {
-            return "The replicated log has not recorded epoch " + oldest.number + " as prepared";
-        }
-        if (writeError != null) {
-            return "Epoch " + oldest.number + " cannot be prepared: " + writeError.getMessage();
-        }
-        return "Object storage has not stored the manifest of epoch " + oldest.number;
+        return Optional.ofNullable(unsavedEpochs.peekFirst())
+                .filter(oldest -> oldest.isComplete() && isOverdue(oldest))
+                .map(this::describeOverdueStep);
     }
 
-    public static String describeUncommittedEpoch(JobState job) {
-        return "Epoch %d is prepared, and its commit to table %s is pending"
-                .formatted(job.getCommitted().getEpoch() + 1, job.getSpec().getTable());
+    public static Blocker describeUncommittedEpoch(JobState job) {
+        return BlockerCause.CATALOG.createBlocker("Epoch %d is prepared, and its commit to table %s is pending"
+                .formatted(job.getCommitted().getEpoch() + 1, job.getSpec().getTable()));
     }
 
     public boolean isOverdue(PendingEpoch epoch) {
         return context.loop.getElapsed(epoch.closedNanos).toMillis()
                 > Math.min(alignedJob.getSpec().getEpochIntervalMs(), 1_000);
+    }
+
+    private Blocker describeOverdueStep(PendingEpoch epoch) {
+        if (epoch.isPrepared()) {
+            return describeUncommittedEpoch(context.getJob());
+        }
+        if (epoch.getWritten() != null) {
+            return BlockerCause.REPLICATED_LOG.createBlocker(
+                    "The replicated log has not recorded epoch " + epoch.number + " as prepared");
+        }
+        return BlockerCause.OBJECT_STORAGE.createBlocker(
+                writeError == null
+                        ? "Object storage has not stored the manifest of epoch " + epoch.number
+                        : "Epoch " + epoch.number + " cannot be prepared: " + writeError.getMessage());
     }
 
     private void writeDrafts(PendingEpoch epoch) {
@@ -228,7 +235,7 @@ public final class EpochPipeline {
             epoch.markPrepared();
             // A writer that forms no group does not answer probes.
             boolean isIdle = alignedJob.getSpec().getIdleEpochIntervalMs() > 0
-                    && !epoch.hasBacklog()
+                    && epoch.limits.isEmpty()
                     && written.getCheckpoint().getEndOffsetsList().equals(lastPrepared.getEndOffsetsList())
                     && groupsByStream.values().stream().allMatch(group -> group.isDeclared);
             state = isIdle ? State.IDLE : State.OPEN;
@@ -298,6 +305,7 @@ public final class EpochPipeline {
         while (!unsavedEpochs.isEmpty() && unsavedEpochs.getFirst().number <= committed.getEpoch()) {
             PendingEpoch saved = unsavedEpochs.removeFirst();
             context.history.recordSavedEpoch(saved.completeTimeline(), saved.closedNanos, saved.getLastReporter());
+            epochs.delayMonitor.recordSavedEpoch(saved);
         }
         progress.setSavedEpoch(committed.getEpoch());
         return true;
@@ -337,6 +345,7 @@ public final class EpochPipeline {
         long previousNanos = epochs.schedule.skipClose();
         if (unsavedEpochs.isEmpty()) {
             context.history.recordIdleUntil(previousNanos);
+            epochs.delayMonitor.recordIdleUntil(previousNanos);
         }
         membership.lagDetector.recordClose();
         context.alarm.wakeAt(epochs.schedule.getDueNanos());

@@ -34,6 +34,7 @@ public final class PendingEpoch {
     public final long closedNanos;
     public final ReportMemory.Reservation reservation;
     public final DraftReports draft;
+    final EpochLimits limits = new EpochLimits();
     private final EventLoop loop;
     private final long scheduledNanos;
     private final long closedUnixMillis;
@@ -73,6 +74,7 @@ public final class PendingEpoch {
     public void addReports(MemberGroup group, List<Report> parts) {
         for (int index = 0; index < parts.size(); index++) {
             reportsByMember.put(group.members.get(index).index, parts.get(index));
+            limits.addReport(parts.get(index));
             hasBacklog |= parts.get(index).getHasBacklog();
         }
         reportCount += parts.size();

@@ -1,6 +1,9 @@
 package io.epochsink.coordinator.job.membership;
 
+import io.epochsink.coordinator.job.context.BlockerCause;
+import io.epochsink.protocol.v1.Blocker;
 import io.epochsink.protocol.v1.StagingStep;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -14,14 +17,19 @@ public final class MissingReports {
         return groups.stream().flatMap(group -> group.members.stream()).toList();
     }
 
-    public static String describeDelay(long epoch, List<MemberGroup> groups) {
+    public static Blocker describeDelay(long epoch, List<MemberGroup> groups) {
         String steps = groups.stream()
                 .map(group -> describeStep(group.getStep()))
                 .filter(step -> !step.isEmpty())
                 .distinct()
                 .collect(Collectors.joining(", or "));
-        return "Epoch " + epoch + " lacks reports from " + joinWriterIds(groups)
-                + (steps.isEmpty() ? "" : " (" + steps + ")");
+        BlockerCause cause = groups.stream()
+                .map(MemberGroup::getStep)
+                .max(Comparator.naturalOrder())
+                .map(MissingReports::getCause)
+                .orElseThrow();
+        return cause.createBlocker("Epoch " + epoch + " lacks reports from " + joinWriterIds(groups)
+                + (steps.isEmpty() ? "" : " (" + steps + ")"));
     }
 
     static String joinWriterIds(List<MemberGroup> groups) {
@@ -33,6 +41,15 @@ public final class MissingReports {
                 .collect(Collectors.joining(", "));
         int omittedCount = members.size() - MAX_NAMED_WRITERS;
         return omittedCount > 0 ? writerIds + " and " + omittedCount + " more writers" : writerIds;
+    }
+
+    private static BlockerCause getCause(StagingStep step) {
+        return switch (step) {
+            case STAGING_STEP_READING_LOGS -> BlockerCause.WRITER_LOG;
+            case STAGING_STEP_QUEUED, STAGING_STEP_ENCODING -> BlockerCause.ENCODING;
+            case STAGING_STEP_UPLOADING -> BlockerCause.OBJECT_STORAGE;
+            case STAGING_STEP_UNSPECIFIED, UNRECOGNIZED -> BlockerCause.MISSING_REPORTS;
+        };
     }
 
     private static String describeStep(StagingStep step) {

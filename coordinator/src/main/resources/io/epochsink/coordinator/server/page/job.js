@@ -59,9 +59,11 @@ function createHeading(job) {
 
 function createBanner(job) {
   const missing = job.missing_slices.length > 0 ? ` (${formatQuantity(job.missing_slices.length, "slice")} missing)` : "";
+  const waiting = job.waiting_slices.length > 0 ? ` (${formatQuantity(job.waiting_slices.length, "slice")} waiting)` : "";
+  const causes = [...new Set(job.blockers.map((blocker) => blocker.cause.replaceAll("_", " ")))];
   return createHtml("p", { id: "blocked-by", class: `banner ${classifyJob(job).severity}` },
-    createHtml("strong", {}, job.blocked_by ? "Blocked by" : "Not blocked"),
-    job.blocked_by ? job.blocked_by + missing : "No report or commit is overdue.");
+    createHtml("strong", {}, job.blocked_by ? `Blocked: ${causes.join(", ")}` : "Not blocked"),
+    job.blocked_by ? job.blocked_by + missing + waiting : "No report or commit is overdue.");
 }
 
 function createTiles(job) {

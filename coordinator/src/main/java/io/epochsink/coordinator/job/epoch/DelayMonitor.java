@@ -1,0 +1,111 @@
+package io.epochsink.coordinator.job.epoch;
+
+import com.google.common.collect.Comparators;
+import io.epochsink.coordinator.job.context.BlockerCause;
+import io.epochsink.coordinator.job.context.Blockers;
+import io.epochsink.coordinator.job.context.JobContext;
+import io.epochsink.protocol.v1.Blocker;
+import io.epochsink.protocol.v1.EpochTimeline;
+import io.epochsink.protocol.v1.JobStatus;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Names the cause when records wait although no single step is overdue (P10). A job is caught up only by a saved epoch that
+ * no limit has shortened, or by an idle probe that finds no record.
+ */
+public final class DelayMonitor {
+    private static final Duration MAX_DELAY = Duration.ofSeconds(10);
+    /** With a longer epoch interval, records may wait for that interval and this long. */
+    private static final Duration MAX_SAVE_TIME = Duration.ofSeconds(5);
+
+    private final JobContext context;
+    private long caughtUpNanos;
+    private EpochLimits savedLimits = new EpochLimits();
+    private int roundCount;
+    private String roundReason = "";
+
+    DelayMonitor(JobContext context) {
+        this.context = context;
+        caughtUpNanos = context.loop.getNanoTime();
+    }
+
+    public void recordRound(String reason) {
+        roundCount++;
+        roundReason = reason;
+    }
+
+    void recordSavedEpoch(PendingEpoch epoch) {
+        savedLimits = epoch.limits;
+        roundCount = 0;
+        if (savedLimits.isEmpty()) {
+            caughtUpNanos = epoch.closedNanos;
+        }
+    }
+
+    void recordIdleUntil(long nanos) {
+        caughtUpNanos = nanos;
+    }
+
+    /** {@code status} has its recent epochs, its source lag, and the blockers of the present phase. */
+    public void populateStatus(JobStatus.Builder status) {
+        Duration maxDelay = Comparators.max(
+                MAX_DELAY, MAX_SAVE_TIME.plusMillis(context.getJob().getSpec().getEpochIntervalMs()));
+        Duration delay = context.loop.getElapsed(caughtUpNanos);
+        if (delay.compareTo(maxDelay) >= 0) {
+            if (roundCount > 1) {
+                Blockers.appendBlocker(
+                        status,
+                        BlockerCause.ROUNDS.createBlocker(
+                                "%d rounds have opened since the last saved epoch, the latest because %s"
+                                        .formatted(roundCount, roundReason)));
+            }
+            savedLimits.populateStatus(status, delay);
+            if (status.getBlockersCount() == 0) {
+                Blockers.appendBlocker(
+                        status,
+                        describeSlowStep(status, "Records have waited for %d s, ".formatted(delay.toSeconds())));
+            }
+        } else if (status.getBlockersCount() == 0
+                && status.getSourceLagOffsets() > 0
+                && status.getSourceLagMs() >= maxDelay.toMillis()) {
+            Blockers.appendBlocker(
+                    status,
+                    BlockerCause.SOURCE.createBlocker(
+                            "The writers are %d s behind the source".formatted(status.getSourceLagMs() / 1_000)
+                                    + (status.getSlowestSlice().isEmpty()
+                                            ? ""
+                                            : ", most in slice " + status.getSlowestSlice())));
+        }
+    }
+
+    private Blocker describeSlowStep(JobStatus.Builder status, String prefix) {
+        if (roundCount > 0 || status.getRecentEpochsCount() == 0) {
+            return BlockerCause.ROUNDS.createBlocker(prefix + "after a round that opened because " + roundReason);
+        }
+        EpochTimeline epoch = status.getRecentEpochs(status.getRecentEpochsCount() - 1);
+        record Step(BlockerCause cause, String name, long micros) {}
+        Step slowest = Collections.max(
+                List.of(
+                        new Step(
+                                BlockerCause.MISSING_REPORTS,
+                                "reports",
+                                epoch.getReportedMicros() - epoch.getClosedMicros()),
+                        new Step(
+                                BlockerCause.OBJECT_STORAGE,
+                                "manifest",
+                                epoch.getWrittenMicros() - epoch.getReportedMicros()),
+                        new Step(
+                                BlockerCause.REPLICATED_LOG,
+                                "PREPARED record",
+                                epoch.getPreparedMicros() - epoch.getWrittenMicros()),
+                        new Step(BlockerCause.CATALOG, "commit", epoch.getSavedMicros() - epoch.getPreparedMicros())),
+                Comparator.comparingLong(Step::micros));
+        return slowest.cause()
+                .createBlocker(prefix
+                        + "and the %s of epoch %d took %d ms"
+                                .formatted(slowest.name(), epoch.getEpoch(), slowest.micros() / 1_000));
+    }
+}

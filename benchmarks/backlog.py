@@ -78,8 +78,8 @@ def measure_backlog(launcher: Path, shape: Shape, row_count: int, timeout_second
     """Returns the saved rows, the seconds, and the counts of epochs, files and rounds, as cells of a table."""
     source_files = [directory / "source" / f"{index}.jsonl" for index in range(shape.process_count)]
     source_files[0].parent.mkdir()
-    for file in source_files:
-        file.write_text('{"id":-1}\n')
+    for index, file in enumerate(source_files):
+        file.write_text(f'{{"id":{-1 - index}}}\n')
     write_job_file(directory / "job.yaml", shape)
     backlogs = create_backlogs(shape, row_count)
     cluster_option = f"--dir={directory / 'cluster'}"

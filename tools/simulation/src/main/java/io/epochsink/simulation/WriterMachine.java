@@ -17,6 +17,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a production writer client, with writers of every job. */
 final class WriterMachine extends Machine {
@@ -24,6 +26,10 @@ final class WriterMachine extends Machine {
     Duration encodingTime = Duration.ZERO;
     /** If false, its streams behave as if the writer or the coordinator were of a release without staging groups. */
     boolean supportsGroups = true;
+
+    /** If it is not null, the first log operation of the next process, which is a recovery, waits for it. */
+    @Nullable
+    CompletableFuture<Void> recoveryGate;
 
     private final String writerIdPrefix;
     private final Map<String, SimulatedDisk> disks = new TreeMap<>();
@@ -56,7 +62,7 @@ final class WriterMachine extends Machine {
                         world.configuration.partitionCount(),
                         world.configuration.columnCount(),
                         () -> encodingTime),
-                process,
+                task -> runLogOperation(process, task),
                 world.scheduler.splitRandom());
         WriterEnvironment environment = new WriterEnvironment(
                 session,
@@ -85,6 +91,15 @@ final class WriterMachine extends Machine {
 
     String getZone() {
         return "z" + Math.floorMod(writerIdPrefix.hashCode(), 3);
+    }
+
+    private void runLogOperation(SimulatedProcess process, Runnable task) {
+        if (recoveryGate == null) {
+            process.execute(task);
+        } else {
+            var unused = recoveryGate.thenRun(() -> process.execute(task));
+            recoveryGate = null;
+        }
     }
 
     private final class Host implements PoolHost {

@@ -29,6 +29,7 @@ final class Scenario {
         final Map<String, String> tableProperties = new TreeMap<>();
         BadRecordPolicy badRecordPolicy = BadRecordPolicy.BAD_RECORD_POLICY_FAIL;
         int jobCount = 1;
+        int maxSnapshotsPerRequest = 1;
         boolean sharesTable;
         int idleEpochIntervalMillis;
         int processCount = 3;
@@ -86,7 +87,7 @@ final class Scenario {
                             .setIdleEpochIntervalMs(idleEpochIntervalMillis)
                             .setBadRecordPolicy(badRecordPolicy)
                             .putAllTableProperties(tableProperties)
-                            .setMaxSnapshotsPerRequest(1)
+                            .setMaxSnapshotsPerRequest(maxSnapshotsPerRequest)
                             .build())
                     .toList();
             return new Configuration(

@@ -1,5 +1,6 @@
 package io.epochsink.writer.staging;
 
+import com.google.common.math.LongMath;
 import io.epochsink.protocol.ReportSizes;
 import io.epochsink.protocol.v1.PartitionValue;
 import io.epochsink.protocol.v1.StagedFile;
@@ -11,31 +12,38 @@ import java.util.List;
  * <p>A file is admitted by the size of its description without column statistics. Those share what remains, because a
  * missing statistic only costs readers some pruning until the file is compacted, while a missing file ends the epoch.
  */
-final class DescriptionBudget {
+public final class DescriptionBudget {
     /** Stands for the name, the size and the row count of a file, and for the offsets of a few row groups. */
     private static final StagedFile TEMPLATE =
             StagedFile.newBuilder().setName("x".repeat(160)).build();
 
     private final long maxHeapBytes;
 
+    private final int maxFileCount;
     private long admittedHeapBytes;
     private int fileCount;
 
-    DescriptionBudget(long maxHeapBytes) {
-        this.maxHeapBytes = maxHeapBytes;
+    /** {@code maxHeapBytes} is a further limit, for the heap of this process. */
+    public DescriptionBudget(StagingLimits limits, long maxHeapBytes) {
+        this.maxHeapBytes = Math.min(
+                maxHeapBytes,
+                LongMath.saturatedMultiply(ReportSizes.HEAP_BYTES_PER_DESCRIPTION_BYTE, limits.maxDescriptionBytes()));
+        maxFileCount = limits.maxFileCount();
     }
 
-    boolean hasSpace(List<PartitionValue> partition) {
-        return admittedHeapBytes + estimateMinHeapBytes(partition) <= maxHeapBytes;
+    /** The first file is always admitted. */
+    public boolean hasSpace(List<PartitionValue> partition) {
+        return fileCount == 0
+                || (fileCount < maxFileCount && admittedHeapBytes + estimateMinHeapBytes(partition) <= maxHeapBytes);
     }
 
-    void addFile(List<PartitionValue> partition) {
+    public void addFile(List<PartitionValue> partition) {
         admittedHeapBytes += estimateMinHeapBytes(partition);
         fileCount++;
     }
 
     /** Once all files are admitted, returns {@code file} with the statistics of as many of its first columns as fit. */
-    StagedFile trimStatistics(StagedFile file) {
+    public StagedFile trimStatistics(StagedFile file) {
         long remainingBytes = fileCount == 1 ? Long.MAX_VALUE : (maxHeapBytes - admittedHeapBytes) / fileCount;
         for (int index = 0; index < file.getColumnsCount(); index++) {
             remainingBytes -= ReportSizes.estimateHeapBytes(file.getColumns(index));

@@ -1,9 +1,7 @@
 package io.epochsink.writer.staging;
 
 import com.google.common.collect.Lists;
-import com.google.common.math.LongMath;
 import io.epochsink.parquet.EncodedFile;
-import io.epochsink.protocol.ReportSizes;
 import io.epochsink.protocol.v1.InlineRows;
 import io.epochsink.protocol.v1.PartitionValue;
 import java.util.ArrayList;
@@ -49,9 +47,7 @@ final class EpochDraft {
         this.lease = lease;
         this.maxBytes = maxBytes;
         maxOverheadBytes = Math.min(Math.min(maxBytes, lease.computeLimitBytes()) / 4, MAX_DESCRIPTION_HEAP_BYTES);
-        descriptions = new DescriptionBudget(Math.min(
-                maxOverheadBytes,
-                LongMath.saturatedMultiply(ReportSizes.HEAP_BYTES_PER_DESCRIPTION_BYTE, limits.maxDescriptionBytes())));
+        descriptions = new DescriptionBudget(limits, maxOverheadBytes);
     }
 
     synchronized boolean tryReserveBytes(long byteCount) {
@@ -80,7 +76,7 @@ final class EpochDraft {
             return tryReserveBytes(byteCount) ? file : null;
         }
         List<PartitionValue> values = plan.partitioner().serializePartition(partition);
-        if (!dataFiles.isEmpty() && (dataFiles.size() >= limits.maxFileCount() || !descriptions.hasSpace(values))) {
+        if (!descriptions.hasSpace(values)) {
             return null;
         }
         long footerBytes = plan.sizeBounds().schemaBytes() + plan.sizeBounds().rowGroupBytes();

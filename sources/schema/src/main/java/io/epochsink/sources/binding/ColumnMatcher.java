@@ -210,9 +210,7 @@ final class ColumnMatcher {
     }
 
     private String formatMapping(Field column, Member field) {
-        String name = column.name.equals(field.name())
-                ? field.name()
-                : field.number() == 0 ? "=" + field.name() : "#" + field.number();
+        String name = (field.number() == 0 || column.name.equals(field.name())) ? field.name() : "#" + field.number();
         return column.getPath() + ": " + origin + name;
     }
 

@@ -52,9 +52,7 @@ public final class InitialColumns {
             List<SourceType> types =
                     List.of(file.schema().deriveRecordType(source.format().messageName()));
             for (ColumnMapping mapping : source.format().mappings()) {
-                // Only the table shows whether a name with a dot is a column inside a list.
-                if (!mapping.column().contains(".")
-                        && SourceSchemas.findMissingField(mapping, types).isPresent()) {
+                if ( SourceSchemas.findMissingField(mapping, types).isPresent()) {
                     throw createMissingFieldError(mapping);
                 }
             }

@@ -25,12 +25,20 @@ final class SourceSchemas {
 
     /** Returns the problem if {@code mapping} reads a field of the value that none of {@code recordTypes} has. */
     static Optional<String> findMissingField(ColumnMapping mapping, List<SourceType> recordTypes) {
-        return mapping.origin() == ColumnMapping.Origin.VALUE
-                        && recordTypes.stream()
-                                .allMatch(type -> RouteMatcher.findField(type, mapping.path())
-                                        .isEmpty())
-                ? Optional.of(describeMissingField(mapping))
-                : Optional.empty();
+        // The path of a nested column can lead through a list, which only the table shows.
+        boolean isMissing = mapping.origin() == ColumnMapping.Origin.VALUE
+                && !mapping.column().contains(".")
+                && recordTypes.stream().noneMatch(type -> mayHaveField(type, mapping.path()));
+        return isMissing ? Optional.of(describeMissingField(mapping)) : Optional.empty();
+    }
+
+    /** A JSON value for which the schema declares no properties can have any. */
+    private static boolean mayHaveField(SourceType type, List<String> path) {
+        if (type instanceof SourceType.Struct object && object.getName().isEmpty()) {
+            SourceType property = object.findProperty(path.get(0));
+            return property != null && (path.size() == 1 || mayHaveField(property, path.subList(1, path.size())));
+        }
+        return type instanceof SourceType.Scalar || type instanceof SourceType.MapOf || RouteMatcher.findField(type, path).isPresent();
     }
 
     static String describeMissingField(ColumnMapping mapping) {

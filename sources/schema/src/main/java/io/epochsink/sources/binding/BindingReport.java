@@ -1,0 +1,124 @@
+package io.epochsink.sources.binding;
+
+import io.epochsink.protocol.v1.ColumnTimestampUnit;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.sources.options.ColumnMapping;
+import io.epochsink.sources.options.KafkaOptions;
+import io.epochsink.sources.options.SourceOptions;
+import io.epochsink.sources.options.SourceSpecs;
+import io.epochsink.sources.schema.RegisteredSchema;
+import io.epochsink.sources.schema.SchemaException;
+import io.epochsink.sources.schema.SourceType;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.types.Type;
+
+/** What a command can tell of a job's binding before any record is read. */
+public final class BindingReport {
+    private final JobSpec spec;
+    private final SourceOptions source;
+    private final Map<String, RegisteredSchema> schemasByTopic = new LinkedHashMap<>();
+    private final List<String> notes = new ArrayList<>();
+    private Optional<String> registryError = Optional.empty();
+
+    private BindingReport(JobSpec spec) {
+        this.spec = spec;
+        source = SourceSpecs.parseOptions(spec.getSource());
+    }
+
+    /** Reads the job's schema file, or the latest schema of each topic. {@code clientProperties} hold the credentials. */
+    public static BindingReport readSchemas(JobSpec spec, Map<String, String> clientProperties) {
+        BindingReport report = new BindingReport(spec);
+        if (report.source instanceof KafkaOptions kafka) {
+            SourceSchemas schemas = new SourceSchemas(kafka, clientProperties);
+            kafka.topics().stream().takeWhile(topic -> report.registryError.isEmpty()).forEach(topic -> report.readSchema(kafka, schemas, topic));
+        }
+        return report;
+    }
+
+    /** Returns why the registry gave no usable schema. A subject that does not exist yet is no error. */
+    public Optional<String> findRegistryError() {
+        return registryError;
+    }
+
+    /** Returns the first mapping of a field that no version of any topic's schema has. */
+    public Optional<String> findMappingError() {
+        if (!(source instanceof KafkaOptions kafka) || schemasByTopic.size() < kafka.topics().size()) {
+            return Optional.empty();
+        }
+        List<SourceType> types = new ArrayList<>();
+        for (RegisteredSchema latest : schemasByTopic.values()) {
+            types.addAll(latest.schema().listRecordTypes());
+            types.addAll(latest.history().recordTypes());
+        }
+        return source.format().mappings().stream()
+                .flatMap(mapping -> SourceSchemas.findMissingField(mapping, types).stream())
+                .findFirst();
+    }
+
+    /** Returns the first column that the job names, and that {@code layout} lacks. */
+    public Optional<String> findColumnError(TableLayout layout) {
+        Schema schema = SchemaParser.fromJson(layout.getSchemaJson());
+        return TableBinder.findLayoutError(spec, source, layout).or(() -> spec.getColumnTimestampUnitsList().stream()
+                .map(ColumnTimestampUnit::getColumn)
+                .filter(name -> !schema.idToName().containsValue(name) || schema.findType(name).typeId() != Type.TypeID.TIMESTAMP)
+                .findFirst()
+                .map(name -> "column_timestamp_units names " + name + ", which is no timestamp column of table " + spec.getTable()));
+    }
+
+    /** Returns lines that tell where each field goes. {@code layout} must have no {@link #findColumnError}. */
+    public List<String> describeBinding(TableLayout layout) {
+        List<String> lines = new ArrayList<>(notes);
+        schemasByTopic.forEach((topic, latest) -> {
+            lines.add("Topic " + topic + ":");
+            lines.addAll(describeTopic(topic, latest, layout));
+        });
+        TableBinder binder = TableBinder.createBinder(spec, source, layout);
+        for (ColumnMapping mapping : source.format().mappings()) {
+            if (mapping.origin() != ColumnMapping.Origin.VALUE || schemasByTopic.isEmpty()) {
+                List<String> names = new ArrayList<>(mapping.path());
+                names.add(0, mapping.origin().name().toLowerCase(Locale.ROOT));
+                lines.add(BindingText.formatLine(String.join(".", names), BindingText.describeColumn(binder.getColumn(mapping))));
+            }
+        }
+        return lines;
+    }
+
+    private void readSchema(KafkaOptions kafka, SourceSchemas schemas, String topic) {
+        try {
+            schemas.fetchValueSchema(kafka.getValueSubject(topic))
+                    .or(schemas::parseSchemaFile)
+                    .ifPresent(latest -> schemasByTopic.put(topic, latest));
+        } catch (SchemaException e) {
+            if (e.getReason() == SchemaException.Reason.NOT_FOUND) {
+                notes.add("Topic " + topic + ": " + e.getMessage());
+            } else {
+                registryError = Optional.ofNullable(e.getMessage());
+            }
+        }
+    }
+
+    private List<String> describeTopic(String topic, RegisteredSchema latest, TableLayout layout) {
+        SourceType type;
+        try {
+            type = latest.schema().deriveRecordType(source.format().messageName());
+        } catch (SchemaException lacksMessage) {
+            return List.of("  " + lacksMessage.getMessage());
+        }
+        TableLayout next = layout;
+        while (true) {
+            RecordBinding binding = TableBinder.createBinder(spec, source, next).bindRecord(type, topic, latest.history());
+            if (binding.findNextLayout().isEmpty()) {
+                return BindingText.listLines(binding, SchemaParser.fromJson(layout.getSchemaJson()));
+            }
+            next = binding.findNextLayout().get();
+        }
+    }
+}

@@ -28,7 +28,7 @@ difference, which was kept: protobuf-java refuses invalid UTF-8 in an occurrence
 
 - Spark names a union's members by index. Inserting a branch then moves values to another column, so they are named by type.
 - A renamed Protobuf field would become a second column. Asking the registry for a subject's earlier names costs a request per
-  version and process, and does not work for a schema file. The number is kept in the column's comment instead.
+  version and process, and does not work for a schema file. The number was kept in the column's comment instead, which [failed between topics](field-binding.md).
 - The layout lists the table's former names, so a writer follows a rename, and makes a dead letter for a dropped name rather than
   a request that would stop its job.
 

@@ -1,7 +1,10 @@
 package io.epochsink.sources.format;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Resources;
 import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import java.io.IOException;
 import java.util.List;
@@ -190,6 +193,81 @@ class FieldIdentityTest extends RegistryTest {
         job.table.updateSchema(update -> update.renameColumn("amount", "cents"));
 
         assertThat(job.stageValues(encodeLines("{'amount': 3}")).rows()).containsExactly(Map.of("cents", 3));
+    }
+
+    @Test
+    void readsStoredIdentitiesOfVersion1AndRefusesLaterOnes() throws IOException {
+        String stored = Resources.toString(Resources.getResource(getClass(), "field-identities-v1.json"), UTF_8);
+        FormatFixture job = createJob("avro", Map.of(), "amount int", "weight int");
+        job.table.identitiesByJob.put("parcels", stored);
+        assertThat(job.listRows(registerAvro("{'name': 'cents', 'type': 'int'}").encodeRecord("{'cents': 2}")))
+                .containsExactly(Map.of("amount", 2));
+
+        subject = "scans-value";
+        byte[] scan = registerProtobuf("package shop; message Scan { int32 grams = 2; }")
+                .encodeRecord("grams: 3");
+        assertThat(job.replaceSource(createSource("protobuf", Map.of())).listRows(scan))
+                .containsExactly(Map.of("weight", 3));
+
+        job.table.identitiesByJob.put("parcels", stored.replace("version\":1", "version\":2"));
+        assertThatThrownBy(() -> RecordFormats.checkMappedColumns(
+                        job.spec.build(), job.table.createLayout("parcels").build()))
+                .hasMessageContaining("format_version 2");
+    }
+
+    @Test
+    void mappingDecidesForAColumnInsideAList() throws IOException {
+        String event = "message Event { repeated Stop stops = 1; } ";
+        registerProtobuf(event + "message Stop { string sender = 1; string city = 2; }");
+        FormatFixture job = createJob("protobuf", Map.of());
+        byte[] value = registerProtobuf(event + "message Stop { string city = 1; }")
+                .encodeRecord("stops { city: 'Leeds' } stops {}");
+
+        assertThat(job.getReason(value)).contains("stops.element.city: value.stops.city");
+        assertThat(job.replaceSource(createSource("protobuf", Map.of("stops.element.city", "value.stops.city")))
+                        .listRows(value))
+                .containsExactly(Map.of("stops", List.of(Map.of("city", "Leeds"), Map.of("city", ""))));
+    }
+
+    @Test
+    void mappingJoinsAnAvroFieldThatHasAColumnForEachName() throws IOException {
+        byte[] first = registerAvro("{'name': 'amount', 'type': 'int'}").encodeRecord("{'amount': 1}");
+        byte[] second = registerAvro("{'name': 'cents', 'aliases': ['amount'], 'type': 'int'}")
+                .encodeRecord("{'cents': 2}");
+        FormatFixture job = createJob("avro", Map.of(), "amount int", "cents int");
+
+        assertThat(job.stageValues(first, second).reasons().get(1L))
+                .contains("amount: value.cents, or cents: value.cents");
+        assertThat(job.replaceSource(createSource("avro", Map.of("amount", "value.cents")))
+                        .listRows(first, second))
+                .containsExactly(Map.of("amount", 1), Map.of("amount", 2));
+    }
+
+    @Test
+    void avroFieldsThatExchangeTheirNamesAreAmbiguous() throws IOException {
+        registerAvro("{'name': 'a', 'type': 'int'}, {'name': 'b', 'type': 'int'}");
+        FormatFixture job = createJob("avro", Map.of());
+        Producer producer = registerAvro(
+                "{'name': 'b', 'aliases': ['a'], 'type': 'int'}, {'name': 'a', 'aliases': ['b'], 'type': 'int'}");
+        assertThat(job.getReason(producer.encodeRecord("{'a': 1, 'b': 2}"))).endsWith("[ambiguous_field]");
+    }
+
+    @Test
+    void widenedBranchOfAUnionKeepsItsColumn() throws IOException {
+        registerAvro("{'name': 'v', 'type': ['int', 'string']}");
+        FormatFixture job = createJob("avro", Map.of());
+        assertThat(job.listRows(registerAvro("{'name': 'v', 'type': ['long', 'string']}")
+                        .encodeRecord("{'v': {'long': 5000000000}}")))
+                .containsExactly(Map.of("v", Map.of("as_int", 5_000_000_000L)));
+    }
+
+    @Test
+    void droppedColumnDoesNotReturnUnderItsFieldsNewName() throws IOException {
+        registerProtobuf("message Event { int32 id = 1; string email = 2; }");
+        FormatFixture job = createJob("protobuf", Map.of());
+        job.table.updateSchema(update -> update.deleteColumn("email"));
+        Producer producer = registerProtobuf("message Event { int32 id = 1; string address = 2; }");
+        assertThat(job.getReason(producer.encodeRecord("address: 'a'"))).endsWith("[unknown_field]");
     }
 
     private void setHistoryAvailable(boolean hasHistory) {

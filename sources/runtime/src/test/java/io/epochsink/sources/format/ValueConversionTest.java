@@ -6,6 +6,7 @@ import io.epochsink.kafkabroker.FakeRegistry;
 import io.epochsink.protocol.v1.TimestampUnit;
 import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import java.io.IOException;
+import java.time.OffsetDateTime;
 import java.util.HexFormat;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -87,6 +88,20 @@ class ValueConversionTest extends RegistryTest {
                             .listRows(value.getValue()))
                     .containsExactly(Map.of("old_id", 4));
         }
+    }
+
+    @Test
+    void columnHasItsOwnTimestampUnit() throws IOException {
+        FormatFixture job = new FormatFixture(directory, Map.of(), "at timestamptz", "trip struct<at: timestamptz>");
+        job.spec
+                .setTimestampUnit(TimestampUnit.TIMESTAMP_UNIT_MILLISECONDS)
+                .addColumnTimestampUnitsBuilder()
+                .setColumn("trip.at")
+                .setUnit(TimestampUnit.TIMESTAMP_UNIT_SECONDS);
+        OffsetDateTime expected = OffsetDateTime.parse("2027-01-15T08:00Z");
+        assertThat(job.stageValues(encodeLines("{'at': 1800000000000, 'trip': {'at': 1800000000}}"))
+                        .rows())
+                .containsExactly(Map.of("at", expected, "trip", Map.of("at", expected)));
     }
 
     private void assertOutcome(String format, String column, byte[] value, String expected) throws IOException {

@@ -38,7 +38,9 @@ public final class BindingReport {
         BindingReport report = new BindingReport(spec);
         if (report.source instanceof KafkaOptions kafka) {
             SourceSchemas schemas = new SourceSchemas(kafka, clientProperties);
-            kafka.topics().stream().takeWhile(topic -> report.registryError.isEmpty()).forEach(topic -> report.readSchema(kafka, schemas, topic));
+            kafka.topics().stream()
+                    .takeWhile(topic -> report.registryError.isEmpty())
+                    .forEach(topic -> report.readSchema(kafka, schemas, topic));
         }
         return report;
     }
@@ -50,7 +52,8 @@ public final class BindingReport {
 
     /** Returns the first mapping of a field that no version of any topic's schema has. */
     public Optional<String> findMappingError() {
-        if (!(source instanceof KafkaOptions kafka) || schemasByTopic.size() < kafka.topics().size()) {
+        if (!(source instanceof KafkaOptions kafka)
+                || schemasByTopic.size() < kafka.topics().size()) {
             return Optional.empty();
         }
         List<SourceType> types = new ArrayList<>();
@@ -66,11 +69,14 @@ public final class BindingReport {
     /** Returns the first column that the job names, and that {@code layout} lacks. */
     public Optional<String> findColumnError(TableLayout layout) {
         Schema schema = SchemaParser.fromJson(layout.getSchemaJson());
-        return TableBinder.findLayoutError(spec, source, layout).or(() -> spec.getColumnTimestampUnitsList().stream()
-                .map(ColumnTimestampUnit::getColumn)
-                .filter(name -> !schema.idToName().containsValue(name) || schema.findType(name).typeId() != Type.TypeID.TIMESTAMP)
-                .findFirst()
-                .map(name -> "column_timestamp_units names " + name + ", which is no timestamp column of table " + spec.getTable()));
+        return TableBinder.findLayoutError(spec, source, layout)
+                .or(() -> spec.getColumnTimestampUnitsList().stream()
+                        .map(ColumnTimestampUnit::getColumn)
+                        .filter(name -> !schema.idToName().containsValue(name)
+                                || schema.findType(name).typeId() != Type.TypeID.TIMESTAMP)
+                        .findFirst()
+                        .map(name -> "column_timestamp_units names " + name + ", which is no timestamp column of table "
+                                + spec.getTable()));
     }
 
     /** Returns lines that tell where each field goes. {@code layout} must have no {@link #findColumnError}. */
@@ -85,7 +91,8 @@ public final class BindingReport {
             if (mapping.origin() != ColumnMapping.Origin.VALUE || schemasByTopic.isEmpty()) {
                 List<String> names = new ArrayList<>(mapping.path());
                 names.add(0, mapping.origin().name().toLowerCase(Locale.ROOT));
-                lines.add(BindingText.formatLine(String.join(".", names), BindingText.describeColumn(binder.getColumn(mapping))));
+                lines.add(BindingText.formatLine(
+                        String.join(".", names), BindingText.describeColumn(binder.getColumn(mapping))));
             }
         }
         return lines;
@@ -114,7 +121,8 @@ public final class BindingReport {
         }
         TableLayout next = layout;
         while (true) {
-            RecordBinding binding = TableBinder.createBinder(spec, source, next).bindRecord(type, topic, latest.history());
+            RecordBinding binding =
+                    TableBinder.createBinder(spec, source, next).bindRecord(type, topic, latest.history());
             if (binding.findNextLayout().isEmpty()) {
                 return BindingText.listLines(binding, SchemaParser.fromJson(layout.getSchemaJson()));
             }

@@ -18,7 +18,10 @@ final class BindingText {
 
     /** A column that {@code currentSchema} lacks is marked as new. */
     static List<String> listLines(RecordBinding binding, Schema currentSchema) {
-        return new BindingText(binding, currentSchema).streamLines(binding.getRoot()).distinct().toList();
+        return new BindingText(binding, currentSchema)
+                .streamLines(binding.getRoot())
+                .distinct()
+                .toList();
     }
 
     static String formatLine(String origin, String outcome) {
@@ -36,7 +39,11 @@ final class BindingText {
         }
         if (part instanceof Binding.NoColumn none) {
             InvalidValueException failure = none.failure();
-            return Stream.of(formatValue(none.path(), failure == null ? "dropped" : "bad record: " + binding.explainFailure(failure).getReason()));
+            return Stream.of(formatValue(
+                    none.path(),
+                    failure == null
+                            ? "dropped"
+                            : "bad record: " + binding.explainFailure(failure).getReason()));
         }
         return listParts(part).stream().flatMap(this::streamLines);
     }
@@ -54,7 +61,8 @@ final class BindingText {
         if (binding instanceof Binding.Items items) {
             return List.of(items.item());
         }
-        return List.of(binding instanceof Binding.InStruct nested ? nested.content() : ((Binding.NotNull) binding).value());
+        return List.of(
+                binding instanceof Binding.InStruct nested ? nested.content() : ((Binding.NotNull) binding).value());
     }
 
     private static String formatValue(String path, String outcome) {

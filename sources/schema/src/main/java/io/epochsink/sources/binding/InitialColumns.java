@@ -52,7 +52,7 @@ public final class InitialColumns {
             List<SourceType> types =
                     List.of(file.schema().deriveRecordType(source.format().messageName()));
             for (ColumnMapping mapping : source.format().mappings()) {
-                if ( SourceSchemas.findMissingField(mapping, types).isPresent()) {
+                if (SourceSchemas.findMissingField(mapping, types).isPresent()) {
                     throw createMissingFieldError(mapping);
                 }
             }

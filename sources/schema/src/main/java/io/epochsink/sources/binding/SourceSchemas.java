@@ -38,7 +38,9 @@ final class SourceSchemas {
             SourceType property = object.findProperty(path.get(0));
             return property != null && (path.size() == 1 || mayHaveField(property, path.subList(1, path.size())));
         }
-        return type instanceof SourceType.Scalar || type instanceof SourceType.MapOf || RouteMatcher.findField(type, path).isPresent();
+        return type instanceof SourceType.Scalar
+                || type instanceof SourceType.MapOf
+                || RouteMatcher.findField(type, path).isPresent();
     }
 
     static String describeMissingField(ColumnMapping mapping) {

@@ -8,11 +8,25 @@ reading; only the last was built.
 | Append the rows, then delete them from the dead-letter table | Two tables have no common commit, so a crash between the two repeats rows |
 | A job whose source is the dead-letter table | One offset per slice cannot pass a record that fits and stay before one that does not |
 | A new slice of the job, read from a file of the selected records | Exact, and inside the ledger. But the file is a copy that an erasure misses, every source must tolerate the slice, and it holds back the source time until it is idle. |
-| **One commit with the rows and a pointer to the set of replayed offsets** | Chosen. It needs no coordinator or writer, and reuses the writers' stager, so both agree on what fits. |
+| **One commit with the rows and a pointer to the replayed offsets** | Chosen. It needs no writer, and reuses the writers' stager, so both agree on what fits. |
 
-The cost is that the command is an outside client: it races with epochs, which pause for it from its third attempt, and its rows
-are not in the ledger. Superseded offset files are not deleted.
+## The command as an outside client
 
-Iceberg's HTTP client can repeat an applied request and report the resulting 409, after which the library deletes the attempt's
-manifests. So each attempt first checks whether the pointer is already its own, and the command deletes no file. `ReplayIT` applies
-commits and answers 500 or 409, and holds one run's commit while another lands.
+In 0.2.0 the command committed by itself, with Iceberg's library. It trusted its reads and the catalog's reply, and keyed the offsets by
+job name alone. So it could drop the table's rows, report rows that were not saved, and double them after the table was recreated.
+It now uploads a batch and submits a [table request](table-requests.md).
+
+## Which replays count
+
+An operator accepts a rollback by removing the lineage, which was the only lasting record of it. A second property keeps the rollbacks that
+the ancestry proves. The lineage's guess from file sequence numbers is not recorded there: if it were wrong, rows would double.
+
+## Which dead letters belong to the job
+
+Their rows name a job and an epoch, and both repeat after a recreation or a restore.
+
+| Option | Assessment |
+|---|---|
+| Add the job's UUID and round to the dead-letter table | A migration of users' tables, and existing rows need another rule anyway |
+| Delete the superseded rows | They may be the only copy of their records. |
+| **Record the range of superseded epochs, and check only those against the ledger** | Chosen. An ordinary table pays one scan of two columns. Once an epoch's staged files are gone only its count is known, so the command refuses an epoch with more rows. |

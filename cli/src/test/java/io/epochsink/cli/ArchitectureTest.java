@@ -6,6 +6,7 @@ import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nam
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -87,6 +88,21 @@ class ArchitectureTest {
                 .dependOnClassesThat()
                 .resideInAPackage("org.apache.ratis..")
                 .check(CLASSES);
+    }
+
+    /** Only a sequencer changes an existing table. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            table.catalog.CatalogClient.updateTable | TableClient
+            table.commit.TableClient.sendRequest    | IcebergTableStore
+            table.api.TableStore.sendRequest        | CallScheduler
+            """)
+    void catalogCommitHasOneCaller(String method, String expectedCaller) {
+        assertThat(CLASSES.stream()
+                        .flatMap(type -> type.getAccessesFromSelf().stream())
+                        .filter(access -> access.getTarget().getFullName().startsWith("io.epochsink." + method + "("))
+                        .map(access -> access.getOriginOwner().getSimpleName()))
+                .containsExactly(expectedCaller);
     }
 
     @Test

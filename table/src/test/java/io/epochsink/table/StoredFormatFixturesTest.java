@@ -6,16 +6,24 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.storage.ObjectStorage;
+import io.epochsink.table.api.RequestLog;
 import io.epochsink.table.api.Watermark;
 import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.ledger.PositionReader;
+import io.epochsink.table.ledger.ReplayLedger;
 import io.epochsink.table.metadata.JobWatermark;
+import io.epochsink.table.metadata.JsonProperties;
 import io.epochsink.table.metadata.Lineage;
+import io.epochsink.table.metadata.ReplayWatermark;
+import io.epochsink.table.metadata.Rollbacks;
 import io.epochsink.table.metadata.SnapshotPosition;
 import io.epochsink.table.metadata.SourceTimeEdits;
+import io.epochsink.table.metadata.SupersededEpochs;
 import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.v1.EntryReference;
 import io.epochsink.table.v1.LedgerEntry;
+import io.epochsink.table.v1.ReplayEntry;
+import io.epochsink.table.v1.ReplayedSlice;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -96,6 +104,35 @@ class StoredFormatFixturesTest {
                         "s3://warehouse/dead_letters/data",
                         "s3://warehouse/dead_letters/metadata",
                         "s3://warehouse/_epochsink/" + uuid));
+    }
+
+    @Test
+    void version1RequestsRollbacksAndSupersededEpochsAreRead() throws IOException {
+        assertThat(JsonProperties.parseValue("epochsink.requests", readFixture("requests.json"), RequestLog.class))
+                .isEqualTo(new RequestLog(
+                        2, List.of(new RequestLog.Entry("a", 5, ""), new RequestLog.Entry("b", 6, "refused"))));
+        assertThat(Rollbacks.readFrom(createMetadata("epochsink.rollbacks", "rollbacks.json"))
+                        .forks())
+                .containsExactly(new Lineage.Fork(9, 4));
+        assertThat(SupersededEpochs.readFrom(
+                        createMetadata("epochsink.superseded-epochs.parcels", "superseded-epochs.json"), "parcels"))
+                .isEqualTo(new SupersededEpochs(2, 7));
+    }
+
+    @Test
+    void version1ReplayLedgerIsRead() throws IOException {
+        ReplayWatermark watermark =
+                ReplayWatermark.parseProperty("parcels", JOB_UUID, readFixture("replay-watermark.json"));
+
+        ReplayEntry entry = new ReplayLedger(storage)
+                .readEntry("file:" + VERSION_1.resolve("replay-entry.pb"), ByteString.fromHex(watermark.digest()));
+
+        assertThat(watermark.toJson())
+                .isEqualTo(readFixture("replay-watermark.json").strip());
+        assertThat(entry.getBatch()).isEqualTo(watermark.batch());
+        assertThat(entry.getSlicesList())
+                .containsExactly(TextFormat.parse(
+                        "name: 'parcels-0' start_offsets: [3, 7] range_lengths: [2, 1]", ReplayedSlice.class));
     }
 
     @Test

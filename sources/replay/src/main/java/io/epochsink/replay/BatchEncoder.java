@@ -1,16 +1,17 @@
 package io.epochsink.replay;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.epochsink.protocol.StagedFileNames;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.sources.format.RecordFormats;
-import io.epochsink.storage.DeadLetterTable;
-import io.epochsink.table.commit.FormerFields;
 import io.epochsink.writer.staging.ParquetEpochStager;
 import io.epochsink.writer.staging.RecordCursor;
 import io.epochsink.writer.staging.RecordEncoding;
@@ -23,17 +24,11 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
-import org.apache.iceberg.PartitionSpecParser;
-import org.apache.iceberg.SchemaParser;
-import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.data.Record;
-import org.apache.iceberg.data.parquet.GenericParquetReaders;
-import org.apache.iceberg.io.CloseableIterable;
-import org.apache.iceberg.parquet.Parquet;
 
 /** Encodes payloads with the writers' own stager, into a local directory, and finds those that still do not fit. */
 final class BatchEncoder implements AutoCloseable {
@@ -42,10 +37,14 @@ final class BatchEncoder implements AutoCloseable {
     /**
      * The outcome of one batch.
      *
-     * @param takenCount how many of the first payloads it covers
+     * @param takenIndexes the records that it covers
      * @param refusedIndexes those of them that are in no file
      */
-    record EncodedBatch(int takenCount, BitSet refusedIndexes, Map<Path, StagedFile> files) {}
+    record EncodedBatch(BitSet takenIndexes, BitSet refusedIndexes, Map<Path, StagedFile> files) {}
+
+    /** A dead letter, and the payload that its source would have logged. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    record Input(DeadLetter letter, byte[] payload) {}
 
     private final JobSpec spec;
     private final ParquetEpochStager stager;
@@ -59,36 +58,48 @@ final class BatchEncoder implements AutoCloseable {
     }
 
     /** Deletes the previous batch's files. Throws {@link SchemaChangeException} if the table needs other columns first. */
-    EncodedBatch encodeBatch(TableMetadata table, List<byte[]> payloads) throws IOException {
+    EncodedBatch encodeBatch(TableLayout layout, long batchNumber, List<Input> inputs) throws IOException {
         MoreFiles.deleteDirectoryContents(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+        Map<String, Integer> sliceIndexes = new LinkedHashMap<>();
+        inputs.forEach(input -> sliceIndexes.putIfAbsent(input.letter().slice(), sliceIndexes.size()));
         Align align = Align.newBuilder()
                 .setJobUuid("replay")
                 .setSpec(spec)
-                .setLayout(createLayout(table))
+                .addAllSlices(sliceIndexes.keySet().stream()
+                        .map(name -> Slice.newBuilder().setName(name).build())
+                        .toList())
+                .setLayout(layout.toBuilder()
+                        .clearStorageProperties()
+                        .setDataLocation(directory.toString())
+                        .setDeadLetterDataLocation(directory.toString()))
                 .build();
-        StagingInput input = new StagingInput(
-                payloads.size(),
-                payloads.stream().mapToLong(payload -> payload.length).sum(),
-                () -> new ListCursor(payloads));
+        StagingInput records = new StagingInput(
+                inputs.size(),
+                inputs.stream().mapToLong(input -> input.payload().length).sum(),
+                () -> new ListCursor(inputs, sliceIndexes));
         StagedEpoch staged;
         try {
-            staged = stager.stageEpoch(new StagingRequest(align, 0, 1, List.of(input), LIMITS))
+            staged = stager.stageEpoch(new StagingRequest(align, 0, batchNumber, List.of(records), LIMITS))
                     .join();
         } catch (CompletionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
         Path stagingDirectory = Path.of(StagedFileNames.getStagingLocation(directory.toString(), align.getJobUuid()));
-        EncodedBatch batch = new EncodedBatch(
-                staged.recordCounts().getOrDefault(0, 0L).intValue(), new BitSet(), new LinkedHashMap<>());
+        EncodedBatch batch = new EncodedBatch(new BitSet(), new BitSet(), new LinkedHashMap<>());
+        Map<Integer, Long> remainingCounts = new HashMap<>(staged.recordCounts());
+        for (int index = 0; index < inputs.size(); index++) {
+            batch.takenIndexes.set(
+                    index,
+                    remainingCounts.merge(
+                                    sliceIndexes.get(inputs.get(index).letter().slice()), -1L, Long::sum)
+                            >= 0);
+        }
         staged.files().forEach(file -> batch.files.put(stagingDirectory.resolve(file.getName()), file));
         for (StagedFile file : staged.deadLetterFiles()) {
-            try (CloseableIterable<Record> rows = Parquet.read(org.apache.iceberg.Files.localInput(
-                            stagingDirectory.resolve(file.getName()).toFile()))
-                    .project(DeadLetterTable.SCHEMA)
-                    .createReaderFunc(type -> GenericParquetReaders.buildReader(DeadLetterTable.SCHEMA, type))
-                    .build()) {
-                rows.forEach(row -> batch.refusedIndexes.set(((Long) row.getField("source_offset")).intValue()));
-            }
+            DeadLetter.readFile(
+                    org.apache.iceberg.Files.localInput(
+                            stagingDirectory.resolve(file.getName()).toFile()),
+                    letter -> batch.refusedIndexes.set((int) letter.offset()));
         }
         return batch;
     }
@@ -99,34 +110,25 @@ final class BatchEncoder implements AutoCloseable {
         MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
 
-    private TableLayout createLayout(TableMetadata table) {
-        return TableLayout.newBuilder()
-                .setSchemaJson(SchemaParser.toJson(table.schema()))
-                .addAllFormerFields(FormerFields.listFields(table))
-                .setPartitionSpecJson(PartitionSpecParser.toJson(table.spec()))
-                .putAllWriteProperties(table.properties())
-                .setDataLocation(directory.toString())
-                .setDeadLetterDataLocation(directory.toString())
-                .build();
-    }
-
-    /** Payloads of slice 0, whose offsets are their indexes. */
+    /** Records whose offsets are their indexes. */
     private static final class ListCursor implements RecordCursor {
-        private final List<byte[]> payloads;
+        private final List<Input> inputs;
+        private final Map<String, Integer> sliceIndexes;
         private int index = -1;
 
-        ListCursor(List<byte[]> payloads) {
-            this.payloads = payloads;
+        ListCursor(List<Input> inputs, Map<String, Integer> sliceIndexes) {
+            this.inputs = inputs;
+            this.sliceIndexes = sliceIndexes;
         }
 
         @Override
         public boolean next() {
-            return ++index < payloads.size();
+            return ++index < inputs.size();
         }
 
         @Override
         public int getSlice() {
-            return 0;
+            return requireNonNull(sliceIndexes.get(inputs.get(index).letter().slice()));
         }
 
         @Override
@@ -141,7 +143,7 @@ final class BatchEncoder implements AutoCloseable {
 
         @Override
         public ByteBuffer getPayload() {
-            return ByteBuffer.wrap(payloads.get(index));
+            return ByteBuffer.wrap(inputs.get(index).payload());
         }
 
         @Override

@@ -1,118 +1,108 @@
 package io.epochsink.replay;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
 import io.epochsink.protocol.v1.JobSpec;
-import io.epochsink.protocol.v1.StagedFile;
+import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.definition.SchemaEvolution;
-import io.epochsink.table.metadata.EpochManifestEncoder;
-import io.epochsink.table.metadata.TableLocations;
-import io.epochsink.writer.record.RecordLimits;
+import io.epochsink.table.ledger.ReplayedOffsets;
 import io.epochsink.writer.record.SchemaChangeException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
+import java.util.Set;
 import java.util.function.Function;
-import java.util.regex.Pattern;
-import org.apache.iceberg.DataFile;
+import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.data.Record;
-import org.jspecify.annotations.Nullable;
 
 /**
- * One run over a job's dead letters. Each commit appends rows and replaces the table's pointer to the {@link
- * ReplayedOffsets}, atomically, so a crash, a repetition or a concurrent run saves no record twice.
+ * One run over a job's dead letters. The commit of each batch also extends the job's replay ledger, on the condition that no
+ * other batch has, so a crash, a repetition or a concurrent run saves no record twice.
  */
 final class Replay {
-    private static final String PROPERTY_PREFIX = "epochsink.replayed-dead-letters.";
     private static final int MAX_BATCH_BYTES = 32 << 20;
     private static final int MAX_BATCH_COUNT = 200_000;
-    /** The reasons of dead letters whose bytes are a key, a prefix or nothing. Those of version 0.1.0 are the same. */
-    private static final Pattern INCOMPLETE_REASON = Pattern.compile(
-            "(?i)the record is a tombstone|the (record|line) has \\d+ bytes; the limit|Kafka partition \\S+ lost offsets");
 
-    record DeadLetter(String slice, long offset, ByteBuffer value) {}
-
-    /** {@code incompleteCount} includes those whose schema or Kafka metadata is gone. */
-    record Counts(long savedCount, long earlierCount, long refusedCount, long incompleteCount) {}
+    enum Result {
+        SAVED,
+        SAVED_EARLIER,
+        REFUSED,
+        /** Also if its schema or its Kafka metadata is gone. */
+        INCOMPLETE,
+        SUPERSEDED,
+        UNKNOWN_ORIGIN
+    }
 
     private final JobSpec spec;
-    private final ReplayOperations table;
+    private final ReplayTarget target;
     private final BatchEncoder encoder;
     private final boolean isDryRun;
-    private final ReplayedOffsets replayed;
-    private final List<DeadLetter> letters = new ArrayList<>();
-    private final List<byte[]> payloads = new ArrayList<>();
-    private TableMetadata metadata;
-    private @Nullable String offsetsLocation;
+    private final Multiset<Result> results = EnumMultiset.create(Result.class);
+    private List<BatchEncoder.Input> inputs = new ArrayList<>();
     private long batchBytes;
-    private long savedCount;
-    private long refusedCount;
+    private String schemaRefusal = "";
 
-    Replay(JobSpec spec, ReplayOperations table, BatchEncoder encoder, boolean isDryRun) throws IOException {
+    /** The table with the columns that a dry run would have added. */
+    private TableMetadata evolvedTable;
+
+    Replay(JobSpec spec, ReplayTarget target, BatchEncoder encoder, boolean isDryRun) {
         this.spec = spec;
-        this.table = table;
+        this.target = target;
         this.encoder = encoder;
         this.isDryRun = isDryRun;
-        metadata = table.current();
-        offsetsLocation = metadata.properties().get(PROPERTY_PREFIX + spec.getName());
-        replayed = offsetsLocation == null
-                ? new ReplayedOffsets()
-                : ReplayedOffsets.parseJson(table.getStorage().getObject(offsetsLocation));
+        evolvedTable = target.getTable().getMetadata();
     }
 
-    /** {@code rows} are live rows of the dead-letter table. */
-    Counts replayRows(Iterable<Record> rows, Function<DeadLetter, Optional<byte[]>> createPayload) throws IOException {
-        long earlierCount = 0;
-        long incompleteCount = 0;
-        for (Record row : rows) {
-            DeadLetter letter = new DeadLetter(
-                    (String) row.getField("slice_name"), (Long) row.getField("source_offset"), (ByteBuffer)
-                            row.getField("raw_bytes"));
-            if (replayed.containsOffset(letter.slice, letter.offset)) {
-                earlierCount++;
-                continue;
-            }
-            Optional<byte[]> payload = isComplete(letter, (String) row.getField("reason"))
-                    ? createPayload.apply(letter)
-                    : Optional.empty();
-            if (payload.isEmpty()) {
-                incompleteCount++;
-                continue;
-            }
-            letters.add(letter);
-            payloads.add(payload.get());
-            batchBytes += payload.get().length;
-            if (batchBytes >= MAX_BATCH_BYTES || letters.size() == MAX_BATCH_COUNT) {
-                flushBatch();
+    Multiset<Result> replayDeadLetters(
+            Iterable<DeadLetter> letters,
+            DeadLetterClassifier classifier,
+            Function<DeadLetter, Optional<byte[]>> createPayload)
+            throws IOException {
+        for (DeadLetter letter : letters) {
+            DeadLetterClassifier.Origin origin = classifier.findOrigin(letter);
+            if (origin == DeadLetterClassifier.Origin.SUPERSEDED) {
+                results.add(Result.SUPERSEDED);
+            } else if (target.isReplayed(letter)) {
+                results.add(Result.SAVED_EARLIER);
+            } else if (!letter.getType().hasWholeRecord(letter.value().remaining())) {
+                results.add(Result.INCOMPLETE);
+            } else if (origin == DeadLetterClassifier.Origin.UNKNOWN) {
+                results.add(Result.UNKNOWN_ORIGIN);
+            } else {
+                addInput(letter, createPayload.apply(letter));
             }
         }
-        flushBatch();
-        return new Counts(savedCount, earlierCount, refusedCount, incompleteCount);
+        flushInputs();
+        return results;
     }
 
-    /** A source keeps only a prefix of a record whose schema it cannot get. */
-    private static boolean isComplete(DeadLetter letter, String reason) {
-        return !INCOMPLETE_REASON.matcher(reason).lookingAt()
-                && !(reason.startsWith("schema ")
-                        && letter.value.remaining() == RecordLimits.MAX_REJECTED_PREFIX_BYTES);
+    private void addInput(DeadLetter letter, Optional<byte[]> payload) throws IOException {
+        if (payload.isEmpty()) {
+            results.add(Result.INCOMPLETE);
+            return;
+        }
+        inputs.add(new BatchEncoder.Input(letter, payload.get()));
+        batchBytes += payload.get().length;
+        if (batchBytes >= MAX_BATCH_BYTES || inputs.size() == MAX_BATCH_COUNT) {
+            flushInputs();
+        }
     }
 
-    private void flushBatch() throws IOException {
-        while (!payloads.isEmpty()) {
+    private void flushInputs() throws IOException {
+        for (removeRepeatedInputs(); !inputs.isEmpty(); removeRepeatedInputs()) {
+            TableLayout.Builder layout =
+                    target.getTable().getLayout(spec).toBuilder().setSchemaRefusal(schemaRefusal);
+            if (isDryRun) {
+                layout.setSchemaJson(SchemaParser.toJson(evolvedTable.schema()));
+            }
             try {
-                BatchEncoder.EncodedBatch batch = encoder.encodeBatch(metadata, payloads);
-                if (!isDryRun && !batch.files().isEmpty()) {
-                    commitBatch(batch);
-                }
-                refusedCount += batch.refusedIndexes().cardinality();
-                savedCount += batch.takenCount() - batch.refusedIndexes().cardinality();
-                letters.subList(0, batch.takenCount()).clear();
-                payloads.subList(0, batch.takenCount()).clear();
+                saveBatch(encoder.encodeBatch(layout.build(), target.getNextBatchNumber(), inputs));
             } catch (SchemaChangeException change) {
                 changeSchema(change.getSchemaJson());
             }
@@ -120,31 +110,46 @@ final class Replay {
         batchBytes = 0;
     }
 
-    private void changeSchema(String requestedJson) {
-        TableMetadata changed = SchemaEvolution.evolveTable(spec.getTable(), metadata, List.of(requestedJson));
-        if (!isDryRun) {
-            table.commit(metadata, changed);
-        }
-        metadata = isDryRun ? changed : table.refresh();
+    /** A record that the job read again after a restore can be in the dead-letter table twice. */
+    private void removeRepeatedInputs() {
+        Set<Map.Entry<String, Long>> positions = new HashSet<>();
+        int previousCount = inputs.size();
+        inputs.removeIf(input -> target.isReplayed(input.letter())
+                || !positions.add(
+                        Map.entry(input.letter().slice(), input.letter().offset())));
+        results.add(Result.SAVED_EARLIER, previousCount - inputs.size());
     }
 
-    private void commitBatch(BatchEncoder.EncodedBatch batch) throws IOException {
-        List<DataFile> files = new ArrayList<>();
-        for (Map.Entry<Path, StagedFile> file : batch.files().entrySet()) {
-            String location = table.locationProvider().newDataLocation("replay-" + UUID.randomUUID() + ".parquet");
-            table.getStorage().putObject(location, Files.readAllBytes(file.getKey()));
-            files.add(EpochManifestEncoder.toDataFile(metadata.spec(), location, file.getValue()));
+    private void changeSchema(String requestedJson) {
+        checkState(schemaRefusal.isEmpty(), "%s", schemaRefusal);
+        if (!isDryRun) {
+            schemaRefusal = target.changeSchema(requestedJson).orElse("");
+            return;
         }
-        for (int index = 0; index < batch.takenCount(); index++) {
-            if (!batch.refusedIndexes().get(index)) {
-                replayed.addRange(letters.get(index).slice, letters.get(index).offset, letters.get(index).offset + 1);
+        try {
+            evolvedTable = SchemaEvolution.evolveTable(spec.getTable(), evolvedTable, List.of(requestedJson));
+        } catch (InvalidJobException e) {
+            schemaRefusal = String.valueOf(e.getMessage());
+        }
+    }
+
+    private void saveBatch(BatchEncoder.EncodedBatch batch) throws IOException {
+        ReplayedOffsets offsets = new ReplayedOffsets();
+        List<BatchEncoder.Input> remaining = new ArrayList<>();
+        for (int index = 0; index < inputs.size(); index++) {
+            DeadLetter letter = inputs.get(index).letter();
+            if (!batch.takenIndexes().get(index)) {
+                remaining.add(inputs.get(index));
+            } else if (!batch.refusedIndexes().get(index)) {
+                offsets.addRange(letter.slice(), letter.offset(), letter.offset() + 1);
             }
         }
-        // The ledger's directory is out of reach of other clients' orphan removal.
-        String location = TableLocations.readFrom(metadata).ledger() + "/replays/" + UUID.randomUUID() + ".json";
-        table.getStorage().putObject(location, replayed.encodeJson());
-        table.appendFiles(
-                files, new ReplayOperations.PropertySwap(PROPERTY_PREFIX + spec.getName(), offsetsLocation, location));
-        offsetsLocation = location;
+        if (isDryRun || batch.files().isEmpty() || target.commitBatch(batch, offsets)) {
+            results.add(Result.REFUSED, batch.refusedIndexes().cardinality());
+            results.add(
+                    Result.SAVED,
+                    batch.takenIndexes().cardinality() - batch.refusedIndexes().cardinality());
+            inputs = remaining;
+        }
     }
 }

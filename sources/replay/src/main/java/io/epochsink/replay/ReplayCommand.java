@@ -1,11 +1,13 @@
 package io.epochsink.replay;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.google.common.collect.Multiset;
 import io.epochsink.admin.AdminClient;
 import io.epochsink.admin.ConnectionOptions;
 import io.epochsink.protocol.v1.JobSpec;
-import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.sources.format.PayloadEncoder;
 import io.epochsink.sources.format.RecordFormats;
 import io.epochsink.sources.kafka.RecordRestorer;
@@ -14,22 +16,24 @@ import io.epochsink.sources.options.KafkaOptions;
 import io.epochsink.sources.options.SourceOptions;
 import io.epochsink.sources.options.SourceSpecs;
 import io.epochsink.storage.CatalogOptions;
+import io.epochsink.storage.DeadLetterReason;
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.PropertiesFiles;
 import io.epochsink.table.catalog.CatalogClient;
+import io.epochsink.table.commit.LoadedTable;
+import io.epochsink.table.commit.TableClient;
+import io.epochsink.table.definition.TableDefinition;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import org.apache.iceberg.SchemaParser;
-import org.apache.iceberg.Table;
-import org.apache.iceberg.data.IcebergGenerics;
-import org.apache.iceberg.data.Record;
-import org.apache.iceberg.expressions.Expressions;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.util.ByteBuffers;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +55,13 @@ public final class ReplayCommand implements Callable<Integer> {
     private String reason = "";
 
     @Option(
+            names = "--type",
+            paramLabel = "CODE",
+            split = ",",
+            description = "Only those of this type, such as unknown_field. Repeatable.")
+    private List<String> typeCodes = new ArrayList<>();
+
+    @Option(
             names = "--slice",
             paramLabel = "NAME",
             description = "Only those of this file or Kafka partition. Repeatable.")
@@ -61,6 +72,9 @@ public final class ReplayCommand implements Callable<Integer> {
 
     @Option(names = "--dry-run", description = "Only count them.")
     private boolean isDryRun;
+
+    @Option(names = "--list", description = "Only print those that are not replayed, as JSON Lines.")
+    private boolean isListing;
 
     @Option(names = "--kafka-properties", paramLabel = "FILE", description = "As for the job's writers.")
     private @Nullable Path kafkaPropertiesFile;
@@ -76,67 +90,121 @@ public final class ReplayCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        JobSpec spec;
-        try (AdminClient client = connection.openForQuery()) {
-            spec = client.getJob(job).getSpec();
+        Predicate<DeadLetter> isSelected = createFilter();
+        Map<String, String> catalogProperties = catalogOptions.loadProperties();
+        try (AdminClient admin = connection.openForChange();
+                CatalogClient catalog = new CatalogClient(catalogProperties);
+                ObjectStorage sharedStorage = ObjectStorage.create(catalogProperties)) {
+            JobSpec spec = admin.getJob(job).getSpec();
+            ObjectStorage storage = sharedStorage.withProperties(
+                    () -> catalog.getStorageProperties(TableDefinition.parseIdentifier(spec.getTable())));
+            // First, because it follows the main table and so must not be the newer of the two.
+            LoadedTable deadLetters =
+                    loadDeadLetterTable(catalog, sharedStorage, DeadLetterTable.getTableName(spec.getTable()));
+            ReplayTarget target = new ReplayTarget(
+                    spec, new TableClient(catalog, storage, spec.getTable()), storage, admin::runTableRequest);
+            DeadLetterReader reader = new DeadLetterReader(deadLetters, storage, job);
+            DeadLetterClassifier classifier = new DeadLetterClassifier(reader, target.getWatermark());
+            try (CloseableIterable<DeadLetter> letters =
+                    CloseableIterable.filter(reader.readDeadLetters(firstEpoch), isSelected)) {
+                if (isListing) {
+                    printUnreplayed(letters, target, classifier);
+                } else {
+                    printResults(replayDeadLetters(spec, letters, target, classifier));
+                }
+            }
         }
-        Replay.Counts counts = replayDeadLetters(spec);
-        command.commandLine()
-                .getOut()
-                .printf(
-                        "%s %d dead letters. %d were saved earlier, %d still do not fit, and %d are incomplete.%n",
-                        isDryRun ? "Would save" : "Saved",
-                        counts.savedCount(),
-                        counts.earlierCount(),
-                        counts.refusedCount(),
-                        counts.incompleteCount());
         return 0;
     }
 
-    private Replay.Counts replayDeadLetters(JobSpec spec) throws IOException {
+    private Predicate<DeadLetter> createFilter() {
+        List<DeadLetterReason> types = typeCodes.stream()
+                .map(code -> DeadLetterReason.findByCode(code)
+                        .orElseThrow(() -> new IllegalArgumentException("--type is '%s', expected one of %s"
+                                .formatted(
+                                        code,
+                                        Stream.of(DeadLetterReason.values())
+                                                .map(DeadLetterReason::getCode)
+                                                .toList()))))
+                .toList();
+        return letter -> letter.reason().contains(reason)
+                && (types.isEmpty() || types.contains(letter.getType()))
+                && (slices.isEmpty() || slices.contains(letter.slice()));
+    }
+
+    /** Fails if the manifest list of the table's head is damaged. */
+    private static LoadedTable loadDeadLetterTable(CatalogClient catalog, ObjectStorage storage, String name) {
+        TableClient client = new TableClient(
+                catalog,
+                storage.withProperties(() -> catalog.getStorageProperties(TableDefinition.parseIdentifier(name))),
+                name);
+        LoadedTable table = ReplayTarget.loadTable(client);
+        client.readManifests(table);
+        return table;
+    }
+
+    private void printUnreplayed(Iterable<DeadLetter> letters, ReplayTarget target, DeadLetterClassifier classifier) {
+        for (DeadLetter letter : letters) {
+            if (!target.isReplayed(letter) && classifier.findOrigin(letter) != DeadLetterClassifier.Origin.SUPERSEDED) {
+                command.commandLine()
+                        .getOut()
+                        .println(JsonNodeFactory.instance
+                                .objectNode()
+                                .put("slice_name", letter.slice())
+                                .put("source_offset", letter.offset())
+                                .put("epoch", letter.epoch())
+                                .put("type", letter.getType().getCode())
+                                .put("reason", letter.reason()));
+            }
+        }
+    }
+
+    private void printResults(Multiset<Replay.Result> results) {
+        PrintWriter output = command.commandLine().getOut();
+        output.printf(
+                "%s %d dead letters. %d were saved earlier, %d still do not fit, and %d are incomplete.%n",
+                isDryRun ? "Would save" : "Saved",
+                results.count(Replay.Result.SAVED),
+                results.count(Replay.Result.SAVED_EARLIER),
+                results.count(Replay.Result.REFUSED),
+                results.count(Replay.Result.INCOMPLETE));
+        if (results.contains(Replay.Result.SUPERSEDED)) {
+            output.printf(
+                    "Skipped %d from before the table was recreated or restored, or the job restarted from the beginning.%n",
+                    results.count(Replay.Result.SUPERSEDED));
+        }
+        checkState(
+                !results.contains(Replay.Result.UNKNOWN_ORIGIN),
+                "%s dead letters were skipped, because they may be from before the table was recreated or restored, or the job restarted from the beginning; see 'Replaying dead letters' in docs/records.md",
+                results.count(Replay.Result.UNKNOWN_ORIGIN));
+    }
+
+    private Multiset<Replay.Result> replayDeadLetters(
+            JobSpec spec, Iterable<DeadLetter> letters, ReplayTarget target, DeadLetterClassifier classifier)
+            throws IOException {
         SourceOptions source = SourceSpecs.parseOptions(spec.getSource());
         checkArgument(
                 source instanceof KafkaOptions || source instanceof JsonlOptions,
                 "job %s has a source of type %s; expected kafka or jsonl",
                 job,
                 spec.getSource().getType());
-        Map<String, String> catalogProperties = catalogOptions.loadProperties();
         Map<String, String> kafkaProperties = kafkaPropertiesFile == null
                 ? Map.of()
                 : PropertiesFiles.readProperties("--kafka-properties", kafkaPropertiesFile);
         RecordFormats formats = new RecordFormats(kafkaProperties);
-
-        try (CatalogClient catalog = new CatalogClient(catalogProperties);
-                ObjectStorage storage = ObjectStorage.create(catalogProperties);
-                BatchEncoder encoder = new BatchEncoder(spec, formats);
+        PayloadEncoder payloads =
+                formats.createEncoder(source, target.getTable().getLayout(spec));
+        try (BatchEncoder encoder = new BatchEncoder(spec, formats);
                 RecordRestorer restorer =
-                        source instanceof KafkaOptions kafka ? new RecordRestorer(kafka, kafkaProperties) : null;
-                CloseableIterable<Record> rows =
-                        readRows(new ReplayOperations(catalog, storage, DeadLetterTable.getTableName(spec.getTable()))
-                                .getTable())) {
-            ReplayOperations table = new ReplayOperations(catalog, storage, spec.getTable());
-            PayloadEncoder payloads = formats.createEncoder(
-                    source,
-                    TableLayout.newBuilder()
-                            .setSchemaJson(SchemaParser.toJson(table.current().schema()))
-                            .build());
-            return new Replay(spec, table, encoder, isDryRun)
-                    .replayRows(
-                            rows,
+                        source instanceof KafkaOptions kafka ? new RecordRestorer(kafka, kafkaProperties) : null) {
+            return new Replay(spec, target, encoder, isDryRun)
+                    .replayDeadLetters(
+                            letters,
+                            classifier,
                             letter -> restorer == null
                                     ? Optional.of(ByteBuffers.toByteArray(letter.value()))
                                     : restorer.restoreRecord(letter.slice(), letter.offset(), letter.value())
                                             .flatMap(payloads::encodeRecord));
         }
-    }
-
-    private CloseableIterable<Record> readRows(Table deadLetters) {
-        return CloseableIterable.filter(
-                IcebergGenerics.read(deadLetters)
-                        .where(Expressions.and(
-                                Expressions.equal("job", job), Expressions.greaterThanOrEqual("epoch", firstEpoch)))
-                        .build(),
-                row -> ((String) row.getField("reason")).contains(reason)
-                        && (slices.isEmpty() || slices.contains((String) row.getField("slice_name"))));
     }
 }

@@ -70,15 +70,6 @@ public final class EpochManifestEncoder {
         return Optional.of(new EncodedManifest(description, ByteString.copyFrom(output.toByteArray())));
     }
 
-    /** Describes a staged file that was copied to {@code location}. */
-    public static DataFile toDataFile(PartitionSpec spec, String location, StagedFile file) {
-        DataFiles.Builder builder = DataFiles.builder(spec);
-        PartitionData partition = new PartitionData(spec.partitionType());
-        decodePartition(file, partition);
-        return StagedFiles.toDataFile(
-                spec.isPartitioned() ? builder.withPartition(partition) : builder, location, file);
-    }
-
     private static void appendFile(ManifestWriter<DataFile> writer, StagedFile file, DataFile dataFile) {
         try {
             writer.add(dataFile);

@@ -11,6 +11,8 @@ import io.epochsink.tablesim.api.Target;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.FutureTask;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
@@ -20,8 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ReplayIT {
     private static final String JOB = "parcels";
     private static final String DEAD_LETTERS = JOB + "_dead_letters";
-    private static final Fault HOLD_FIRST_COMMIT =
-            Fault.hold(Target.COMMIT).forSubstring("replayed-dead-letters").withMaxCount(1);
+    private static final String PROPERTY = "epochsink.replayed-dead-letters." + JOB;
 
     @Test
     void savesEachLiveDeadLetterOnceThroughLostRepliesAndConcurrentRuns(@TempDir Path directory) throws Exception {
@@ -44,21 +45,37 @@ class ReplayIT {
                     JOB, table -> table.updateSpec().addField("grams").commit());
             assertThat(cluster.replayDeadLetters(JOB, "--dry-run")).contains("Would save 30 dead letters");
 
-            try (var unused = cluster.getSimulator().addFault(failAfterApplying(500))) {
-                assertThatThrownBy(() -> cluster.replayDeadLetters(JOB, "--slice=0.jsonl"))
-                        .hasMessageContaining("safe to repeat");
+            try (var truncation =
+                    cluster.getSimulator().addFault(Fault.truncate().forSubstring("/lists-"))) {
+                assertThatThrownBy(() -> cluster.replayDeadLetters(JOB)).hasMessageContaining("/lists-");
+                assertThat(truncation.getTriggerCount()).isPositive();
             }
-            try (var conflict = cluster.getSimulator().addFault(failAfterApplying(409))) {
+            try (var error = cluster.getSimulator()
+                    .addFault(Fault.error(Target.COMMIT, 500)
+                            .forSubstring(PROPERTY)
+                            .afterApplying())) {
+                assertThat(cluster.replayDeadLetters(JOB, "--slice=0.jsonl")).contains("Saved 10 dead letters");
+                assertThat(error.getTriggerCount()).isPositive();
+            }
+            try (var dropped = cluster.getSimulator()
+                    .addFault(Fault.skipApply().forSubstring(PROPERTY).withMaxCount(1))) {
                 assertThat(cluster.replayDeadLetters(JOB, "--slice=1.jsonl")).contains("Saved 10 dead letters");
-                assertThat(conflict.getTriggerCount()).isPositive();
+                assertThat(dropped.getTriggerCount()).isPositive();
             }
-            try (var hold = cluster.getSimulator().addFault(HOLD_FIRST_COMMIT)) {
+            assertThat(cluster.replayDeadLetters(JOB, "--list", "--type=unknown_field")
+                            .lines()
+                            .filter(line -> line.startsWith("{")))
+                    .hasSize(10)
+                    .allMatch(line -> line.contains("2.jsonl"));
+            // The first run has selected its batch, and waits for the upload while the second commits.
+            try (var hold = cluster.getSimulator()
+                    .addFault(Fault.hold(Target.PUT).forSubstring("/replays/").withMaxCount(1))) {
                 FutureTask<String> delayed = new FutureTask<>(() -> cluster.replayDeadLetters(JOB));
                 new Thread(delayed).start();
                 hold.waitUntilTriggered(1, TIMEOUT);
-                cluster.replayDeadLetters(JOB, "--reason=grams");
+                assertThat(cluster.replayDeadLetters(JOB, "--reason=grams")).contains("Saved 10 dead letters");
                 hold.releaseRequests();
-                assertThatThrownBy(delayed::get).hasMessageContaining("safe to repeat");
+                assertThat(delayed.get()).contains("Saved 0 dead letters. 30 were saved earlier");
             }
 
             assertThat(cluster.replayDeadLetters(JOB))
@@ -76,7 +93,8 @@ class ReplayIT {
             waitForDeadLetters(cluster, 10);
             addGramsColumn(cluster);
 
-            try (var hold = cluster.getSimulator().addFault(HOLD_FIRST_COMMIT.afterApplying())) {
+            try (var hold =
+                    cluster.getSimulator().addFault(Fault.hold(Target.COMMIT).forSubstring(PROPERTY))) {
                 Process replay = cluster.startReplay(JOB);
                 try {
                     hold.waitUntilTriggered(1, TIMEOUT);
@@ -88,11 +106,49 @@ class ReplayIT {
             }
             cluster.restartProcess("c0");
 
-            // The killed run's commit is applied unless an epoch preceded it.
+            // The request is replicated, so it needs neither the command nor the node.
+            await().atMost(TIMEOUT).untilAsserted(() -> cluster.assertExactRows(JOB));
+            assertThat(cluster.replayDeadLetters(JOB)).contains("Saved 0 dead letters. 10 were saved earlier");
+            cluster.assertExactRows(JOB);
+            cluster.auditTable(JOB);
+        }
+    }
+
+    @Test
+    void savesRolledBackRowsAgainAndNoDeadLetterOfADroppedTable(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = new TestCluster(directory)) {
+            cluster.startJobs(1, JOB);
+            cluster.appendRows(JOB, 0, "replayed", 5, ", \"grams\": 5");
+            waitForDeadLetters(cluster, 5);
+            addGramsColumn(cluster);
+            long snapshotId = cluster.getTables()
+                    .loadTable("test." + JOB)
+                    .currentSnapshot()
+                    .snapshotId();
+            assertThat(cluster.replayDeadLetters(JOB)).contains("Saved 5 dead letters");
+
+            cluster.changeTable(
+                    JOB, table -> table.manageSnapshots().rollbackTo(snapshotId).commit());
+            cluster.changeTable(
+                    JOB,
+                    table ->
+                            table.updateProperties().remove("epochsink.lineage").commit());
+            cluster.resumeJob(JOB);
+            assertThat(cluster.replayDeadLetters(JOB)).contains("Saved 5 dead letters");
+            cluster.assertExactRows(JOB);
+            cluster.auditTable(JOB);
+
+            cluster.deleteJob(JOB);
+            Schema schema = cluster.getTables().loadTable("test." + JOB).schema();
+            TableIdentifier identifier = TableIdentifier.of("test", JOB);
+            cluster.getTables().getCatalog().dropTable(identifier, false);
+            cluster.getTables().getCatalog().createTable(identifier, schema);
+            Files.writeString(cluster.getSourceFile(JOB, 0), "not JSON\n", APPEND);
+            cluster.submitJob(JOB);
+            cluster.waitForExactRows(JOB);
+            waitForDeadLetters(cluster, 6);
             assertThat(cluster.replayDeadLetters(JOB))
-                    .containsAnyOf(
-                            "Saved 0 dead letters. 10 were saved earlier",
-                            "Saved 10 dead letters. 0 were saved earlier");
+                    .contains("Saved 0 dead letters. 0 were saved earlier, 1 still do not fit", "Skipped 5");
             cluster.assertExactRows(JOB);
             cluster.auditTable(JOB);
         }
@@ -104,12 +160,6 @@ class ReplayIT {
                 table -> table.updateSchema()
                         .addColumn("grams", Types.IntegerType.get())
                         .commit());
-    }
-
-    private static Fault failAfterApplying(int status) {
-        return Fault.error(Target.COMMIT, status)
-                .forSubstring("replayed-dead-letters")
-                .afterApplying();
     }
 
     private static void waitForDeadLetters(TestCluster cluster, int expectedCount) {

@@ -139,6 +139,10 @@ final class TestCluster implements AutoCloseable {
                 .start();
     }
 
+    void deleteJob(String job) throws IOException {
+        runLauncher("job", "delete", job, getCoordinatorsArgument());
+    }
+
     void resumeJob(String job) throws IOException {
         runLauncher("job", "resume", job, getCoordinatorsArgument());
     }

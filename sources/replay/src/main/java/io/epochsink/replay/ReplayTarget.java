@@ -1,0 +1,192 @@
+package io.epochsink.replay;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochsink.admin.AdminException;
+import io.epochsink.protocol.StagedFileNames;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.ReplayBatch;
+import io.epochsink.protocol.v1.StagedFile;
+import io.epochsink.protocol.v1.TableRequest;
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.api.ReplayFiles;
+import io.epochsink.table.api.TableView;
+import io.epochsink.table.api.Watermark;
+import io.epochsink.table.commit.LoadedTable;
+import io.epochsink.table.commit.MissingTable;
+import io.epochsink.table.commit.TableClient;
+import io.epochsink.table.ledger.ReplayLedger;
+import io.epochsink.table.ledger.ReplayedOffsets;
+import io.epochsink.table.metadata.EpochManifestEncoder;
+import io.epochsink.table.metadata.ReplayWatermark;
+import io.epochsink.table.metadata.TableLocations;
+import io.epochsink.table.v1.EpochManifest;
+import io.epochsink.table.v1.ReplayEntry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The job's table. It is read directly, and changed only through requests to its sequencer. Methods block. */
+final class ReplayTarget {
+    /** For how long a lagging replica of the catalog may hide a change that the sequencer has confirmed. */
+    private static final Duration VISIBILITY_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final Duration LOAD_INTERVAL = Duration.ofMillis(100);
+
+    private final JobSpec spec;
+    private final TableClient client;
+    private final ObjectStorage storage;
+    private final Consumer<TableRequest.Builder> sequencer;
+    private final ReplayLedger ledger;
+    private final Watermark watermark;
+    private LoadedTable table;
+    private ReplayLedger.History history;
+
+    /** {@code sequencer} returns once a request is applied, and otherwise throws {@link AdminException}. */
+    ReplayTarget(JobSpec spec, TableClient client, ObjectStorage storage, Consumer<TableRequest.Builder> sequencer) {
+        this.spec = spec;
+        this.client = client;
+        this.storage = storage;
+        this.sequencer = sequencer;
+        ledger = new ReplayLedger(storage);
+        table = loadTable(client);
+        watermark = table.findWatermark(spec.getName())
+                .orElseThrow(() -> new InvalidJobException(
+                        "table %s has no watermark of job %s: it was recreated, or the job has not started"
+                                .formatted(spec.getTable(), spec.getName())));
+        if (watermark.isRolledBack()) {
+            throw new InvalidJobException(
+                    "table %s was rolled back, and lacks epochs of job %s; undo or accept the rollback first"
+                            .formatted(spec.getTable(), spec.getName()));
+        }
+        history = readHistory();
+    }
+
+    static LoadedTable loadTable(TableClient client) {
+        TableView view = client.loadTable();
+        if (view instanceof MissingTable missing) {
+            throw missing.createException();
+        }
+        return (LoadedTable) view;
+    }
+
+    /** Returns the job's watermark at the first load. */
+    Watermark getWatermark() {
+        return watermark;
+    }
+
+    LoadedTable getTable() {
+        return table;
+    }
+
+    boolean isReplayed(DeadLetter letter) {
+        return history.offsets().containsOffset(letter.slice(), letter.offset());
+    }
+
+    long getNextBatchNumber() {
+        return history.batches().size() + 1L;
+    }
+
+    /** Returns the refusal, unless the table now has another schema. */
+    Optional<String> changeSchema(String schemaJson) {
+        return runRequest(TableRequest.newBuilder().setSchemaJson(schemaJson), LoadedTable::getSchemaId);
+    }
+
+    /** Returns false if another replay has committed first. {@link #isReplayed} then covers its offsets. */
+    boolean commitBatch(BatchEncoder.EncodedBatch batch, ReplayedOffsets offsets) throws IOException {
+        String job = spec.getName();
+        ReplayBatch request = ledger.writeEntry(
+                table.getLocations(),
+                job,
+                ReplayEntry.newBuilder()
+                        .setJobUuid(watermark.jobUuid())
+                        .setJobEpoch(watermark.epoch())
+                        .setBatch(getNextBatchNumber())
+                        .setPreviousProperty(ReplayWatermark.readProperty(table.getMetadata(), job))
+                        .addAllRolledBackSequenceNumbers(history.batches().stream()
+                                .filter(ReplayLedger.Batch::isRolledBack)
+                                .map(earlier -> earlier.watermark().sequenceNumber())
+                                .toList())
+                        .setData(uploadFiles(batch))
+                        .addAllSlices(offsets.toSlices()));
+        runRequest(
+                        TableRequest.newBuilder().setReplay(request),
+                        view -> ReplayWatermark.readProperty(view.getMetadata(), job))
+                .ifPresent(refusal -> {
+                    throw new InvalidJobException(refusal);
+                });
+        return history.batches().stream()
+                .anyMatch(committed -> committed.watermark().ledger().equals(request.getEntryLocation()));
+    }
+
+    private EpochManifest uploadFiles(BatchEncoder.EncodedBatch batch) throws IOException {
+        TableLocations staging = table.getLocations().getStagingLocations();
+        String stagingId = ReplayFiles.getStagingId(watermark.jobUuid());
+        for (Map.Entry<Path, StagedFile> file : batch.files().entrySet()) {
+            storage.putObject(
+                    StagedFileNames.getStagingLocation(staging.data(), stagingId)
+                            + file.getValue().getName(),
+                    Files.readAllBytes(file.getKey()));
+        }
+        EpochManifestEncoder.EncodedManifest manifest = new EpochManifestEncoder(
+                        staging, table.getMetadata().spec())
+                .encodeManifest(
+                        stagingId,
+                        getNextBatchNumber(),
+                        List.copyOf(batch.files().values()))
+                .orElseThrow();
+        storage.putObject(
+                manifest.description().getManifest().getLocation(),
+                manifest.content().toByteArray());
+        return manifest.description();
+    }
+
+    /** Returns the refusal, unless this request or another has changed what {@code readState} returns. */
+    private Optional<String> runRequest(TableRequest.Builder request, Function<LoadedTable, Object> readState) {
+        Object previousState = readState.apply(table);
+        Optional<String> refusal = Optional.empty();
+        try {
+            sequencer.accept(request.setTable(spec.getTable()));
+        } catch (AdminException e) {
+            if (!e.isRefusal()) {
+                throw new IllegalStateException(
+                        "cannot commit to table " + spec.getTable() + "; it is safe to repeat the command", e);
+            }
+            refusal = Optional.of(String.valueOf(e.getMessage()));
+        }
+        long deadlineNanos = System.nanoTime() + VISIBILITY_TIMEOUT.toNanos();
+        LoadedTable loaded = loadTable(client);
+        while (loaded.isOlderThan(table)
+                || (refusal.isEmpty() && readState.apply(loaded).equals(previousState))) {
+            checkState(
+                    System.nanoTime() - deadlineNanos < 0,
+                    "the catalog does not show the last commit to table %s; it is safe to repeat the command",
+                    spec.getTable());
+            Uninterruptibles.sleepUninterruptibly(LOAD_INTERVAL);
+            loaded = loadTable(client);
+        }
+        table = loaded;
+        history = readHistory();
+        return refusal.filter(reason -> readState.apply(table).equals(previousState));
+    }
+
+    private ReplayLedger.History readHistory() {
+        ReplayLedger.History result = ledger.readHistory(table.getMetadata(), spec.getName(), watermark.jobUuid());
+        for (ReplayLedger.Batch batch : result.batches()) {
+            if (!batch.isRolledBack() && !table.isOnMain(batch.watermark().sequenceNumber())) {
+                throw new InvalidJobException(
+                        "cannot tell whether table %s has replay batch %d of job %s: it may have been rolled back, and the snapshots that would show that have expired"
+                                .formatted(spec.getTable(), batch.entry().getBatch(), spec.getName()));
+            }
+        }
+        return result;
+    }
+}

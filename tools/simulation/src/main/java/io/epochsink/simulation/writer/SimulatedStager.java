@@ -1,5 +1,6 @@
 package io.epochsink.simulation.writer;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.epochsink.protocol.StagedFileNames;
 import io.epochsink.protocol.v1.Align;
@@ -14,6 +15,7 @@ import io.epochsink.simulation.store.ObjectStore;
 import io.epochsink.simulation.store.SimulatedInlineRows;
 import io.epochsink.writer.staging.EpochStager;
 import io.epochsink.writer.staging.RecordCursor;
+import io.epochsink.writer.staging.SliceEventTime;
 import io.epochsink.writer.staging.StagedEpoch;
 import io.epochsink.writer.staging.StagingRequest;
 import java.io.UncheckedIOException;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -163,7 +166,7 @@ public record SimulatedStager(
                     deadLetters.isEmpty()
                             ? List.of()
                             : List.of(addFile(layout.getDeadLetterDataLocation(), deadLetters)),
-                    Map.of(),
+                    Maps.toMap(recordCounts.keySet(), slice -> createEventTime()),
                     recordCounts,
                     deadLetters.stream().collect(Collectors.groupingBy(ObjectStore.Row::slice, Collectors.counting())),
                     inlineRows);
@@ -184,6 +187,13 @@ public record SimulatedStager(
                         rowsByLocation.forEach(objects::putFile);
                         network.openChannel(Network.STORE, machine).send(() -> result.complete(staged));
                     });
+        }
+
+        /** The time of staging is later than a record's arrival, like the time from a producer's clock that is ahead. */
+        private SliceEventTime createEventTime() {
+            SliceEventTime time = new SliceEventTime();
+            time.addTime(TimeUnit.MILLISECONDS.toMicros(process.getUnixMillis()));
+            return time;
         }
 
         private StagedFile addFile(String dataLocation, List<ObjectStore.Row> rows) {

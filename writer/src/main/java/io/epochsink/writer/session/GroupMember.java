@@ -49,8 +49,8 @@ final class GroupMember {
         this.session = session;
         coverage = new CoverageReporter(align.getSpec().getSource());
         hasEventTime = !align.getSpec().getEventTimeColumn().isEmpty();
-        reportedTimes = earlierSavedTimes.copySlices(assignment.getSlicesList());
-        savedTimes = earlierSavedTimes.copySlices(assignment.getSlicesList());
+        reportedTimes = earlierSavedTimes.copyForRound(align, assignment);
+        savedTimes = earlierSavedTimes.copyForRound(align, assignment);
     }
 
     /** Returns the event times of the saved epochs, which no rewind takes back. */

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -52,9 +51,7 @@ final class FaultInjector {
     void injectFaults(List<Fault> kinds, Duration duration) {
         world.setMessageFaultProbability(scheduler.drawElement(List.of(0.0, 0.01, 0.08)));
         TableFaultInjector tableFaults = new TableFaultInjector(world, this::repairLater);
-        // A restored coordinator state is verified by one load, which must be newer than the backup.
-        tableFaults.startInjecting(
-                kinds.contains(Fault.RESTORE_COORDINATOR_STATE) ? Set.of(TableFault.STALE_LOADS) : Set.of());
+        tableFaults.startInjecting();
         double meanGapMillis = scheduler.drawElement(List.of(400, 1_500, 4_000));
         long endNanos = scheduler.getNowNanos() + duration.toNanos();
         while (scheduler.getNowNanos() < endNanos && scheduler.getViolation() == null) {

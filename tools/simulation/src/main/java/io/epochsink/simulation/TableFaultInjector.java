@@ -43,7 +43,7 @@ final class TableFaultInjector {
     }
 
     /** Also draws the limitations of the catalog, which stay for the whole run. */
-    void startInjecting(Set<TableFault> excludedKinds) {
+    void startInjecting() {
         for (CatalogLimitation limitation : CatalogLimitation.values()) {
             if (scheduler.drawChance(0.06)) {
                 LOG.info("The catalog {}", limitation);
@@ -53,7 +53,6 @@ final class TableFaultInjector {
         }
         double share = scheduler.drawElement(List.of(0.0, 0.2, 0.5));
         List<TableFault> kinds = Arrays.stream(TableFault.values())
-                .filter(kind -> !excludedKinds.contains(kind))
                 // A rollback can end its jobs' part in the run.
                 .filter(kind -> scheduler.drawChance(kind == TableFault.ROLL_BACK ? share / 3 : share))
                 .toList();

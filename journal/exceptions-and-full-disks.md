@@ -49,6 +49,7 @@ hung. So `WriteFaultTest` records a node's writes through the JDK, and repeats i
 | A server that is not in its own configuration refuses the request to pause elections. | The flag is set by reflection before the start, which also ends the race with the first election. |
 | If applying an entry fails while the server closes, the close waits for that thread without limit. | The thread is stopped by reflection. After 30 s the process exits. |
 | A failed write of the first entry used up `--bootstrap`. | It lasts until the cluster has a UUID. |
+| A candidate that cannot store its term holds no further election. Only the run with `-Depochsink.writeFaultOccurrences=2`, of 337 cases, found this. | After 5 s as a candidate, while no peer has a leader, it becomes a follower. |
 
 Moving an unreadable directory aside and catching up from the peers was rejected. A full disk tends to hit all nodes at once, and all
 would then discard their state.

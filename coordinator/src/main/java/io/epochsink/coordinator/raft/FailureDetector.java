@@ -134,6 +134,12 @@ final class FailureDetector {
                         && peer.status.getLeaderId().equals(peer.status.getId()));
     }
 
+    boolean isLeaderKnownToPeer() {
+        return peers.entrySet().stream()
+                .anyMatch(peer -> isReachable(peer.getKey())
+                        && !peer.getValue().status.getLeaderId().isEmpty());
+    }
+
     /** Returns whether this node's log has not moved for a long time, although a leader that it reaches is ahead. */
     boolean isLocalLogStuck() {
         return hasElapsed(localProgressNanos, timeouts.getStallTimeout().multipliedBy(2));

@@ -143,6 +143,10 @@ final class MemberController {
                 ratis.becomeFollower(requiredTerm);
             }
             ratis.restoreElectionTimer(detector.isLeaderReported());
+            // A candidate that fails to store its term holds no further election.
+            if (!detector.isLeaderKnownToPeer() && ratis.isCandidateFor(timeouts.getStallTimeout())) {
+                ratis.becomeFollower(status.getTerm() + 1);
+            }
         } catch (IOException error) {
             LOG.warn("Cannot control the elections of the Raft server", error);
         }

@@ -173,6 +173,14 @@ final class RatisMember implements AutoCloseable {
         }
     }
 
+    /** Returns whether the server has been a candidate for {@code duration}, with its elections enabled now. */
+    synchronized boolean isCandidateFor(Duration duration) {
+        DivisionInfo info = division.getInfo();
+        return electionsEnabled
+                && info.isCandidate()
+                && info.getRoleInfoProto().getRoleElapsedTimeMs() >= duration.toMillis();
+    }
+
     /**
      * Raises the stored term to {@code term} and restarts the election timer. Ratis has no call for this, so it is given
      * a vote request from a voter with an empty log, whose reply goes nowhere.

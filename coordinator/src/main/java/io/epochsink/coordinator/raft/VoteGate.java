@@ -36,8 +36,8 @@ final class VoteGate {
     record Floor(long term, LogPosition lastEntry) {}
 
     private final Map<String, PeerStatus> replies = new TreeMap<>();
-    /** The reply with the most recent log, even if it has been discarded. */
-    private PeerStatus latestReply = PeerStatus.getDefaultInstance();
+    /** Like {@link #replies}, with the discarded ones, whose configurations still name the voters to wait for. */
+    private final Map<String, PeerStatus> lastReplies = new TreeMap<>();
 
     private boolean bootstrap;
     private volatile @Nullable Floor floor;
@@ -78,7 +78,7 @@ final class VoteGate {
     synchronized void recordReply(PeerStatus reply) {
         if (!open) {
             replies.put(reply.getId(), reply);
-            latestReply = selectLater(latestReply, reply);
+            lastReplies.put(reply.getId(), reply);
         }
     }
 
@@ -100,7 +100,9 @@ final class VoteGate {
 
     /** Returns the configuration of the most recent log that is known, because that on an old disk may be obsolete. */
     synchronized Membership getLatestMembership(PeerStatus local) {
-        return selectLater(local, latestReply).getMembership();
+        return lastReplies.values().stream()
+                .reduce(local, VoteGate::selectLater)
+                .getMembership();
     }
 
     /** Moves to the next phase if the replies and the {@code local} status permit it. */

@@ -119,6 +119,17 @@ class VoteGateTest {
     }
 
     @Test
+    void configurationThatVanishedWithItsOnlyCopyNamesNoVoter() {
+        gate.recordReply(createStatus("b", FIVE, 2, 2, 31).build());
+        gate.recordReply(createStatus("c", THREE, 2, 2, 30).build());
+
+        gate.recordReply(createStatus("b", THREE, 0, 0, 0).build());
+        gate.updatePhase(createStatus("a", THREE, 2, 2, 30).build());
+
+        assertThat(gate.isOpen()).isTrue();
+    }
+
+    @Test
     void resetGateNeedsNewRepliesAndDoesNotBootstrapAgain() {
         VoteGate bootstrapGate = new VoteGate(true);
         PeerStatus empty = createStatus("a", List.of("a"), 0, 0, 0).build();

@@ -25,6 +25,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,7 +62,11 @@ class WriteFaultTest {
             }
             for (Map.Entry<String, Future<Boolean>> outcome : outcomes.entrySet()) {
                 try {
-                    injectedCount += outcome.getValue().get(3, TimeUnit.MINUTES) ? 1 : 0;
+                    if (outcome.getValue().get(3, TimeUnit.MINUTES)) {
+                        injectedCount++;
+                    } else {
+                        System.out.println("Not reached: " + outcome.getKey());
+                    }
                 } catch (ExecutionException | TimeoutException error) {
                     failures.add(outcome.getKey() + ": " + error);
                     System.out.println("FAILED " + outcome.getKey() + ": " + Throwables.getStackTraceAsString(error));
@@ -75,6 +80,13 @@ class WriteFaultTest {
         assertThat(failures).isEmpty();
         // A few writes depend on timing, such as that of the term of an additional election.
         assertThat(injectedCount).isGreaterThan(outcomes.size() * 3 / 4);
+    }
+
+    @Test
+    void candidateThatCannotStoreItsTermHoldsAnotherElection() throws Exception {
+        Write vote = new Write("restart", "write", "raft/N/current/raft-meta.tmp", 2);
+
+        assertThat(new Run(/* hasPeers= */ false, vote, Mode.FULL).call()).contains(vote);
     }
 
     private static List<Mode> listModes(Write write) {

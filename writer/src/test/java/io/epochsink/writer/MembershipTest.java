@@ -164,6 +164,21 @@ class MembershipTest {
     }
 
     @Test
+    void recordsThatARestoreLostAreUnsavedEvenIfTheLogStillHasThem() {
+        SliceWriter slice = fixture.completeRound(1, 1, Map.of(0, 0L)).get(0);
+        appendRecords(slice, 3, 10);
+        fixture.sendProgress(1, 1, 0);
+        appendRecords(slice, 3, 10);
+        fixture.sendProgress(1, 1, 1);
+        fixture.openRound(2);
+
+        fixture.sendAlign(fixture.createAlign(2, 1, Map.of(0, 0L))
+                .setRound(createRound(1).toBuilder().setTerm(9)));
+
+        assertThat(fixture.getLastAssignment().slices().get(0).getSavedOffset()).isZero();
+    }
+
+    @Test
     void repeatedTermRewindsBelowASavedEpochOnlyInASecondRound() {
         fixture.completeRound(1, 7, Map.of(0, 100L));
         fixture.openRound(2);

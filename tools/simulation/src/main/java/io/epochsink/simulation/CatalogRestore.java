@@ -38,7 +38,7 @@ final class CatalogRestore {
                 - scheduler.getRandom().nextLong(gracePeriod.minusMillis(1).toNanos());
         List<SimulatedTable> restored = scheduler.drawElement(
                 List.of(tables.listTables(), List.of(tables.main()), List.of(tables.deadLetters())));
-        stopMachines(false);
+        stopMachines(scheduler.drawChance(0.5));
         if (!tables.isRestorable(restored, backupNanos)) {
             startMachines();
             return;
@@ -52,7 +52,7 @@ final class CatalogRestore {
         if (scheduler.drawChance(0.5)) {
             resubmitAffectedJobs();
         } else {
-            stopMachines(false);
+            stopMachines(scheduler.drawChance(0.5));
             world.checkers.values().forEach(JobChecker::onLossAccepted);
             world.replaceClusterState(ClusterTransitions.INITIAL_STATE);
             startMachines();

@@ -98,7 +98,10 @@ public final class WriterLog {
         appenders.clear();
         for (int index = 0; index < slices.length; index++) {
             SliceAppender appender = previous.get(slices[index]);
-            if (appender != null && !isCompatible(appender.getIdentity(), align, compatibility)) {
+            // After a restore of the table, records that an appender counts as saved are not.
+            if (appender != null
+                    && (appender.getSavedOffset() > resumeOffsets.getOffset(index)
+                            || !isCompatible(appender.getIdentity(), align, compatibility))) {
                 appender = null;
             }
             if (appender != null) {

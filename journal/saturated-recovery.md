@@ -40,3 +40,17 @@ The changes were not measured apart, and "now" also has staging groups.
 | Three coordinators of one job killed four times, 8 cores | Stall median / worst | 4.9 / 7.9 s | 3.6 / 5.8 s |
 
 In both versions the worst restart was the first. What remains of `saturated-recovery` includes the start of nine JVMs at once.
+
+## Machines that are lost one after another
+
+A job whose machines lost power over 6 s opened nine rounds, which looked like waste. In the simulation, 57 of a job's 60 machines were
+lost evenly over 6 s, and returned at once or over 6 s, with three seeds for each kind of loss:
+
+| Loss | Rounds | Epochs saved in those 6 s | Next save after them | Rounds for the return |
+|---|---|---|---|---|
+| Silent | 4 | 0 | 1.8 to 2.0 s | 1 |
+| Connections are reset | 53 to 54 | 6 | 0.9 to 1.0 s | 1 |
+
+An epoch needs every member, so nothing can be saved while one is silent and not yet timed out; the last timeout alone takes 1.5 s. The
+rounds add nothing to that stall, and with resets they keep the job saving. Waiting for the losses to end would add its quiet period to both
+cases, so it was not built. The simulation does not charge for the CPU time of a round.

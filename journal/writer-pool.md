@@ -59,3 +59,19 @@ that could not upload. `PoolTest.jobReachesTheOnlyIntactProcessAndStays` failed 
 | Move a job whose rate of saved rows falls | Rejected by reasoning: a quiet source looks the same. |
 | Exclude a failing process for all jobs | Rejected by reasoning: one job's missing topic would empty the pool. |
 | Each offer names the job's error, and each job prefers the process that it left longest ago | Chosen. In that test a job passes two broken processes within 35 s. If its source fails everywhere, it has at most 8 rounds in 300 s. |
+
+The first version took every source error for a fault, so a stray file in a job's directory moved a healthy job every 11 s. An error now
+counts only while one of the writer's slices neither advances nor is at its end, or while the job has no slice.
+
+## On real processes
+
+One run on a shared machine with a load average of about 30: six processes in three zones, and one JSON Lines job of 16 files at 2,000
+records/s. The audit found every row once.
+
+| Event | Result |
+|---|---|
+| Five times the rate | From 2 to 10 writers in 3.5 s |
+| The original rate again | 2 writers after 61 s |
+| Both processes of the job's zone are frozen, three times | Later records are saved in another zone after 1.8, 1.9 and 2.0 s |
+| The disk of the job's process is full | The job has moved after 11.3 s |
+| Ten jobs of 8 writers are submitted and deleted, in a pool of one process | Its live heap grows by 0.13 MB; with release 0.2.0 by 11.0 MB |

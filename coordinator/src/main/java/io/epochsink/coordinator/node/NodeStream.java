@@ -94,8 +94,8 @@ public final class NodeStream implements WriterStream, PoolStream {
         return connection.canWriteJob(job) && findVersionError(job).isEmpty();
     }
 
-    /** Returns why the process is of too early a release for {@code job}, if it is. */
-    Optional<String> findVersionError(String job) {
+    @Override
+    public Optional<String> findVersionError(String job) {
         JobState state = node.getRouting().state().getJobsMap().get(job);
         List<String> fieldNames = state == null || featureVersion >= Limits.WRITER_FEATURE_VERSION
                 ? List.of()

@@ -134,7 +134,11 @@ final class Pool {
         }
         return processes.values().stream().anyMatch(process -> process.stream.canWriteJob(job))
                 ? Optional.empty()
-                : Optional.of("Pool %s has no process whose credential and release cover the job".formatted(name));
+                : processes.values().stream()
+                        .flatMap(process -> process.stream.findVersionError(job).stream())
+                        .findFirst()
+                        .or(() ->
+                                Optional.of("Pool %s has no process whose credential covers the job".formatted(name)));
     }
 
     /** Returns whether the pool has neither a process nor a job. It then has no timer. */

@@ -1,6 +1,7 @@
 package io.epochsink.coordinator.pool;
 
 import io.epochsink.protocol.v1.CoordinatorMessage;
+import java.util.Optional;
 import java.util.Set;
 
 /** The stream of a process that offers its capacity. */
@@ -12,6 +13,9 @@ public interface PoolStream {
 
     /** Returns whether the process's credential covers {@code job}, and its release supports the job's keys. */
     boolean canWriteJob(String job);
+
+    /** Returns why the process is of too early a release for {@code job}, if it is. */
+    Optional<String> findVersionError(String job);
 
     void send(CoordinatorMessage message);
 }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -33,6 +34,11 @@ final class TestPool {
         @Override
         public boolean canWriteJob(String job) {
             return credential.test(job);
+        }
+
+        @Override
+        public Optional<String> findVersionError(String job) {
+            return Optional.empty();
         }
 
         @Override

@@ -128,6 +128,20 @@ class PoolTest {
     }
 
     @Test
+    void sourceErrorThatBlocksNoSliceMovesNoWriter() {
+        cluster.run(scenario -> {
+            RoundId round = scenario.getJob().getRound();
+            getOnlyHost(scenario)
+                    .getApplications()
+                    .forEach(application -> application.setNotice("schema.json is ignored"));
+
+            scenario.runSeconds(60);
+
+            assertThat(scenario.getJob().getRound()).isEqualTo(round);
+        });
+    }
+
+    @Test
     void deletedJobLeavesNoWriter() {
         cluster.run(scenario -> {
             JobState job = scenario.getJob();

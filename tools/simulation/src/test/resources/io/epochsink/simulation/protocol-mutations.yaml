@@ -125,3 +125,15 @@
   guard: 'intents.contains(started.expected())'
   replacement: 'true'
   test: 'simulation.PrebuiltRequestTest'
+
+- mechanism: state that may have been restored is verified by a commit
+  file: TermVerifier
+  guard: 'return <<!hasOwnHead>> &&'
+  replacement: 'false'
+  test: 'simulation.CoordinatorFailureTest#restoredStateIsNotVerifiedByALoadThatIsAsOldAsTheBackup'
+
+- mechanism: a job leaves a pool process that reports an error
+  file: PoolJob
+  guard: '!process.getShare(name).getError().isEmpty()'
+  replacement: 'false'
+  test: 'simulation.PoolTest#jobThatFailsOnEveryProcessMovesWithBackoff'

@@ -137,3 +137,15 @@
   guard: 'offset < nextOffset'
   replacement: 'false'
   test: 'writer.log.WriterLogTest'
+
+- mechanism: a source error counts against a pool process only if a slice is unread
+  file: session/WriterSession
+  guard: 'readMonitor.hasUnreadSlice()'
+  replacement: 'true'
+  test: 'simulation.PoolTest#sourceErrorThatBlocksNoSliceMovesNoWriter'
+
+- mechanism: a rewind below a saved offset replaces the appender
+  file: log/WriterLog
+  guard: 'appender.getSavedOffset() > resumeOffsets.getOffset(index)'
+  replacement: 'false'
+  test: 'writer.MembershipTest'

@@ -159,6 +159,13 @@ public final class SliceAppender {
         }
     }
 
+    /** Returns the time of the latest {@link #markCaughtUp}. */
+    public long getLastCaughtUpNanos() {
+        synchronized (log) {
+            return lastCaughtUpNanos;
+        }
+    }
+
     /** Returns a future that completes when the slice is first caught up. */
     public CompletableFuture<Void> whenFirstCaughtUp() {
         return firstRead;

@@ -30,6 +30,7 @@ import io.epochsink.writer.session.SessionState.Waiting;
 import io.epochsink.writer.staging.BadRecordException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -135,7 +136,7 @@ public final class WriterSession {
             return Optional.of("cannot write its log");
         }
         return Stream.ofNullable(membership)
-                .flatMap(latest -> Stream.of(latest.stagingError, latest.sourceError))
+                .flatMap(latest -> Stream.of(latest.stagingError, latest.getReadError()))
                 .filter(error -> !error.isEmpty())
                 .findFirst();
     }
@@ -381,12 +382,14 @@ public final class WriterSession {
         final GroupMember member;
         final String jobUuid;
         private final long sourceTimeGeneration;
+        private final boolean hasJobSlices;
 
         @Nullable
         StagingGroup group;
 
         long savedEpoch;
         String sourceError = "";
+        private volatile ReadMonitor readMonitor = new ReadMonitor(List.of());
         /** Why staging has failed, in this round or an earlier one, since records were last reported. */
         String stagingError;
         /** In this round or an earlier one. */
@@ -396,6 +399,7 @@ public final class WriterSession {
         Membership(Align align, WriterAssignment assignment, @Nullable Membership previous) {
             round = align.getRound();
             jobUuid = align.getJobUuid();
+            hasJobSlices = align.getSlicesCount() + align.getSpec().getFixedSliceCount() > 0;
             sourceTimeGeneration = align.getLayout().getSourceTimeGeneration();
             hasAnnouncedAssignment = previous != null && previous.hasAnnouncedAssignment;
             stagingError = previous == null ? "" : previous.stagingError;
@@ -416,6 +420,11 @@ public final class WriterSession {
             return align.getJobUuid().equals(jobUuid) && !isRewoundBy(align);
         }
 
+        /** Returns the source error, unless it concerns input that is no slice of this writer. */
+        String getReadError() {
+            return !hasJobSlices || readMonitor.hasUnreadSlice() ? sourceError : "";
+        }
+
         private void setSavedEpoch(long epoch) {
             savedEpoch = epoch;
             counters.savedEpoch.set(Math.max(0, epoch));
@@ -425,12 +434,14 @@ public final class WriterSession {
         public CompletableFuture<Void> announceAssignment(Align align, WriterAssignment assignment, Rewind rewind) {
             checkMembership(align.getRound());
             hasAnnouncedAssignment = true;
+            readMonitor = new ReadMonitor(rewind.appenders());
             return listener.onAssigned(align, assignment, rewind);
         }
 
         @Override
         public void beforeEpochClose() {
             listener.beforeEpochClose();
+            readMonitor.sampleSlices();
         }
 
         @Override

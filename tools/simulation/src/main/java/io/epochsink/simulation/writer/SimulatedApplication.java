@@ -30,6 +30,7 @@ public final class SimulatedApplication implements WriterListener {
     private int knownSliceCount;
     private long assignedNanos;
     private boolean isLoginFailing;
+    private String notice = "";
 
     public SimulatedApplication(
             Scheduler scheduler,
@@ -78,6 +79,11 @@ public final class SimulatedApplication implements WriterListener {
         onSaved.accept(epoch);
     }
 
+    /** Sets a source error that does not keep any slice from being read. */
+    public void setNotice(String notice) {
+        this.notice = notice;
+    }
+
     /** Makes the source fail for this program alone. */
     public void setLoginFailing(boolean failing) {
         isLoginFailing = failing;
@@ -99,7 +105,7 @@ public final class SimulatedApplication implements WriterListener {
 
     private void readSource() {
         boolean isFailing = isLoginFailing || source.isFailing();
-        writer.setSourceError(isFailing ? "simulated source error" : "");
+        writer.setSourceError(isFailing ? "simulated source error" : notice);
         if (!isFailing) {
             slices.forEach(this::readSlice);
         }

@@ -67,8 +67,7 @@ record MemoryEstimate(int columnCount, int fileCount, long rowCount, long stored
                 + (format.getBloomFilterBytes() + 2 * rowBytes) * (1 + storedBytes / format.getRowGroupBytes())
                 + Math.min(decodedBytes, format.getRowGroupBytes())
                 + DICTIONARY_EXPANSION
-                        * Longs.min(
-                                decodedBytes, columnCount * TYPICAL_DICTIONARY_BYTES, OutputFormat.MAX_DICTIONARY_BYTES)
+                        * Longs.min(decodedBytes, columnCount * TYPICAL_DICTIONARY_BYTES, format.getDictionaryBytes())
                 + (format.getOrder().isSorted() ? Math.min(decodedBytes, RowRewriter.SORT_BUFFER_BYTES) : 0);
     }
 

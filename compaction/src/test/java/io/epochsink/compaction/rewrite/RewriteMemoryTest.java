@@ -50,12 +50,12 @@ class RewriteMemoryTest {
 
     @ParameterizedTest(name = "{0}")
     @CsvSource({
-        "wide rows in many partitions, 2000, 8, 10, 1, 1, false, 100",
-        "wide rows with unique values, 2000, 4, 1, 2, 1000, false, 100",
-        "merge of compressible wide rows, 2000, 200, 1, 10, 50, false, 1",
-        "sort of large records in many partitions, 1, 100000, 8, 1, 500, true, 100",
-        "large compressible records in one file, 2, 500000, 1, 20, 30, false, 100",
-        "sort of very large records, 1, 4000000, 1, 30, 5, true, 100"
+        "wide rows in many partitions, 2000, 8, 10, 1, 1, false, 100, 400",
+        "wide rows with unique values, 2000, 4, 1, 2, 1000, false, 100, 800",
+        "merge of compressible wide rows, 2000, 200, 1, 10, 50, false, 1, 400",
+        "sort of large records in many partitions, 1, 100000, 8, 1, 500, true, 100, 400",
+        "large compressible records in one file, 2, 500000, 1, 20, 30, false, 100, 400",
+        "sort of very large records, 1, 4000000, 1, 30, 5, true, 100, 400"
     })
     void tasksStayWithinTheHeap(
             String name,
@@ -66,6 +66,7 @@ class RewriteMemoryTest {
             int rowsPerFile,
             boolean isSorted,
             int level,
+            int heapMegabytes,
             @TempDir Path directory)
             throws IOException, InterruptedException {
         RewriteTask task = createTask(
@@ -77,7 +78,7 @@ class RewriteMemoryTest {
         Path log = directory.resolve("worker.log");
         Process worker = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xmx400m",
+                        "-Xmx" + heapMegabytes + "m",
                         "-XX:+UseG1GC",
                         "-XX:ActiveProcessorCount=4",
                         "-XX:+ExitOnOutOfMemoryError",

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.AbstractIterator;
 import io.epochsink.table.metadata.DamagedFileException;
 import java.io.IOException;
+import java.util.List;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
@@ -55,6 +56,15 @@ public final class RowReader extends AbstractIterator<StructLike> implements Clo
         }
         reader.setRequestedSchema(ParquetSchemaUtil.pruneColumns(fileSchema, projection));
         values = InternalReader.create(projection, fileSchema);
+    }
+
+    /** Returns the mean compressed size of a value, for each column of the first row group. */
+    public List<Double> getCompressedValueSizes() {
+        return reader.getRowGroups().stream()
+                .limit(1)
+                .flatMap(rowGroup -> rowGroup.getColumns().stream())
+                .map(chunk -> (double) chunk.getTotalSize() / Math.max(1, chunk.getValueCount()))
+                .toList();
     }
 
     public long getUncompressedBytes() {

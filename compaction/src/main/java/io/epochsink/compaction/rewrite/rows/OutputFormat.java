@@ -1,8 +1,11 @@
 package io.epochsink.compaction.rewrite.rows;
 
+import io.epochsink.runtime.FairShares;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.apache.iceberg.MetricsConfig;
 import org.apache.iceberg.MetricsModes;
 import org.apache.iceberg.Schema;
@@ -20,11 +23,14 @@ import org.apache.iceberg.util.PropertyUtil;
 
 /** How a table's final files are written: by Iceberg's Parquet writer, with the table's properties. Thread-safe. */
 public final class OutputFormat {
-    /** For the dictionaries of all columns together. */
-    public static final long MAX_DICTIONARY_BYTES = 16 << 20;
+    /** For the dictionaries of all columns together, unless the table sets their size. */
+    public static final long MAX_DICTIONARY_BYTES = 32 << 20;
 
     /** A writer holds the footer, the page indexes and the Bloom filters of every row group until its file ends. */
     private static final int MAX_COLUMN_CHUNKS_PER_FILE = 32_000;
+
+    /** A dictionary is abandoned unless the first page repeats its values, so it is not much larger than a few compressed pages. */
+    private static final long VALUES_PER_DICTIONARY = 8L * TableProperties.PARQUET_PAGE_ROW_LIMIT_DEFAULT;
 
     private static final int MIN_ROW_GROUP_LIMIT = 4;
     private static final long DEFAULT_ROW_GROUP_BYTES = 32 << 20;
@@ -59,11 +65,6 @@ public final class OutputFormat {
         properties.put(
                 TableProperties.PARQUET_ROW_GROUP_SIZE_BYTES,
                 Long.toString(Math.min(rowGroupBytes, MAX_ROW_GROUP_BYTES)));
-        long dictionaryBytes = PropertyUtil.propertyAsLong(
-                properties, TableProperties.PARQUET_DICT_SIZE_BYTES, TableProperties.PARQUET_DICT_SIZE_BYTES_DEFAULT);
-        properties.put(
-                TableProperties.PARQUET_DICT_SIZE_BYTES,
-                Long.toString(Math.min(dictionaryBytes, MAX_DICTIONARY_BYTES / countColumns(schema))));
         // Iceberg's Java library compares UUIDs as signed and other readers as unsigned, so no bound is safe for both.
         MetricsConfig metrics = MetricsConfig.from(tableProperties, schema, this.order);
         TypeUtil.indexById(schema.asStruct()).forEach((id, field) -> {
@@ -87,6 +88,37 @@ public final class OutputFormat {
     /** Returns after how many row groups a final file is full. */
     public static int getMaxRowGroupCount(int columnCount) {
         return Math.max(MIN_ROW_GROUP_LIMIT, MAX_COLUMN_CHUNKS_PER_FILE / columnCount);
+    }
+
+    /**
+     * Returns a format whose dictionaries fit {@link #MAX_DICTIONARY_BYTES}. Parquet has one limit for all columns, so it is
+     * the max-min fair share of the columns that need most.
+     *
+     * @param sampler returns the compressed size of a value of each column of an input
+     */
+    OutputFormat limitDictionaries(Supplier<List<Double>> sampler) {
+        if (properties.containsKey(TableProperties.PARQUET_DICT_SIZE_BYTES)
+                || (long) countColumns(schema) * TableProperties.PARQUET_DICT_SIZE_BYTES_DEFAULT
+                        <= MAX_DICTIONARY_BYTES) {
+            return this;
+        }
+        long share = FairShares.computeLevel(
+                MAX_DICTIONARY_BYTES,
+                sampler.get().stream()
+                        .mapToLong(valueBytes -> Math.min(
+                                (long) (valueBytes * VALUES_PER_DICTIONARY),
+                                TableProperties.PARQUET_DICT_SIZE_BYTES_DEFAULT)));
+        Map<String, String> limited = new HashMap<>(properties);
+        limited.put(
+                TableProperties.PARQUET_DICT_SIZE_BYTES,
+                Long.toString(Math.min(share, TableProperties.PARQUET_DICT_SIZE_BYTES_DEFAULT)));
+        return new OutputFormat(schema, order, limited);
+    }
+
+    /** Returns the limit on the dictionaries of all columns together. */
+    public long getDictionaryBytes() {
+        String columnBytes = properties.get(TableProperties.PARQUET_DICT_SIZE_BYTES);
+        return columnBytes == null ? MAX_DICTIONARY_BYTES : Long.parseLong(columnBytes) * countColumns(schema);
     }
 
     public long getRowGroupBytes() {

@@ -10,6 +10,7 @@ import io.epochsink.table.rows.StoredParquetFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.function.LongConsumer;
@@ -61,7 +62,10 @@ public final class RowRewriter implements AutoCloseable {
             OutputFormat format,
             Output output,
             LongConsumer onDecodedBytes) {
-        try (RollingWriter writer = new RollingWriter(storage, format, output)) {
+        try (RollingWriter writer = new RollingWriter(
+                storage,
+                format.limitDictionaries(() -> sampleValueSizes(storage, inputs, format.getSchema())),
+                output)) {
             if (format.getOrder().isSorted()) {
                 try (RowSorter sorter = new RowSorter(format.getSchema(), format.getOrder(), sortBufferBytes)) {
                     readLiveRows(
@@ -84,6 +88,18 @@ public final class RowRewriter implements AutoCloseable {
     @Override
     public void close() {
         readThreads.shutdown();
+    }
+
+    private static List<Double> sampleValueSizes(ObjectStorage storage, List<Input> inputs, Schema schema) {
+        DataFile largest = inputs.stream()
+                .map(Input::file)
+                .max(Comparator.comparingLong(DataFile::fileSizeInBytes))
+                .orElseThrow();
+        try (RowReader reader = new RowReader(new StoredParquetFile(storage, largest), schema)) {
+            return reader.getCompressedValueSizes();
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot read " + largest.location(), e);
+        }
     }
 
     private void readLiveRows(

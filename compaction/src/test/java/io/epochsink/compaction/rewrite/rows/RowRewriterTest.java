@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.table.definition.SortByParser;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -210,6 +212,42 @@ class RowRewriterTest {
 
         assertThat(outputs).map(file -> file.splitOffsets().size()).containsExactly(limit, 10);
         assertThat(readFile(outputs.get(1), SCHEMA)).isEqualTo(rows.subList(limit, limit + 10));
+    }
+
+    @Test
+    void columnOfAWideTableKeepsALargeDictionaryIfTheOthersNeedLittle() throws IOException {
+        Schema wide = new Schema(IntStream.rangeClosed(1, 100)
+                .mapToObj(id -> optional(id, "c" + id, Types.StringType.get()))
+                .toList());
+        DataFile input;
+        try (RollingWriter writer =
+                new RollingWriter(storage, new OutputFormat(wide, SortOrder.unsorted(), Map.of()), createOutput())) {
+            for (int index = 0; index < 30_000; index++) {
+                writer.writeRow(GenericRecord.create(wide)
+                        .copy(
+                                "c1",
+                                UUID.nameUUIDFromBytes(Ints.toByteArray(index % 10_000))
+                                        .toString()));
+            }
+            input = writer.finishFiles().get(0);
+        }
+
+        List<DataFile> outputs = rewriter.rewriteFiles(
+                storage,
+                List.of(new RowRewriter.Input(input, new BitSet())),
+                new OutputFormat(wide, SortOrder.unsorted(), Map.of()),
+                createOutput(),
+                byteCount -> {});
+
+        try (ParquetFileReader reader = ParquetFileReader.open(new StoredParquetFile(storage, outputs.get(0)))) {
+            assertThat(reader.getRowGroups()
+                            .get(0)
+                            .getColumns()
+                            .get(0)
+                            .getEncodingStats()
+                            .hasNonDictionaryEncodedPages())
+                    .isFalse();
+        }
     }
 
     @Test

@@ -41,6 +41,10 @@ record CommandEntry(String name, String className, String summary) {
                     "table status",
                     "io.epochsink.admin.TableStatusCommand",
                     "Show a table's files, compaction backlog and maintenance"),
+            new CommandEntry(
+                    "table accept-snapshot",
+                    "io.epochsink.admin.AcceptSnapshotCommand",
+                    "Continue after another client's snapshot that lacks files"),
             new CommandEntry("node", "io.epochsink.admin.NodeCommand", "Drain, add or remove a coordinator node"),
             new CommandEntry(
                     "credentials",

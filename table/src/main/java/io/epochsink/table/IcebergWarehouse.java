@@ -11,6 +11,7 @@ import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.CompletedEpoch;
+import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.RewriteExecutor;
 import io.epochsink.table.api.TableStore;
 import io.epochsink.table.api.Warehouse;
@@ -22,6 +23,7 @@ import io.epochsink.table.definition.TableChecks;
 import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.ledger.EpochWriter;
 import io.epochsink.table.maintenance.SharedResources;
+import io.epochsink.table.metadata.DamagedFileException;
 import io.epochsink.table.metadata.MetadataUploader;
 import java.util.List;
 import java.util.Map;
@@ -124,6 +126,9 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
                     .orElseThrow(new MissingTable(request.getTable())::createException)
                     .metadata();
             TableChecks.checkCommittable(request.getTable(), table);
+            if (request.hasAcceptedSnapshotId()) {
+                checkAcceptance(request.getTable(), request.getAcceptedSnapshotId());
+            }
             return request.toBuilder()
                     .setTableUuid(table.uuid())
                     .setBaseSequenceNumber(table.lastSequenceNumber())
@@ -155,6 +160,19 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
                 .compute(
                         table,
                         (key, check) -> check == null || check.isCompletedExceptionally() ? probeTable(table) : check);
+    }
+
+    /** The sequencer commits its refusals, and so cannot refuse a request while the head stays damaged. */
+    private void checkAcceptance(String table, long snapshotId) {
+        TableClient client = new TableClient(catalog, getTableResources(table).storage(), table);
+        try {
+            if (client.loadTable() instanceof LoadedTable view) {
+                var unused = client.startAcceptance(view, snapshotId);
+            }
+        } catch (DamagedFileException e) {
+            throw new InvalidJobException(
+                    "To accept snapshot %d would not let commits continue. %s".formatted(snapshotId, e.getMessage()));
+        }
     }
 
     private SharedResources getTableResources(String table) {

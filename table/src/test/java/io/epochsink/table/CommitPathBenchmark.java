@@ -120,9 +120,7 @@ public final class CommitPathBenchmark {
                 epoch,
                 metadata.snapshots().size(),
                 TableMetadataParser.toJson(metadata).length(),
-                ManifestLists.readList(
-                                fixture.storage, metadata.currentSnapshot().manifestListLocation())
-                        .size());
+                new ManifestLists(fixture.storage).readHead(metadata).size());
         nanosByStep.forEach((name, nanos) -> {
             Collections.sort(nanos);
             System.out.printf(" %s %.1f", name, nanos.get(nanos.size() / 2) / 1e6);

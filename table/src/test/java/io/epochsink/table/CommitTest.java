@@ -284,7 +284,8 @@ class CommitTest extends SimulatedTableTest {
         fixture.appendExternalRow(1);
         // The summaries are optional in a manifest list, and Iceberg's Java writer cannot omit them.
         Snapshot external = fixture.loadTable().currentSnapshot();
-        ManifestInfo manifest = ManifestLists.readList(fixture.storage, external.manifestListLocation())
+        ManifestInfo manifest = ManifestLists.parseList(
+                        external.manifestListLocation(), fixture.storage.getObject(external.manifestListLocation()))
                 .get(0);
         fixture.storage.putObject(
                 external.manifestListLocation(),

@@ -29,8 +29,8 @@ import org.apache.iceberg.PartitionSpec;
 record DroppedDeleteAuditor(LoadedTable table, ObjectStorage storage) {
     /** {@code deleteManifestsBySnapshotId} may lack snapshots that have expired during the audit. */
     void auditDroppedDeletes(Map<Long, List<ManifestInfo>> deleteManifestsBySnapshotId) {
-        Rewrite.ManifestIndex head = Rewrite.ManifestIndex.create(
-                new ManifestLists(storage).readList(table.getMetadata().currentSnapshot()));
+        Rewrite.ManifestIndex head =
+                Rewrite.ManifestIndex.create(new ManifestLists(storage).readHead(table.getMetadata()));
         Map<String, ManifestInfo> dropped = new TreeMap<>();
         findAncestorIds()
                 .forEach(id -> deleteManifestsBySnapshotId

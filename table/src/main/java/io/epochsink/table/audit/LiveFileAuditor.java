@@ -11,6 +11,7 @@ import io.epochsink.table.definition.TableChecks;
 import io.epochsink.table.metadata.Lineage;
 import io.epochsink.table.metadata.ManifestLists;
 import io.epochsink.table.metadata.Manifests;
+import io.epochsink.table.metadata.SnapshotTotals;
 import io.epochsink.table.metadata.VerifiedManifest;
 import io.epochsink.table.v1.ManifestInfo;
 import java.util.ArrayList;
@@ -53,8 +54,7 @@ final class LiveFileAuditor {
     }
 
     Result auditHead() {
-        List<ManifestInfo> manifests =
-                new ManifestLists(storage).readList(table.getMetadata().currentSnapshot());
+        List<ManifestInfo> manifests = new ManifestLists(storage).readHead(table.getMetadata());
         for (ManifestInfo manifest : Rewrite.ManifestIndex.create(manifests).dataManifests()) {
             TableChecks.findUnportableField(table.getMetadata().spec(manifest.getSpecId()))
                     .ifPresent(reason -> {
@@ -110,7 +110,7 @@ final class LiveFileAuditor {
     }
 
     private List<ManifestInfo> readList(Snapshot snapshot) {
-        List<ManifestInfo> manifests = ManifestLists.readList(storage, snapshot);
+        List<ManifestInfo> manifests = new SnapshotTotals(storage, table.getMetadata()).readRetainedList(snapshot);
         deleteManifestsBySnapshotId.put(
                 snapshot.snapshotId(), Rewrite.ManifestIndex.create(manifests).deleteManifests());
         return manifests;

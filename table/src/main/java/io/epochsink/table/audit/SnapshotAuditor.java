@@ -6,7 +6,7 @@ import com.google.common.collect.Lists;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.metadata.JobWatermark;
-import io.epochsink.table.metadata.ManifestLists;
+import io.epochsink.table.metadata.SnapshotTotals;
 import io.epochsink.table.metadata.Summaries;
 import io.epochsink.table.v1.EpochManifest;
 import io.epochsink.table.v1.ManifestInfo;
@@ -91,9 +91,10 @@ final class SnapshotAuditor {
     private List<ManifestInfo> readAddedManifests(Snapshot snapshot) {
         return addedManifests.computeIfAbsent(
                 snapshot.snapshotId(),
-                id -> ManifestLists.readList(storage, snapshot).stream()
-                        .filter(manifest -> manifest.getSnapshotId() == id)
-                        .toList());
+                id -> new SnapshotTotals(storage, table.getMetadata())
+                        .readRetainedList(snapshot).stream()
+                                .filter(manifest -> manifest.getSnapshotId() == id)
+                                .toList());
     }
 
     private static String describeManifest(ManifestInfo manifest) {

@@ -1,9 +1,12 @@
 package io.epochsink.table.commit;
 
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.table.api.ManifestCounts;
 import io.epochsink.table.metadata.Lineage;
 import io.epochsink.table.metadata.ManifestLists;
 import io.epochsink.table.metadata.Manifests;
+import io.epochsink.table.metadata.SnapshotTotals;
 import io.epochsink.table.metadata.Summaries;
 import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.v1.ManifestInfo;
@@ -13,15 +16,14 @@ import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.io.FileIO;
 
 /** Finds epochsink's latest snapshot from which {@code main} descends. It differs from the latest after a rollback. */
 final class MainLocator {
-    private final FileIO io;
+    private final ObjectStorage storage;
     private final ManifestLists manifestLists;
 
-    MainLocator(FileIO io, ManifestLists manifestLists) {
-        this.io = io;
+    MainLocator(ObjectStorage storage, ManifestLists manifestLists) {
+        this.storage = storage;
         this.manifestLists = manifestLists;
     }
 
@@ -63,11 +65,12 @@ final class MainLocator {
      */
     private long locateByFiles(Snapshot oldest, TableMetadata metadata, Lineage lineage) {
         TableLocations locations = TableLocations.readFrom(metadata);
-        List<ManifestInfo> manifests = manifestLists.readList(oldest).stream()
-                .filter(manifest -> !manifest.getHoldsDeleteFiles())
-                .sorted(Comparator.comparingLong(ManifestInfo::getSequenceNumber)
-                        .reversed())
-                .toList();
+        List<ManifestInfo> manifests = new SnapshotTotals(storage, metadata)
+                .readRetainedList(oldest).stream()
+                        .filter(manifest -> !manifest.getHoldsDeleteFiles())
+                        .sorted(Comparator.comparingLong(ManifestInfo::getSequenceNumber)
+                                .reversed())
+                        .toList();
         boolean hasAllRows = Manifests.sumDataManifests(manifests, ManifestCounts::countLiveRows)
                 >= lineage.rowCounts().rowCount();
         AtomicLong highest = new AtomicLong();
@@ -75,7 +78,7 @@ final class MainLocator {
             if (highest.get() >= Math.min(manifest.getSequenceNumber(), lineage.dataSequenceNumber())) {
                 break;
             }
-            Manifests.forEachDataFile(manifest, io, metadata.specsById(), file -> {
+            Manifests.forEachDataFile(manifest, new ObjectStorageFileIO(storage), metadata.specsById(), file -> {
                 long number = file.dataSequenceNumber();
                 // With a higher number, another client has added the file again, as a cherry-pick does.
                 boolean isOwnFile = locations.isOwnFile(file.location())

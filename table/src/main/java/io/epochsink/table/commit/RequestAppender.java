@@ -33,6 +33,9 @@ public record RequestAppender(TableClient client, ReplayAppender replays, Loaded
 
     /** Throws {@link InvalidJobException} to refuse the request. After any other exception it is tried again. */
     private RequestBuilder applyChange(TableRequest request) {
+        if (request.hasAcceptedSnapshotId()) {
+            return client.startAcceptance(base, request.getAcceptedSnapshotId());
+        }
         RequestBuilder commit = client.startRequest(base);
         switch (request.getChangeCase()) {
             case SOURCE_TIME -> editSourceTime(commit, request.getSourceTime());

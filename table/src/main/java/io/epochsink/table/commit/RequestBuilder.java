@@ -82,12 +82,12 @@ public final class RequestBuilder {
     /** Null except in a dead-letter table. */
     private @Nullable Map<String, Long> publishedEpochs;
 
-    RequestBuilder(LoadedTable base, ManifestLists manifestLists, long nowMillis) {
+    RequestBuilder(LoadedTable base, List<ManifestInfo> baseManifests, ManifestLists manifestLists, long nowMillis) {
         this.base = base;
         this.manifestLists = manifestLists;
         sourceTime = new TableSourceTime(base);
         head = base.getMetadata().currentSnapshot();
-        baseManifests = manifestLists.readList(head);
+        this.baseManifests = baseManifests;
         headManifests = baseManifests;
         publishedEpochs = Rollbacks.findLastOwnAncestor(base.getMetadata())
                 .flatMap(Summaries::findPublishedEpochs)

@@ -77,7 +77,12 @@ public record SnapshotChange(
                 .mapToLong(ManifestInfo::getDeletedFileCount)
                 .sum();
         putIfPositive(result, SnapshotSummary.REMOVED_DELETE_FILES_PROP, removedDeleteFileCount);
-        putTotal(result, parent, SnapshotSummary.TOTAL_DELETE_FILES_PROP, -removedDeleteFileCount);
+        result.put(
+                SnapshotSummary.TOTAL_DELETE_FILES_PROP,
+                Long.toString(manifests.stream()
+                        .filter(ManifestInfo::getHoldsDeleteFiles)
+                        .mapToLong(ManifestCounts::countLiveFiles)
+                        .sum()));
         putTotal(
                 result,
                 parent,

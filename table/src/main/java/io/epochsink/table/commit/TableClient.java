@@ -1,7 +1,6 @@
 package io.epochsink.table.commit;
 
 import io.epochsink.storage.ObjectStorage;
-import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.TableView;
@@ -11,6 +10,7 @@ import io.epochsink.table.catalog.CatalogTable;
 import io.epochsink.table.catalog.StorageConfig;
 import io.epochsink.table.definition.TableChecks;
 import io.epochsink.table.definition.TableDefinition;
+import io.epochsink.table.metadata.AcceptedSnapshots;
 import io.epochsink.table.metadata.Lineage;
 import io.epochsink.table.metadata.ManifestLists;
 import io.epochsink.table.v1.ManifestInfo;
@@ -47,7 +47,7 @@ public final class TableClient {
         this.catalog = catalog;
         identifier = TableDefinition.parseIdentifier(table);
         manifestLists = new ManifestLists(storage);
-        mainLocator = new MainLocator(new ObjectStorageFileIO(storage), manifestLists);
+        mainLocator = new MainLocator(storage, manifestLists);
     }
 
     public String getName() {
@@ -106,13 +106,26 @@ public final class TableClient {
 
     /** Returns the manifests of the head of {@code main}. */
     public List<ManifestInfo> readManifests(LoadedTable view) {
-        return manifestLists.readList(view.getMetadata().currentSnapshot());
+        return manifestLists.readHead(view.getMetadata());
     }
 
     /** Throws {@link InvalidJobException} if no snapshot can be added to the table. */
     public RequestBuilder startRequest(LoadedTable base) {
         TableChecks.checkCommittable(base.getName(), base.getMetadata());
-        return new RequestBuilder(base, manifestLists, catalog.getCurrentTimeMillis());
+        return new RequestBuilder(base, readManifests(base), manifestLists, catalog.getCurrentTimeMillis());
+    }
+
+    /** Starts a request that accepts another client's snapshot although it lacks files. Throws {@link InvalidJobException} if there is none with this id. */
+    public RequestBuilder startAcceptance(LoadedTable base, long snapshotId) {
+        TableChecks.checkCommittable(base.getName(), base.getMetadata());
+        Set<Long> ids = AcceptedSnapshots.addId(base.getMetadata(), snapshotId);
+        RequestBuilder request = new RequestBuilder(
+                base,
+                manifestLists.readAcceptedHead(base.getMetadata(), ids),
+                manifestLists,
+                catalog.getCurrentTimeMillis());
+        request.setProperty(AcceptedSnapshots.PROPERTY, AcceptedSnapshots.formatIds(ids));
+        return request;
     }
 
     public CallOutcome sendRequest(PinnedRequest request) {

@@ -5,7 +5,7 @@ import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.RemovedReference;
 import io.epochsink.table.metadata.DamagedFileException;
-import io.epochsink.table.metadata.ManifestLists;
+import io.epochsink.table.metadata.SnapshotTotals;
 import io.epochsink.table.v1.ManifestInfo;
 import java.util.List;
 import java.util.Optional;
@@ -30,7 +30,7 @@ public final class MetadataFiles {
                         "The metadata file %s is missing or lacks the reference", intent.metadataLocation()));
         SnapshotRef reference = version.ref(intent.name());
         Snapshot snapshot = version.snapshot(reference.snapshotId());
-        List<ManifestInfo> manifests = ManifestLists.readList(storage, snapshot);
+        List<ManifestInfo> manifests = new SnapshotTotals(storage, version).readRetainedList(snapshot);
         for (ManifestInfo manifest : manifests) {
             // Another client's expiry deletes the manifests that this snapshot shared with the ones that it removes.
             if (!storage.getObjectSize(manifest.getLocation()).equals(OptionalLong.of(manifest.getSizeBytes()))) {

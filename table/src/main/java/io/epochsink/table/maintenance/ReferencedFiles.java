@@ -8,8 +8,8 @@ import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.table.api.ManifestCounts;
 import io.epochsink.table.api.Rewrite;
-import io.epochsink.table.metadata.ManifestLists;
 import io.epochsink.table.metadata.Manifests;
+import io.epochsink.table.metadata.SnapshotTotals;
 import io.epochsink.table.metadata.Summaries;
 import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.v1.FileFilter;
@@ -63,7 +63,7 @@ public final class ReferencedFiles {
         Set<String> restoredManifests = ConcurrentHashMap.newKeySet();
         Set<String> headManifests = ConcurrentHashMap.newKeySet();
         readInParallel(threads, table.snapshots(), snapshot -> {
-            List<ManifestInfo> listed = ManifestLists.readList(storage, snapshot);
+            List<ManifestInfo> listed = new SnapshotTotals(storage, table).readRetainedList(snapshot);
             listed.forEach(manifest -> manifests.putIfAbsent(manifest.getLocation(), manifest));
             if (snapshot.equals(table.currentSnapshot())) {
                 headManifests.addAll(Rewrite.getLocations(listed));

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.avro.file.CodecFactory;
 import org.apache.avro.file.DataFileConstants;
@@ -31,10 +32,10 @@ import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.CloseableIterable;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and writes the manifest lists of one table, and caches the latest ones. Iceberg's own writer is not public, and
@@ -79,15 +80,16 @@ public final class ManifestLists {
         ThreadLocalRandom.current().nextBytes(syncMarker);
     }
 
-    /** Returns the manifests of {@code snapshot}, or none if it is null. */
-    public List<ManifestInfo> readList(@Nullable Snapshot snapshot) {
+    /** Returns the manifests of the head of {@code main}, if it has one. See {@link SnapshotTotals} for the checks. */
+    public List<ManifestInfo> readHead(TableMetadata table) {
+        Snapshot snapshot = table.currentSnapshot();
         if (snapshot == null) {
             return List.of();
         }
         String location = requireNonNull(snapshot.manifestListLocation(), "The snapshot has no manifest list");
         List<ManifestInfo> manifests = cache.getIfPresent(location);
         if (manifests == null) {
-            manifests = readList(storage, snapshot);
+            manifests = new SnapshotTotals(storage, table).readHeadList(snapshot);
             cache.put(location, manifests);
         }
         return manifests;
@@ -103,16 +105,15 @@ public final class ManifestLists {
                         Optional.ofNullable(header.getMetaString(PARENT_ID_KEY)).map(Longs::tryParse));
     }
 
-    /** Reads without a cache. Throws {@link DamagedFileException} if the list has less than the snapshot's totals. */
-    public static List<ManifestInfo> readList(ObjectStorage storage, Snapshot snapshot) {
-        List<ManifestInfo> manifests = readList(storage, snapshot.manifestListLocation());
-        SnapshotTotals.checkManifestList(snapshot, manifests);
-        return manifests;
+    /** As {@link #readHead}, if the table had accepted {@code acceptedIds}. */
+    public List<ManifestInfo> readAcceptedHead(TableMetadata table, Set<Long> acceptedIds) {
+        return table.currentSnapshot() == null
+                ? List.of()
+                : new SnapshotTotals(storage, table, acceptedIds).readHeadList(table.currentSnapshot());
     }
 
-    /** Reads the list of an expired snapshot, whose totals are unknown. Throws {@link DamagedFileException} if it is malformed. */
-    public static List<ManifestInfo> readList(ObjectStorage storage, String location) {
-        byte[] content = storage.getObject(location);
+    /** Throws {@link DamagedFileException} if {@code content} is malformed. It cannot tell whether whole blocks are missing. */
+    public static List<ManifestInfo> parseList(String location, byte[] content) {
         AvroFiles.checkLastBlock(location, content);
         try (CloseableIterable<ManifestFile> manifests = InternalData.read(
                         FileFormat.AVRO, new InMemoryInputFile(location, content))

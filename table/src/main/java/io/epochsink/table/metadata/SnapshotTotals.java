@@ -1,40 +1,203 @@
 package io.epochsink.table.metadata;
 
+import static java.util.Objects.requireNonNull;
+
+import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.ManifestCounts;
 import io.epochsink.table.v1.ManifestInfo;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongBinaryOperator;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.TableMetadata;
 
-/** Compares a manifest list with the totals in its snapshot's summary, because Iceberg records no length for it. */
-final class SnapshotTotals {
-    private SnapshotTotals() {}
+/**
+ * Reads the manifest lists of a table's snapshots and compares them with their summaries, because Iceberg records no length
+ * for a list. Methods block, and throw {@link DamagedFileException} if a snapshot lacks files.
+ *
+ * <p>Other clients derive their totals from the parent's, so one miscount stays in all later summaries. A total that is too
+ * high therefore only causes a comparison with the parent's list.
+ */
+public record SnapshotTotals(ObjectStorage storage, TableMetadata table, Set<Long> acceptedIds) {
+    private static final List<String> CLIENT_KEYS =
+            List.of("engine-name", "engine-version", "trino_query_id", "app-id", "iceberg-version");
 
-    /** Throws {@link DamagedFileException} if {@code manifests} lack files that the summary counts. */
-    static void checkManifestList(Snapshot snapshot, List<ManifestInfo> manifests) {
-        long dataFileCount = Manifests.sumDataManifests(manifests, ManifestCounts::countLiveFiles);
-        long rowCount = Manifests.sumDataManifests(manifests, ManifestCounts::countLiveRows);
-        long deleteFileCount =
-                manifests.stream().mapToLong(ManifestCounts::countLiveFiles).sum() - dataFileCount;
-        long expectedDataFileCount = getTotal(snapshot, SnapshotSummary.TOTAL_DATA_FILES_PROP, dataFileCount);
-        long expectedDeleteFileCount = getTotal(snapshot, SnapshotSummary.TOTAL_DELETE_FILES_PROP, deleteFileCount);
-        // Other clients derive each total from the parent's, so one of them can be wrong by itself.
-        boolean lacksDataFiles = dataFileCount < expectedDataFileCount
-                && rowCount < getTotal(snapshot, SnapshotSummary.TOTAL_RECORDS_PROP, Long.MAX_VALUE);
-        if (lacksDataFiles || deleteFileCount < expectedDeleteFileCount) {
-            throw new DamagedFileException(
-                    snapshot.manifestListLocation(),
-                    "it lists %d data files and %d delete files, and the summary of snapshot %d has %d and %d"
-                            .formatted(
-                                    dataFileCount,
-                                    deleteFileCount,
-                                    snapshot.snapshotId(),
-                                    expectedDataFileCount,
-                                    expectedDeleteFileCount));
+    private record Counts(long dataFileCount, long rowCount, long deleteFileCount) {
+        static Counts sumManifests(
+                List<ManifestInfo> manifests, ToLongFunction<ManifestInfo> files, ToLongFunction<ManifestInfo> rows) {
+            long dataFileCount = Manifests.sumDataManifests(manifests, files);
+            return new Counts(
+                    dataFileCount,
+                    Manifests.sumDataManifests(manifests, rows),
+                    manifests.stream().mapToLong(files).sum() - dataFileCount);
+        }
+
+        static Counts countLive(List<ManifestInfo> manifests) {
+            return sumManifests(manifests, ManifestCounts::countLiveFiles, ManifestCounts::countLiveRows);
+        }
+
+        static Counts readSummary(Snapshot snapshot, String dataFilesKey, String rowsKey, String deleteFilesKey) {
+            return new Counts(
+                    Summaries.findCount(snapshot, dataFilesKey).orElse(0L),
+                    Summaries.findCount(snapshot, rowsKey).orElse(0L),
+                    Summaries.findCount(snapshot, deleteFilesKey).orElse(0L));
+        }
+
+        Counts combineWith(Counts other, LongBinaryOperator operator) {
+            return new Counts(
+                    operator.applyAsLong(dataFileCount, other.dataFileCount),
+                    operator.applyAsLong(rowCount, other.rowCount),
+                    operator.applyAsLong(deleteFileCount, other.deleteFileCount));
+        }
+
+        /** One counter can be wrong by itself, so data files are missing only if rows are too. */
+        Optional<String> describeShortfall(Counts expected) {
+            if (dataFileCount < expected.dataFileCount && rowCount < expected.rowCount) {
+                return Optional.of("%d data files with %d rows"
+                        .formatted(expected.dataFileCount - dataFileCount, expected.rowCount - rowCount));
+            }
+            return deleteFileCount < expected.deleteFileCount
+                    ? Optional.of((expected.deleteFileCount - deleteFileCount) + " delete files")
+                    : Optional.empty();
         }
     }
 
-    private static long getTotal(Snapshot snapshot, String key, long defaultValue) {
-        return Summaries.findCount(snapshot, key).orElse(defaultValue);
+    public SnapshotTotals(ObjectStorage storage, TableMetadata table) {
+        this(storage, table, AcceptedSnapshots.readIds(table));
+    }
+
+    /** Verifies that {@code snapshot} has the files that it inherited, which a truncated list would lack. */
+    public List<ManifestInfo> readRetainedList(Snapshot snapshot) {
+        List<ManifestInfo> manifests = readWholeList(snapshot);
+        if (isSuspect(snapshot, manifests)) {
+            findParent(snapshot).ifPresent(parent -> checkInheritedFiles(snapshot, manifests, readWholeList(parent)));
+        }
+        return manifests;
+    }
+
+    /** Also verifies the files that {@code head} claims to add, and the ancestors that its totals depend on. A commit would hide their damage. */
+    List<ManifestInfo> readHeadList(Snapshot head) {
+        List<ManifestInfo> headManifests = readWholeList(head);
+        List<ManifestInfo> manifests = headManifests;
+        Snapshot snapshot = head;
+        while (isSuspect(snapshot, manifests)) {
+            checkCounts(
+                    snapshot,
+                    countAdded(snapshot, manifests),
+                    Counts.readSummary(
+                            snapshot,
+                            SnapshotSummary.ADDED_FILES_PROP,
+                            SnapshotSummary.ADDED_RECORDS_PROP,
+                            SnapshotSummary.ADDED_DELETE_FILES_PROP));
+            Optional<Snapshot> parent = findParent(snapshot);
+            if (parent.isEmpty()) {
+                // Without a parent to compare with, only a list that was cut after its header can be recognized.
+                if (manifests.isEmpty()) {
+                    checkCounts(snapshot, Counts.countLive(manifests), readTotals(snapshot));
+                }
+                break;
+            }
+            List<ManifestInfo> parentManifests = readWholeList(parent.get());
+            checkInheritedFiles(snapshot, manifests, parentManifests);
+            snapshot = parent.get();
+            manifests = parentManifests;
+        }
+        return headManifests;
+    }
+
+    private List<ManifestInfo> readWholeList(Snapshot snapshot) {
+        String location = requireNonNull(snapshot.manifestListLocation(), "The snapshot has no manifest list");
+        byte[] content = storage.getObject(location);
+        List<ManifestInfo> manifests = ManifestLists.parseList(location, content);
+        Optional<String> shortfall = Counts.countLive(manifests).describeShortfall(readTotals(snapshot));
+        // epochsink computes its totals from the list itself.
+        if (shortfall.isPresent()
+                && (Summaries.isOwnSnapshot(snapshot)
+                        || storage.getObjectSize(location).orElse(0) != content.length)) {
+            throw new DamagedFileException(
+                    location,
+                    content,
+                    "it lacks %s that the summary of snapshot %d counts"
+                            .formatted(shortfall.get(), snapshot.snapshotId()));
+        }
+        return manifests;
+    }
+
+    private boolean isSuspect(Snapshot snapshot, List<ManifestInfo> manifests) {
+        return !acceptedIds.contains(snapshot.snapshotId())
+                && Counts.countLive(manifests)
+                        .describeShortfall(readTotals(snapshot))
+                        .isPresent();
+    }
+
+    private Optional<Snapshot> findParent(Snapshot snapshot) {
+        return Optional.ofNullable(snapshot.parentId())
+                .map(table::snapshot)
+                .filter(parent -> parent.sequenceNumber() < snapshot.sequenceNumber());
+    }
+
+    /** A summary counts a file once that was listed twice, and a client need not write entries for the files that it removes. */
+    private static void checkInheritedFiles(
+            Snapshot snapshot, List<ManifestInfo> manifests, List<ManifestInfo> parentManifests) {
+        Counts removed = Counts.sumManifests(
+                        selectNewManifests(snapshot, manifests),
+                        ManifestInfo::getDeletedFileCount,
+                        ManifestInfo::getDeletedRowCount)
+                .combineWith(
+                        Counts.readSummary(
+                                snapshot,
+                                SnapshotSummary.DELETED_FILES_PROP,
+                                SnapshotSummary.DELETED_RECORDS_PROP,
+                                SnapshotSummary.REMOVED_DELETE_FILES_PROP),
+                        Math::max);
+        checkCounts(
+                snapshot,
+                Counts.countLive(manifests).combineWith(removed, Long::sum),
+                Counts.countLive(parentManifests).combineWith(countAdded(snapshot, manifests), Long::sum));
+    }
+
+    private static void checkCounts(Snapshot snapshot, Counts actual, Counts expected) {
+        Optional<String> shortfall = actual.describeShortfall(expected);
+        if (shortfall.isPresent()) {
+            String client = CLIENT_KEYS.stream()
+                    .map(snapshot.summary()::get)
+                    .filter(Objects::nonNull)
+                    .collect(Collectors.joining(" "));
+            throw new DamagedFileException(
+                    snapshot.manifestListLocation(),
+                    "snapshot %d of another client (%s) lacks %s. Roll back to snapshot %s and repeat that statement, or continue without them: epochsink table accept-snapshot TABLE %d"
+                            .formatted(
+                                    snapshot.snapshotId(),
+                                    client.isEmpty() ? "unknown" : client,
+                                    shortfall.get(),
+                                    snapshot.parentId(),
+                                    snapshot.snapshotId()));
+        }
+    }
+
+    private static Counts countAdded(Snapshot snapshot, List<ManifestInfo> manifests) {
+        return Counts.sumManifests(
+                selectNewManifests(snapshot, manifests),
+                ManifestInfo::getAddedFileCount,
+                ManifestInfo::getAddedRowCount);
+    }
+
+    private static List<ManifestInfo> selectNewManifests(Snapshot snapshot, List<ManifestInfo> manifests) {
+        return manifests.stream()
+                .filter(manifest -> manifest.getSnapshotId() == snapshot.snapshotId())
+                .toList();
+    }
+
+    private static Counts readTotals(Snapshot snapshot) {
+        return Counts.readSummary(
+                snapshot,
+                SnapshotSummary.TOTAL_DATA_FILES_PROP,
+                SnapshotSummary.TOTAL_RECORDS_PROP,
+                SnapshotSummary.TOTAL_DELETE_FILES_PROP);
     }
 }

@@ -30,7 +30,8 @@ class ManifestListsTest {
             ManifestLists lists = new ManifestLists(storage);
             for (int version = 1; version <= 3; version++) {
                 storage.putObject(location, lists.encodeList(snapshot, List.copyOf(manifests)));
-                assertThat(ManifestLists.readList(storage, location)).isEqualTo(manifests);
+                assertThat(ManifestLists.parseList(location, storage.getObject(location)))
+                        .isEqualTo(manifests);
 
                 manifests.subList(1_000, 1_300).clear();
                 manifests.set(

@@ -57,9 +57,27 @@ real processes under random faults, and *simulated* the deterministic simulation
 | An upgrade, at once or process by process, keeps P1 to P8 | coordinator-cluster.md | `UpgradeIT`, with the outside check. A downgrade, and mixed releases under random faults, are unchecked. |
 | The catalog's storage settings and proxies are obeyed; no secret is logged | storage.md, security.md | `CatalogStorageSettingsTest`, `HttpProxiesTest`, `SecretsTest`, `LauncherIT` |
 
+For release 0.3.0, a fourth checker, who wrote no product code, added these. The last column is the same check on release 0.2.0.
+
+| Promise | Check | Release 0.2.0 |
+|---|---|---|
+| P9: no job or slice delays another | `IsolationCheck` in `noisy-neighbor` and `wide-bucketed` | All jobs stop at the key `event_time_hour`; 23,712 of 160,005 wide events are saved in 25 s |
+| P10: status names a wait | `ReadingCheck`, on a status every second | Both of those report healthy |
+| Everything that had reached the source by the saved-through time is saved, and the source time is not later | `SavedThroughCheck`, against end offsets that the harness reads itself | It has no such time |
+| Wrong clocks, a backlog or an added topic complete no hour early; the table's times are the jobs' minimum | `SourceTimeCheck` in `chaos-completeness` | The source time is 26 minutes past an unsaved event |
+| A replayed dead letter is one row, through killed and concurrent commands | `ContentCheck`, with the fault `replay` | Not decidable, because of the next row |
+| A new key's value is in its own column, and no other column changes | `RowVerifier`, with the schema of each snapshot | The column `slice` is no longer an `int` |
+| `job update` and changes of Raft membership cost no promise | The faults `job_update`, `add_topic` and `membership_change` | Too few in the run to tell |
+
+- P9 limits an event's age and not the time between saves, because a job that is cut to 432 rows an epoch never stalls.
+- A check of replays needs to know which events are dead letters. So the harness adds a key's column only after the writers'
+  histories show all events with that key as saved.
+- `wide-bucketed` first passed on release 0.2.0, with sparse and then with full `long` columns. Only full string columns made it fail.
+- With MinIO, the simulated catalog now writes each metadata file there before it applies the commit.
+
 Also not checked from outside under random faults: the application source; Kafka's retention, transactions and new
-partitions; partition changes, tags and rollbacks by other clients; the JDBC catalog; changes of Raft membership; the refusals
-and limits of security.md; a dead letter's `epoch` column; that the source time advances; and any bound on memory below the
+partitions; partition changes, tags and rollbacks by other clients; the JDBC catalog; Avro and Protobuf; the metrics of P10; the refusals
+and limits of security.md; a dead letter's `epoch` column; and any bound on memory below the
 heap limit.
 
 ## What a snapshot holds
@@ -256,9 +274,8 @@ All ran on one shared 32-core machine; the `chaos` scenarios from seed 8811 on f
 | 8820 | `chaos-kafka`, with the corrected setup | | 83 | 18 s | None |
 
 In seed 8811, P1 to P8 held, but `audit` found no current `metadata.json`. It was right: the simulator's catalog writes that
-file to its own store, also when the table is on MinIO, and earlier audits had not looked for it. With MinIO the harness now
-stops the coordinators and stores that file before the audit. So there the audit does not run beside a committer, and its
-check of that one file proves nothing; every other scenario with faults does both.
+file to its own store, also when the table is on MinIO, and earlier audits had not looked for it. For release 0.2.0 the harness
+stopped the coordinators and stored that file before the audit, so that check of the one file proved nothing.
 With that setup, seed 8811 had 71 faults and no violation.
 
 The two longest stalls each span about ten overlapping faults, among them faults of the catalog and of all three coordinators.

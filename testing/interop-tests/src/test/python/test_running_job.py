@@ -136,7 +136,8 @@ def test_table_source_time_follows_submission_retirement_and_reset(cluster: Clus
     cluster.wait_for_rows(1)
     assert get_table_source_time() == "2027-01-07T09:00:00Z"
 
-    backfill_file = cluster.write_job(COLUMNS, event_time_column="event_time", name="backfill")
+    source = {"type": "jsonl", "path": "backfill"}
+    backfill_file = cluster.write_job(COLUMNS, event_time_column="event_time", name="backfill", source=source)
     cluster.run_job_command("submit", backfill_file)
     assert get_table_source_time() is None
     with pytest.raises(LauncherError, match="job delete backfill --retire"):

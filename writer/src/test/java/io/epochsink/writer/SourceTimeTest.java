@@ -80,6 +80,14 @@ class SourceTimeTest {
         assertThat(reportEpoch(slice, 2, 2, "1505")).isEqualTo(1510);
     }
 
+    @Test
+    void firstRecordAfterAMoveDoesNotCountAlone() {
+        SliceWriter slice = fixture.completeRound(1, 5, Map.of(0, 1_000L)).get(0);
+
+        assertThat(reportEpoch(slice, 1, 5, "40")).isNegative();
+        assertThat(reportEpoch(slice, 1, 6, "10 11")).isEqualTo(11);
+    }
+
     /** Appends a record for each of {@code minutes}, closes {@code epoch}, and returns the reported source time. */
     private long reportEpoch(SliceWriter slice, long round, long epoch, String minutes) {
         for (String minute : minutes.split(" ", -1)) {

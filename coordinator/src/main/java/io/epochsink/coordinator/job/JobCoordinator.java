@@ -51,6 +51,7 @@ public final class JobCoordinator {
     private final JobContext context;
     private final JobMembership membership;
     private final EpochContext epochs;
+    private final IdentityChanges identityChanges;
 
     private Phase phase;
     /** The latest round that this coordinator has opened; its number is 0 before the first. */
@@ -66,6 +67,7 @@ public final class JobCoordinator {
     public JobCoordinator(JobEnvironment environment, String clusterUuid, JobState job) {
         context = new JobContext(environment, job, this::advanceState);
         membership = new JobMembership(context);
+        identityChanges = new IdentityChanges(context);
         epochs = new EpochContext(context);
 
         round = RoundId.newBuilder()
@@ -181,8 +183,10 @@ public final class JobCoordinator {
         membership
                 .discoveredSlices
                 .findValidationError(message)
-                .ifPresentOrElse(
-                        error -> refuseMessage(stream, error), () -> membership.discoveredSlices.addSlices(message));
+                .ifPresentOrElse(error -> refuseMessage(stream, error), () -> {
+                    membership.discoveredSlices.addSlices(message);
+                    identityChanges.onRequests(round, message.getIdentityChangesList());
+                });
     }
 
     private void onFailJob(WriterStream stream, FailJob message) {

@@ -54,6 +54,7 @@ final class JobSubmitter {
                         .setProposedUuid(UUID.randomUUID().toString()))
                 .build();
         checkAcceptance(state, record);
+        SourceChecks.checkSource(state, spec);
         if (state.containsJobs(spec.getName())) {
             // If the table of an existing job was dropped, the job must stop, and not get a new table.
             return CompletableFuture.completedFuture(record);
@@ -72,6 +73,7 @@ final class JobSubmitter {
         checkSpec(spec);
         LogRecord record = ClusterTransitions.newRecord().setAlterJob(request).build();
         checkAcceptance(state, record);
+        SourceChecks.checkSource(state, spec);
         Predicate<String> isRead = SourceSpecs.parseOptions(spec.getSource()).createSliceFilter();
         for (Slice slice : state.getJobsOrThrow(request.getJob()).getSlicesList()) {
             checkArgument(

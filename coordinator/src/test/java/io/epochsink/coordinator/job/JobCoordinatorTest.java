@@ -7,6 +7,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.epochsink.protocol.v1.AddSlices;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.CoordinatorMessage;
+import io.epochsink.protocol.v1.IdentityChange;
 import io.epochsink.protocol.v1.Refusal;
 import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.Report;
@@ -16,6 +17,7 @@ import io.epochsink.protocol.v1.WriterMessage;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -109,6 +111,25 @@ class JobCoordinatorTest {
 
         assertThat(job.getJob().getPreparedList()).hasSize(1);
         assertThat(job.getJob().getSlicesList()).extracting(Slice::getName).containsExactly("new");
+    }
+
+    @Test
+    void identityChangesOnlyFromTheExpectedOne() {
+        job.clearFixedSliceCount();
+        job.changeJob(state -> state.addSlicesBuilder().setName("a").setIdentity("first"));
+
+        for (String identity : List.of("second", "stale")) {
+            IdentityChange.Builder change = IdentityChange.newBuilder()
+                    .setSliceName("a")
+                    .setExpectedIdentity("first")
+                    .setIdentity(identity);
+            job.first.sendMessage(WriterMessage.newBuilder()
+                    .setAddSlices(AddSlices.newBuilder().addIdentityChanges(change))
+                    .build());
+            assertThat(job.getJob().getSlicesList())
+                    .extracting(Slice::getIdentity)
+                    .containsExactly("second");
+        }
     }
 
     @Test

@@ -76,6 +76,10 @@ class MonitoringTest {
         assertThat(job.get("saved_epoch").numberValue()).isEqualTo(1);
         assertThat(job.get("saved_row_count").numberValue()).isEqualTo(0);
         assertThat(job.get("saved_through_unix_ms").numberValue()).isEqualTo(50_000);
+        assertThat(job.at("/committer/source_time_jobs"))
+                .extracting(JsonNode::textValue)
+                .contains("billing")
+                .doesNotContain("parcels");
         assertThat(job.get("session_count").numberValue()).isEqualTo(2);
         assertThat(job.get("blocked_by").textValue()).contains("Epoch 2 lacks reports", "w-0");
         assertThat(job.at("/blockers/0/cause").textValue()).isEqualTo("missing_reports");

@@ -155,6 +155,7 @@ public final class TableMaintenance {
         TaskReport report =
                 new TaskReport(status, view.getVersion(), settingsError.isEmpty() ? plannerError : settingsError);
         report.addHistory();
+        report.addCompleteness(view);
         report.addTask(Task.EXPIRY, expiryBlocker, planners.references().getError());
         report.addTask(Task.COMPACTION, "", planners.rewrites().getError());
         report.addTask(

@@ -72,7 +72,7 @@ For release 0.3.0, a fourth checker, who wrote no product code, added these. The
 - P9 limits an event's age and not the time between saves, because a job that is cut to 432 rows an epoch never stalls.
 - A check of replays needs to know which events are dead letters. So the harness adds a key's column only after the writers'
   histories show all events with that key as saved.
-- `wide-bucketed` first passed on release 0.2.0, with sparse and then with full `long` columns. Only full string columns made it fail.
+- `wide-bucketed` first passed on release 0.2.0, with sparse and then with full `long` columns. It fails with full string columns and one coordinator.
 - With MinIO, the simulated catalog now writes each metadata file there before it applies the commit.
 
 Also not checked from outside under random faults: the application source; Kafka's retention, transactions and new

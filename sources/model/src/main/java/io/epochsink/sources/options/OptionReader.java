@@ -1,10 +1,11 @@
 package io.epochsink.sources.options;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import io.epochsink.protocol.IsoTimeReader;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -95,10 +96,13 @@ final class OptionReader {
 
     Optional<Instant> readInstant(String key) {
         return readText(key).map(text -> {
+            IsoTimeReader reader = new IsoTimeReader();
+            byte[] bytes = text.getBytes(UTF_8);
             try {
-                return OffsetDateTime.parse(text).toInstant();
-            } catch (DateTimeParseException e) {
-                throw createError(key, "expected a time such as 2027-01-07T12:00:00Z, found \"" + text + "\"");
+                long seconds = reader.readValue(IsoTimeReader.Kind.TIMESTAMPTZ, bytes, 0, bytes.length);
+                return Instant.ofEpochSecond(seconds, reader.getNanos());
+            } catch (IsoTimeReader.SyntaxException e) {
+                throw createError(key, "\"" + text + "\" " + e.getMessage());
             }
         });
     }

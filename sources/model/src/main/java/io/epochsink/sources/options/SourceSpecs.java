@@ -11,6 +11,8 @@ import io.epochsink.protocol.v1.SourceSpec;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
@@ -45,6 +47,12 @@ public final class SourceSpecs {
             inlineSchemaFile(options, baseDirectory);
         }
         SourceOptions parsed = parseOptions(type, options);
+        if (parsed instanceof KafkaOptions kafka && kafka.startPosition() instanceof StartPosition.AtTimestamp start) {
+            normalizeTime(options.withObjectProperty("start_from"), "timestamp", start.time());
+        }
+        if (parsed instanceof GeneratorOptions generator) {
+            normalizeTime(options, GeneratorOptions.START_TIME, generator.startTime());
+        }
         if (parsed instanceof JsonlOptions jsonl) {
             options.put("path", resolveDirectory(baseDirectory, jsonl.directory()));
         }
@@ -108,6 +116,15 @@ public final class SourceSpecs {
                 throw new IllegalArgumentException(
                         "source.type: expected kafka, jsonl, generator or application, found \"" + type + "\"");
         };
+    }
+
+    /** Replaces a spelling that a process of release 0.2.0 cannot parse. Others stay, so that a stored spec equals its file. */
+    private static void normalizeTime(ObjectNode section, String key, Instant time) {
+        try {
+            var unused = OffsetDateTime.parse(section.path(key).asText());
+        } catch (DateTimeParseException e) {
+            section.put(key, time.toString());
+        }
     }
 
     private static void inlineSchemaFile(ObjectNode options, Path baseDirectory) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SourceSpecsTest {
     private static final Instant SUBMIT_TIME = Instant.parse("2027-01-07T12:00:00Z");
@@ -85,5 +88,22 @@ class SourceSpecsTest {
 
     private SourceOptions resolveOptions(String section) throws IOException {
         return SourceSpecs.parseOptions(SourceSpecs.resolveSpec(MAPPER.readTree(section), jobDirectory, SUBMIT_TIME));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "2027-01-07 06:56:00Z",
+                "2027-01-07 06:56 UTC",
+                "20270107T075600+0100",
+                "2027-01-07T07:56+01:00[Europe/Zurich]"
+            })
+    void startTimeTakesEachSpellingOfARecordAndIsStoredInTheStandardOne(String text) {
+        ObjectNode section =
+                JsonNodeFactory.instance.objectNode().put("type", "kafka").put("topic", "a");
+        section.putObject("start_from").put("timestamp", text);
+
+        assertThat(SourceSpecs.resolveSpec(section, Path.of(""), Instant.EPOCH).getOptionsJson())
+                .contains("2027-01-07T06:56:00Z");
     }
 }

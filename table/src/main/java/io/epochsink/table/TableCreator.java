@@ -11,6 +11,7 @@ import io.epochsink.table.api.MaintenanceSettings;
 import io.epochsink.table.catalog.CatalogClient;
 import io.epochsink.table.catalog.CatalogException;
 import io.epochsink.table.catalog.CatalogTable;
+import io.epochsink.table.definition.EventTimeColumn;
 import io.epochsink.table.definition.SortByParser;
 import io.epochsink.table.definition.TableChecks;
 import io.epochsink.table.definition.TableDefinition;
@@ -42,7 +43,7 @@ final class TableCreator {
         TableChecks.checkNewJob(job.getTable(), table.schema(), table.properties());
         TableChecks.checkWritable(job.getTable(), table);
         TableChecks.checkJobColumns(definition, table);
-        TableChecks.checkEventTimeColumn(job, table.schema());
+        EventTimeColumn.resolveName(job, table);
         try {
             TableLocations.readFrom(table);
         } catch (IllegalArgumentException e) {

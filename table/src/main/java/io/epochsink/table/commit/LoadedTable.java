@@ -12,6 +12,7 @@ import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
 import io.epochsink.table.catalog.StorageConfig;
+import io.epochsink.table.definition.EventTimeColumn;
 import io.epochsink.table.definition.SchemaEvolution;
 import io.epochsink.table.definition.TableChecks;
 import io.epochsink.table.metadata.JobWatermark;
@@ -108,7 +109,16 @@ public final class LoadedTable implements TableView {
 
     @Override
     public TableLayout getLayout(JobSpec spec) {
-        TableChecks.checkEventTimeColumn(spec, metadata.schema());
+        String eventTimeColumn = EventTimeColumn.resolveName(spec, metadata);
+        TableLayout jobLayout = createJobLayout(spec);
+        return eventTimeColumn.equals(spec.getEventTimeColumn())
+                ? jobLayout
+                : jobLayout.toBuilder()
+                        .setRenamedEventTimeColumn(eventTimeColumn)
+                        .build();
+    }
+
+    private TableLayout createJobLayout(JobSpec spec) {
         TableLayout shared = spec.getBadRecordPolicy() == BadRecordPolicy.BAD_RECORD_POLICY_DEAD_LETTER
                 ? layoutWithDeadLetters.get()
                 : layout.get();

@@ -1,7 +1,6 @@
 package io.epochsink.table.definition;
 
 import com.google.common.primitives.Longs;
-import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.metadata.Manifests;
@@ -134,24 +133,6 @@ public final class TableChecks {
         }
     }
 
-    public static void checkEventTimeColumn(JobSpec job, Schema schema) {
-        if (job.getEventTimeColumn().isEmpty()) {
-            return;
-        }
-        Type type = schema.findType(job.getEventTimeColumn());
-        if (type == null || type.typeId() != Type.TypeID.TIMESTAMP) {
-            throw refuseTable(
-                    job.getTable(),
-                    "the event time column '%s' must be a timestamp or timestamptz, but is %s"
-                            .formatted(job.getEventTimeColumn(), type == null ? "missing" : type));
-        }
-        if (schema.accessorForField(schema.findField(job.getEventTimeColumn()).fieldId()) == null) {
-            throw refuseTable(
-                    job.getTable(),
-                    "the event time column '" + job.getEventTimeColumn() + "' is inside a list or a map");
-        }
-    }
-
     static void checkFormatVersion(String table, String version) {
         if (!version.equals(Integer.toString(Manifests.TABLE_FORMAT_VERSION))) {
             throw refuseTable(table, "its format-version is " + version + ", and only version 2 is supported");
@@ -239,7 +220,7 @@ public final class TableChecks {
                 : Optional.of("column '%s' is %s in the table and %s in the job".formatted(path, tableType, jobType));
     }
 
-    private static InvalidJobException refuseTable(String table, String reason) {
+    static InvalidJobException refuseTable(String table, String reason) {
         return new InvalidJobException("Cannot write to table " + table + ": " + reason);
     }
 }

@@ -69,7 +69,7 @@ public record TableDefinition(
             return new TableDefinition(identifier, schema, PartitionSpec.unpartitioned(), properties);
         }
         TableChecks.checkColumnTypes(job.getTable(), schema);
-        TableChecks.checkEventTimeColumn(job, schema);
+        EventTimeColumn.checkColumn(job, schema);
         SortByParser.parseOrder(schema, job.getSortByList());
         PartitionSpec spec = parseSpec(schema, job.getPartitionByList());
         TableChecks.checkPartitionSpec(job.getTable(), spec);

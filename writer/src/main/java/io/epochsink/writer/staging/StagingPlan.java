@@ -62,7 +62,12 @@ record StagingPlan(
                 JsonBinding.createPlain(root, new ColumnNames(layout.getFormerFieldsList()), spec),
                 root,
                 new Partitioner(root, PartitionSpecParser.fromJson(schema, layout.getPartitionSpecJson())),
-                findEventTime(schema, root, spec.getEventTimeColumn()),
+                findEventTime(
+                        schema,
+                        root,
+                        layout.getRenamedEventTimeColumn().isEmpty()
+                                ? spec.getEventTimeColumn()
+                                : layout.getRenamedEventTimeColumn()),
                 parquetLayout,
                 FileSizeBounds.computeBounds(parquetLayout),
                 Math.min(targetFileBytes, MAX_DECODED_FILE_BYTES));

@@ -94,7 +94,8 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
                     ? "The source path " + e.getMessage() + " does not exist"
                     : "Cannot read the source directory " + directory + ": " + e;
             // Only a job that has never read a file stops, because its path is probably wrong.
-            if (jobSlices.isEmpty() && unreadablePeriod.recordFault()) {
+            // In a pool, another process may have the directory.
+            if (jobSlices.isEmpty() && !sourceFiles.isPoolProcess() && unreadablePeriod.recordFault()) {
                 throw new SourceException(message);
             }
             lastError = Optional.of(message);

@@ -29,6 +29,10 @@ public final class SourceFiles {
         this.isPoolProcess = isPoolProcess;
     }
 
+    boolean isPoolProcess() {
+        return isPoolProcess;
+    }
+
     /** Throws {@link SourceException} unless {@code path}, with its links resolved, is under an allowed directory. */
     void checkLocation(Path path) throws IOException {
         if (allowedDirectories.isEmpty()) {

@@ -66,6 +66,8 @@ final class KafkaSource implements Source {
         if (!latestRound.tryAdvance(assignment.round())) {
             return;
         }
+        scanners.forEach(
+                scanner -> scanner.setPoolJob(!assignment.spec().getPool().isEmpty()));
         for (SliceWriter slice : assignment.slices()) {
             PartitionSlice previous = slicesByIndex.get(slice.getSlice());
             if (slice.isRevoked() || (previous != null && previous.getSlice().equals(slice) && previous.isActive())) {

@@ -28,12 +28,18 @@ final class PartitionScanner implements SliceDiscovery.Scanner {
     private final GracePeriod missingPeriod = new GracePeriod(Duration.ofSeconds(10));
 
     private volatile Optional<String> lastError = Optional.empty();
+    private volatile boolean isPoolJob;
     private boolean isListingComplete;
 
     PartitionScanner(String topicName, StartOffsets startOffsets, KafkaAdmin admin) {
         this.topicName = topicName;
         this.startOffsets = startOffsets;
         this.admin = admin;
+    }
+
+    /** A pool moves a job to another process, whose settings may be right, so an error of this one does not stop the job. */
+    void setPoolJob(boolean isPoolJob) {
+        this.isPoolJob = isPoolJob;
     }
 
     /** Returns why the latest scan failed. */
@@ -69,7 +75,7 @@ final class PartitionScanner implements SliceDiscovery.Scanner {
             }
         } catch (KafkaException e) {
             String message = KafkaErrors.describeError(topicName, e);
-            if (!topicSlices.isEmpty()) {
+            if (!topicSlices.isEmpty() || isPoolJob) {
                 missingPeriod.reset();
             } else if (missingPeriod.recordFault()) {
                 // A job that has never reached its brokers probably has the wrong address or security settings.

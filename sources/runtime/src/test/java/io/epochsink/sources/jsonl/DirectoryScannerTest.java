@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsink.protocol.v1.Slice;
+import io.epochsink.protocol.v1.SourceSpec;
 import io.epochsink.sources.options.FormatOptions;
 import io.epochsink.sources.options.JsonlOptions;
+import io.epochsink.sources.options.SourceSpecs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +25,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DirectoryScannerTest {
     @TempDir
     Path directory;
+
+    @Test
+    void missingDirectoryOfAPoolProcessDoesNotStopANewJob() {
+        JsonlOptions options = (JsonlOptions) SourceSpecs.parseOptions(SourceSpec.newBuilder()
+                .setType("jsonl")
+                .setOptionsJson("{\"path\": \"%s\"}".formatted(directory.resolve("unmounted")))
+                .build());
+        var scanner =
+                new DirectoryScanner(options, Duration.ZERO, new SourceFiles(List.of(), /* isPoolProcess= */ true));
+
+        assertThat(scanner.findNewSlices(List.of())).isEmpty();
+        assertThat(scanner.findError().orElseThrow()).contains("unmounted does not exist");
+    }
 
     @Test
     void findsEverySmallGzipFile() throws IOException {

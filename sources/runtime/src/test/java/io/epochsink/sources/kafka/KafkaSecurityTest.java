@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsink.kafkabroker.KafkaBroker;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.sources.spi.Source;
 import io.epochsink.writer.FakeSliceWriter;
 import io.epochsink.writer.FakeWriter;
@@ -89,6 +91,25 @@ class KafkaSecurityTest {
             assertThat(writer.waitForFailure())
                     .contains(kafka.topic, "Invalid username or password")
                     .doesNotContain("wrong-password");
+        }
+    }
+
+    @Test
+    void wrongPasswordOfAPoolProcessDoesNotStopANewJob() {
+        try (KafkaFixture kafka = createFixture("wrong-password")) {
+            FakeWriter poolWriter = new FakeWriter();
+            Source source = kafka.openSource();
+            JobSpec spec = JobSpec.newBuilder().setPool("main").build();
+            source.onAssigned(
+                    poolWriter,
+                    FakeWriter.createAssignment(spec, TableLayout.getDefaultInstance(), List.of(), List.of()));
+            waitUntil(() -> source.findError(poolWriter).isPresent());
+
+            writer.assignSlices(kafka.openSource(), List.of());
+
+            assertThat(writer.waitForFailure())
+                    .isEqualTo(source.findError(poolWriter).orElseThrow());
+            assertThat(poolWriter.getFailures()).isEmpty();
         }
     }
 

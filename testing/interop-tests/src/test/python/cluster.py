@@ -75,7 +75,7 @@ class Cluster:
         return self.run_launcher("job", *arguments, f"--coordinators={coordinators}")
 
     def get_status(self) -> Row:
-        status: Row = json.loads(self.run_job_command("status", JOB, "--json"))
+        status: Row = json.loads(self.run_job_command("status", JOB, "--json", f"--timeout={TIMEOUT_SECONDS}s"))
         return status
 
     def wait_for_failure(self) -> str:

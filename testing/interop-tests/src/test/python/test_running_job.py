@@ -42,15 +42,9 @@ def test_follows_an_added_column_and_a_changed_partition_spec(cluster: Cluster) 
     with Feeder(cluster) as feeder:
         cluster.start(cluster.write_job(COLUMNS))
         table = cluster.wait_for_rows(feeder.row_count)
-        earlier_round = cluster.get_status()["round"]
         with table.update_schema() as schema:
             schema.add_column("carrier", StringType())
 
-        def has_realigned() -> bool:
-            status = cluster.get_status()
-            return bool(status["round"] > earlier_round and status["phase"] == "running")
-
-        wait_until(has_realigned, "the writers have the new schema")
         cluster.append_rows("depot-0-extra.jsonl", [create_row(DEPOT_COUNT, 0) | {"carrier": "rail"}])
         with table.refresh().update_spec() as spec:
             spec.add_identity("depot")

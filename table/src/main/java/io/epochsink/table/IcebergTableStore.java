@@ -2,8 +2,8 @@ package io.epochsink.table;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CallOutcome;
@@ -18,7 +18,6 @@ import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
 import io.epochsink.table.catalog.CatalogClient;
 import io.epochsink.table.commit.EpochAppender;
-import io.epochsink.table.commit.EpochVerifier;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.MissingTable;
 import io.epochsink.table.commit.PinnedRequest;
@@ -26,6 +25,7 @@ import io.epochsink.table.commit.ReplayAppender;
 import io.epochsink.table.commit.RequestAppender;
 import io.epochsink.table.commit.RequestBuilder;
 import io.epochsink.table.commit.SchemaAppender;
+import io.epochsink.table.commit.StagedFileVerifier;
 import io.epochsink.table.commit.TableClient;
 import io.epochsink.table.deadletter.DeadLetterAppender;
 import io.epochsink.table.definition.TableDefinition;
@@ -46,7 +46,7 @@ final class IcebergTableStore implements TableStore {
     private final TableClient client;
     private final SharedResources resources;
     private final BlockingCalls calls;
-    private final EpochVerifier verifier;
+    private final StagedFileVerifier verifier;
     private final DeadLetterAppender deadLetters;
     private final IcebergMaintenanceStore maintenance;
 
@@ -55,7 +55,7 @@ final class IcebergTableStore implements TableStore {
         this.resources = resources;
         this.calls = calls;
         client = new TableClient(catalog, resources.storage(), table);
-        verifier = new EpochVerifier(resources.storage(), calls);
+        verifier = new StagedFileVerifier(resources.storage(), calls);
         deadLetters = new DeadLetterAppender(resources.storage(), calls);
         maintenance = new IcebergMaintenanceStore(client, calls, resources);
     }
@@ -78,6 +78,23 @@ final class IcebergTableStore implements TableStore {
             }
             return buildOnTable((LoadedTable) base, intents);
         });
+    }
+
+    @Override
+    public boolean needsFileCheck(PreparedEpoch epoch) {
+        return !StagedFileVerifier.isRecent(epoch.getClosedAtUnixMs());
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> findMissingFile(TableView base, CommitIntent.JobEpochs job) {
+        LoadedTable table = (LoadedTable) base;
+        // The manifests of an invalid epoch may be unreadable, and the build of its request reports the cause.
+        return calls.submitCall(() ->
+                EpochAppender.findValidationError(table, job).isPresent()
+                        ? Optional.empty()
+                        : job.epochs().stream()
+                                .flatMap(epoch -> verifier.findMissingFile(table, epoch).stream())
+                                .findFirst());
     }
 
     @Override
@@ -115,7 +132,7 @@ final class IcebergTableStore implements TableStore {
 
     @Override
     public void close() {
-        verifier.close();
+
         maintenance.cancelOperations();
     }
 
@@ -135,21 +152,13 @@ final class IcebergTableStore implements TableStore {
                 return new BuildResult.Uncommittable(job.job(), reason.get());
             }
         }
-        List<EpochVerifier.Result> results = jobs.isEmpty() ? List.of() : verifier.awaitResults(base, jobs);
-        for (EpochVerifier.Result result : results) {
-            if (result.missingFile().isPresent()) {
-                return new BuildResult.MissingFile(
-                        result.job().job(), result.missingFile().get());
-            }
-        }
-        return encodeIntents(client.startRequest(base), intents, Lists.transform(results, EpochVerifier.Result::job));
+        return encodeIntents(client.startRequest(base), intents);
     }
 
-    private BuildResult encodeIntents(
-            RequestBuilder request, List<CommitIntent> intents, List<JobEpochs> verifiedJobs) {
+    private BuildResult encodeIntents(RequestBuilder request, List<CommitIntent> intents) {
         for (CommitIntent intent : intents) {
-            if (intent instanceof CommitIntent.Epochs) {
-                EpochAppender.appendEpochs(request, verifiedJobs);
+            if (intent instanceof CommitIntent.Epochs epochs) {
+                EpochAppender.appendEpochs(request, epochs.jobs());
             } else if (intent instanceof CommitIntent.Fence fence) {
                 request.applySettings(fence.settings());
                 EpochAppender.appendFence(request, fence.newJobUuids());

@@ -232,7 +232,7 @@ class CommitFailureTest extends SimulatedTableTest {
     }
 
     @Test
-    void stagedFileThatOrphanCleanupRemovedDuringStallIsNotCommitted() {
+    void stagedFileThatOrphanCleanupRemovedDuringStallIsFound() {
         TestJob job = startJob();
         PreparedEpoch intact =
                 job.prepareEpoch().toBuilder().setClosedAtUnixMs(0).build();
@@ -241,10 +241,10 @@ class CommitFailureTest extends SimulatedTableTest {
         String removed = job.getLastStagedLocations().get(1);
         fixture.storage.deleteObjects(List.of(removed));
 
+        assertThat(committer.findMissingFile(job.toJobEpochs(intact))).isEmpty();
         committer.commitBatch(job.toBatch(intact));
 
-        assertThat(committer.buildResult(job.toBatch(damaged)))
-                .isEqualTo(new BuildResult.MissingFile(job.getName(), removed));
+        assertThat(committer.findMissingFile(job.toJobEpochs(damaged))).contains(removed);
     }
 
     private void expireAllSnapshotsButHead() {

@@ -3,8 +3,6 @@ package io.epochsink.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.epochsink.table.api.BuildResult;
-import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CommitIntent.JobEpochs;
 import io.epochsink.tablesim.TableSim;
 import io.epochsink.tablesim.api.Fault;
@@ -19,41 +17,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The check of old epochs' files, on a table that two jobs share. */
 class StagedFileCheckTest extends SimulatedTableTest {
     private TestJob stalledJob;
-    private TestJob otherJob;
 
     @BeforeEach
-    void startJobs() {
+    void startStalledJob() {
         stalledJob = startJob();
-        otherJob = fixture.startJob(committer, TestJob.createSpec("other"));
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void jobIsCommittedWhileTheCheckOfAnotherHangs(boolean isOtherEpochOld) throws Exception {
-        JobEpochs stalled = prepareOldEpoch(stalledJob);
-        JobEpochs other = isOtherEpochOld ? prepareOldEpoch(otherJob) : otherJob.toJobEpochs(otherJob.prepareEpoch());
-        try (var hold = fixture.simulator.addFault(Fault.hold(Target.HEAD).forSubstring(stalled.jobUuid()))) {
-            committer.commitBatch(createBatch(stalled, other));
-
-            hold.waitUntilTriggered(1, TableFixture.TIMEOUT);
-            assertThat(fixture.readIds()).containsExactlyInAnyOrderElementsOf(otherJob.ids);
-        }
-
-        committer.commitBatch(createBatch(stalled));
-
-        assertTableHolds(stalledJob, otherJob.ids.toArray(Long[]::new));
     }
 
     @ParameterizedTest
     @CsvSource({".parquet, true", ".parquet, false", ".avro, true", ".avro, false", ".pb.gz, true", ".pb.gz, false"})
     void fileThatIsTruncatedAfterAnEarlierCheckIsStagedAgain(String extension, boolean isEmptied) {
-        CommitIntent batch = createBatch(prepareOldEpoch(stalledJob));
-        committer.buildRequest(batch);
+        JobEpochs batch = prepareOldEpoch(stalledJob);
+        assertThat(committer.findMissingFile(batch)).isEmpty();
         String tableLocation = fixture.loadTable().location();
         String location = fixture.listObjects(tableLocation.substring(0, tableLocation.lastIndexOf('/') + 1)).stream()
                 .filter(object -> object.contains(stalledJob.getState().getUuid()) && object.endsWith(extension))
@@ -63,20 +41,20 @@ class StagedFileCheckTest extends SimulatedTableTest {
 
         fixture.storage.putObject(location, Arrays.copyOf(content, isEmptied ? 0 : content.length - 1));
 
-        assertThat(committer.buildResult(batch)).isEqualTo(new BuildResult.MissingFile(stalledJob.getName(), location));
+        assertThat(committer.findMissingFile(batch)).contains(location);
     }
 
     @Test
-    void failedCheckCommitsNothingAndIsRepeated() {
-        CommitIntent batch = createBatch(prepareOldEpoch(stalledJob));
+    void refusedLookupIsNotTakenForAMissingFile() {
+        JobEpochs batch = prepareOldEpoch(stalledJob);
         String removed = stalledJob.getLastStagedLocations().get(0);
         fixture.storage.deleteObjects(List.of(removed));
         fixture.simulator.addFault(Fault.error(Target.HEAD, 403));
-        assertThatThrownBy(() -> committer.buildResult(batch)).hasMessageContaining(removed);
+        assertThatThrownBy(() -> committer.findMissingFile(batch)).hasMessageContaining(removed);
 
         fixture.simulator.clearFaults();
 
-        assertThat(committer.buildResult(batch)).isEqualTo(new BuildResult.MissingFile(stalledJob.getName(), removed));
+        assertThat(committer.findMissingFile(batch)).contains(removed);
     }
 
     @Test
@@ -95,9 +73,5 @@ class StagedFileCheckTest extends SimulatedTableTest {
     private static JobEpochs prepareOldEpoch(TestJob job) {
         return job.toJobEpochs(
                 job.prepareEpoch().toBuilder().setClosedAtUnixMs(0).build());
-    }
-
-    private static CommitIntent createBatch(JobEpochs... jobs) {
-        return new CommitIntent.Epochs(List.of(jobs));
     }
 }

@@ -13,6 +13,7 @@ import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Drives a {@link TableStore} synchronously. */
 record TestCommitter(TableStore store) {
@@ -40,6 +41,10 @@ record TestCommitter(TableStore store) {
 
     void commitBatch(CommitIntent batch) {
         assertThat(sendRequest(buildRequest(batch))).isEqualTo(new CallOutcome.Acknowledged());
+    }
+
+    Optional<String> findMissingFile(CommitIntent.JobEpochs job) {
+        return store.findMissingFile(loadTable(), job).join();
     }
 
     void commitRequest(TableRequest request) {

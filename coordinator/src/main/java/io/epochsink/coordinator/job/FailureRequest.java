@@ -1,6 +1,9 @@
 package io.epochsink.coordinator.job;
 
 import io.epochsink.coordinator.job.context.JobContext;
+import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.coordinator.state.Proposer;
+import io.epochsink.protocol.v1.EndTerm;
 import io.epochsink.protocol.v1.JobState;
 import java.time.Duration;
 import org.slf4j.Logger;
@@ -22,18 +25,22 @@ final class FailureRequest {
     private final JobContext context;
     private final JobState alignedJob;
     private final long receivedNanos;
+    private final Proposer proposer;
     private boolean confirmed;
+    private boolean isSchemaOutdated;
 
     /** {@code alignedJob} is the job as it was at the alignment of the member's round. */
     FailureRequest(JobContext context, JobState alignedJob, String reason) {
         this.context = context;
         this.alignedJob = alignedJob;
         this.reason = reason;
+        proposer = new Proposer(context.environment.log(), context.loop, context.alarm);
         receivedNanos = context.loop.getNanoTime();
         context.loop.whenComplete(
                 context.environment.warehouse().hasSchemaChanged(alignedJob),
                 changed -> {
                     confirmed = !changed;
+                    isSchemaOutdated = changed;
                     context.alarm.wakeNow();
                 },
                 error -> {
@@ -48,6 +55,16 @@ final class FailureRequest {
                 .getLayout()
                 .getSchemaJson()
                 .equals(alignedJob.getLayout().getSchemaJson());
+    }
+
+    /** A job keeps its schema after columns were added that its epochs do not need. A new term gets the table's. */
+    void refreshSchema() {
+        if (isSchemaOutdated) {
+            proposer.propose(ClusterTransitions.newRecord()
+                    .setEndTerm(
+                            EndTerm.newBuilder().setTerm(alignedJob.getOwner().getTerm()))
+                    .build());
+        }
     }
 
     boolean isDue() {

@@ -285,6 +285,7 @@ public final class JobCoordinator {
             requestedFailure = null;
         }
         if (requestedFailure != null) {
+            requestedFailure.refreshSchema();
             if (requestedFailure.isDue()) {
                 context.proposeRecord(round, CoordinatorRecord.newBuilder().setFailJob(requestedFailure.reason));
             }

@@ -127,7 +127,7 @@ final class CallScheduler {
                 view, expected, intents, context.store.buildRequest(view, intents), context.loop.getNanoTime());
     }
 
-    /** Sends the intents of {@code composer} on {@code view} and returns true, if a call is due. */
+    /** Sends the intents of {@code composer} on {@code view} and returns true, if a call is due and there are any. */
     boolean sendIfDue(TableView view, Supplier<List<CommitIntent>> composer) {
         if (attempt == null || (isIdle() && attempt.endedCount == 0)) {
             attempt = new Attempt(view.getHeadSnapshotId(), context.loop.getNanoTime());
@@ -137,6 +137,9 @@ final class CallScheduler {
             return false;
         }
         List<CommitIntent> intents = composer.get();
+        if (intents.isEmpty()) {
+            return false;
+        }
         BuiltRequest last = current.lastRequest;
         // A commit to another branch takes the request's sequence number without moving the head.
         if (last != null
@@ -197,7 +200,7 @@ final class CallScheduler {
                 && intents.contains(started.expected())
                 && !started.result().isCompletedExceptionally()
                 && context.loop.getElapsed(started.startNanos()).compareTo(MAX_PREBUILD_AGE) < 0) {
-            // A file that the early build missed may have been stored since, so only a new build can discard an epoch.
+            // The early build was for an epoch that was not prepared yet, so only a new build can refuse one.
             sendWhenBuilt(current, view, started.intents(), started.result(), unbuilt -> {});
         } else {
             sendWhenBuilt(current, view, intents, context.store.buildRequest(view, intents), onUnbuilt);

@@ -25,7 +25,10 @@ interface DataPlanner {
         return true;
     }
 
-    default void onCallStarted(TableView base, CommitIntent intent) {}
+    /** Returns the part of {@code planned} that a call which starts now holds; empty if none may start yet. */
+    default Optional<CommitIntent> startCall(TableView base, CommitIntent planned) {
+        return Optional.of(planned);
+    }
 
     /** Takes the end of any call of the sequencer, also of one whose request could not be built. */
     default void onCallEnded(List<CommitIntent> intents, CallOutcome outcome) {}

@@ -13,8 +13,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +31,7 @@ final class EpochPlanner implements DataPlanner {
     private final Proposer proposer;
     private final CommitBatcher batcher;
     private final ChangeScheduler changes;
+    private final EpochVerifier verifier;
     private final RequestPlanner requests;
     private final SchemaPlanner schemas;
     private final BiConsumer<TableView, CommitPlan> planFence;
@@ -36,6 +39,7 @@ final class EpochPlanner implements DataPlanner {
     private List<JobState> jobStates = List.of();
     private Map<String, JobReconciler> reconcilers = Map.of();
 
+    private Set<String> jobsWithEpochs = Set.of();
     private String deletionBlocker = "";
     private String jobError = "";
 
@@ -45,6 +49,7 @@ final class EpochPlanner implements DataPlanner {
         this.planFence = planFence;
         this.isDraining = isDraining;
         changes = new ChangeScheduler(context);
+        verifier = new EpochVerifier(context, this::onMissingFile);
         requests = new RequestPlanner(context, changes);
         schemas = new SchemaPlanner(context, changes);
         batcher = new CommitBatcher(context.loop, context.alarm);
@@ -93,7 +98,8 @@ final class EpochPlanner implements DataPlanner {
         }
         planFence.accept(view, plan);
         deletionBlocker = jobError.isEmpty() ? plan.getRollback() : jobError;
-        batcher.setReadyJobs(plan.getJobsWithEpochs());
+        jobsWithEpochs = plan.getJobsWithEpochs();
+        batcher.setReadyJobs(jobsWithEpochs);
         return changes.selectIntent(view, waiting, plan.findIntent());
     }
 
@@ -104,13 +110,21 @@ final class EpochPlanner implements DataPlanner {
     }
 
     @Override
-    public void onCallStarted(TableView base, CommitIntent intent) {
+    public Optional<CommitIntent> startCall(TableView base, CommitIntent planned) {
+        CommitIntent intent = planned instanceof CommitIntent.Epochs epochs
+                ? new CommitIntent.Epochs(verifier.selectVerified(base, epochs.jobs()))
+                : planned;
+        if (intent.getSnapshotCount() == 0) {
+            return Optional.empty();
+        }
         changes.onCallStarted(base, intent);
+        return Optional.of(intent);
     }
 
     @Override
     public void onCallEnded(List<CommitIntent> intents, CallOutcome outcome) {
         changes.onCallEnded(intents, outcome);
+        verifier.onCallEnded(intents);
     }
 
     /** Returns the intent that {@link #planIntent} will return for {@code view} if the only job prepares {@code next}. */
@@ -139,9 +153,7 @@ final class EpochPlanner implements DataPlanner {
     /** The job leaves the request, so that it does not hold up the others. */
     @Override
     public void onUnbuilt(BuildResult result) {
-        if (result instanceof BuildResult.MissingFile missing && reconcilers.containsKey(missing.job())) {
-            reconcilers.get(missing.job()).discardPreparedEpochs(missing.location());
-        } else if (result instanceof BuildResult.Uncommittable refused && reconcilers.containsKey(refused.job())) {
+        if (result instanceof BuildResult.Uncommittable refused && reconcilers.containsKey(refused.job())) {
             reconcilers.get(refused.job()).failJob(refused.reason());
         } else if (result instanceof BuildResult.InvalidSchema invalid) {
             schemas.refuseChange(invalid.change(), invalid.reason());
@@ -150,10 +162,16 @@ final class EpochPlanner implements DataPlanner {
 
     @Override
     public String describeDelay() {
-        return reconcilers.values().stream()
-                .map(JobReconciler::describeDelay)
+        return Stream.concat(
+                        reconcilers.values().stream().map(JobReconciler::describeDelay),
+                        Stream.of(jobError, verifier.getError(jobsWithEpochs), changes.describeDelay()))
                 .filter(delay -> !delay.isEmpty())
                 .findFirst()
-                .orElse(jobError.isEmpty() ? changes.describeDelay() : jobError);
+                .orElse("");
+    }
+
+    private void onMissingFile(CommitIntent.JobEpochs job, String location) {
+        Optional.ofNullable(reconcilers.get(job.job()))
+                .ifPresent(reconciler -> reconciler.discardPreparedEpochs(job.epochs(), location));
     }
 }

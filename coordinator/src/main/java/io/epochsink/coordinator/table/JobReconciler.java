@@ -77,8 +77,8 @@ final class JobReconciler {
         }
     }
 
-    void discardPreparedEpochs(String missingFile) {
-        if (adoption == null && job.getPreparedCount() > 0) {
+    void discardPreparedEpochs(List<PreparedEpoch> checked, String missingFile) {
+        if (adoption == null && job.getPreparedList().containsAll(checked)) {
             LOG.warn("Job {}: staged file {} is missing; its epoch is staged again", getName(), missingFile);
             adoption = new Adoption(context, job);
         }
@@ -230,8 +230,6 @@ final class JobReconciler {
                 || Jobs.findSchemaRequest(job).isPresent()
                 // An update starts a term, and its mappings may name the new columns.
                 || !Jobs.isVerified(job)
-                // A writer of such a job reports an unknown key by stopping, and not in an epoch.
-                || job.getSpec().getBadRecordPolicy() == BadRecordPolicy.BAD_RECORD_POLICY_FAIL
                 || !layout.toBuilder()
                         .setSchemaJson(current.getSchemaJson())
                         .build()

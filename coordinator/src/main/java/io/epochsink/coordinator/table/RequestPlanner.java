@@ -3,12 +3,14 @@ package io.epochsink.coordinator.table;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.Proposer;
 import io.epochsink.protocol.v1.FinishRequest;
+import io.epochsink.protocol.v1.ReplayBatch;
 import io.epochsink.protocol.v1.RequestOutcome;
 import io.epochsink.protocol.v1.SourceTimeEdit;
 import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobSourceTime;
+import io.epochsink.table.api.ReplayFiles;
 import io.epochsink.table.api.TableView;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -98,10 +100,31 @@ final class RequestPlanner {
         try {
             if (request.hasSourceTime()) {
                 checkEdit(view, jobs, request.getSourceTime());
+            } else if (request.hasReplay()) {
+                checkReplay(view, request.getReplay());
             }
             return catalogRefusals.getOrDefault(request, "");
         } catch (InvalidJobException e) {
             return String.valueOf(e.getMessage());
+        }
+    }
+
+    private void checkReplay(TableView view, ReplayBatch batch) {
+        boolean hasEpochs = view.findWatermark(batch.getJob())
+                .filter(watermark -> watermark.jobUuid().equals(batch.getJobUuid())
+                        && !watermark.isRolledBack()
+                        && watermark.epoch() >= batch.getJobEpoch())
+                .isPresent();
+        if (!hasEpochs) {
+            throw new InvalidJobException(
+                    "Table %s was rolled back or restored during the replay of job %s; it is safe to repeat the command"
+                            .formatted(context.table, batch.getJob()));
+        }
+        if (ReplayFiles.getLastBatches(view.getVersion()).getOrDefault(ReplayFiles.getStagingId(batch.getJobUuid()), 0L)
+                >= batch.getBatch()) {
+            throw new InvalidJobException(
+                    "Another replay of job %s has committed batch %d; it is safe to repeat the command"
+                            .formatted(batch.getJob(), batch.getBatch()));
         }
     }
 

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * <p>Loads are numbered in the order in which they start. A caller that needs to see everything that has happened so
  * far requests a load, and waits until the view has the number that it was given. The catalog may serve loads in any
  * order, or from a lagging replica. So a version that is older than the view is discarded, and the load is repeated.
- * If only older versions arrive for {@link #STALE_LOAD_TIMEOUT}, as after a restore of the catalog, the view goes back.
+ * If {@link StaleViews} confirms the older version, as after a restore of the catalog, the view goes back.
  */
 final class TableLoader {
     private static final Logger LOG = LoggerFactory.getLogger(TableLoader.class);
@@ -24,7 +24,6 @@ final class TableLoader {
     private static final Duration OVERLAP_DELAY = Duration.ofSeconds(1);
 
     private static final Duration STALE_LOAD_RETRY_DELAY = Duration.ofMillis(25);
-    private static final Duration STALE_LOAD_TIMEOUT = Duration.ofSeconds(5);
 
     private final String table;
     private final TableStore store;
@@ -39,7 +38,7 @@ final class TableLoader {
     private long nextStartNanos;
     private long waitingSinceNanos;
     private @Nullable String error;
-    private @Nullable Long staleSinceNanos;
+    private @Nullable StaleViews staleViews;
 
     TableLoader(String table, TableStore store, EventLoop loop, Alarm alarm) {
         this.table = table;
@@ -101,7 +100,7 @@ final class TableLoader {
         loop.whenComplete(
                 store.loadTable(),
                 loaded -> {
-                    if (number > viewNumber && discardIfStale(loaded)) {
+                    if (number > viewNumber && discardIfStale(loaded, startNanos)) {
                         finishLoad(number, STALE_LOAD_RETRY_DELAY);
                         return;
                     }
@@ -132,16 +131,17 @@ final class TableLoader {
                 .formatted(table, delay.toMillis(), error == null ? "" : ": " + error);
     }
 
-    private boolean discardIfStale(TableView loaded) {
+    private boolean discardIfStale(TableView loaded, long startNanos) {
         if (view != null && loaded.isOlderThan(view)) {
-            if (staleSinceNanos == null) {
-                staleSinceNanos = loop.getNanoTime();
+            if (staleViews == null) {
+                staleViews = new StaleViews(loop.getNanoTime());
             }
-            if (loop.getElapsed(staleSinceNanos).compareTo(STALE_LOAD_TIMEOUT) < 0) {
+            staleViews.recordLoad(startNanos);
+            if (!staleViews.isLossConfirmed(StaleViews.MIN_DURATION)) {
                 return true;
             }
         }
-        staleSinceNanos = null;
+        staleViews = null;
         return false;
     }
 

@@ -140,12 +140,13 @@ final class TableSequencer {
                 maintenanceNanos = context.loop.getNanoTime();
             }
         } else {
-            data.ifPresent(intent -> sendData(view, () -> {
-                planner.onCallStarted(view, intent);
-                return intent instanceof CommitIntent.Change
-                        ? List.of(intent)
-                        : composer.composeDataRequest(view, intent);
-            }));
+            data.ifPresent(planned -> sendData(
+                    view,
+                    () -> planner.startCall(view, planned)
+                            .map(intent -> intent instanceof CommitIntent.Change
+                                    ? List.of(intent)
+                                    : composer.composeDataRequest(view, intent))
+                            .orElse(List.of())));
         }
     }
 

@@ -126,6 +126,16 @@ class AdoptionTest {
         }
 
         @Override
+        public boolean needsFileCheck(PreparedEpoch epoch) {
+            return false;
+        }
+
+        @Override
+        public CompletableFuture<Optional<String>> findMissingFile(TableView base, CommitIntent.JobEpochs job) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
         public CompletableFuture<CallOutcome> sendRequest(CommitRequest request) {
             return new CompletableFuture<>();
         }

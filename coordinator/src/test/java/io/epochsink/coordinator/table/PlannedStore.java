@@ -5,6 +5,7 @@ import io.epochsink.coordinator.table.plan.PlannerContext;
 import io.epochsink.coordinator.table.plan.TableJobs;
 import io.epochsink.coordinator.table.plan.TableMaintenance;
 import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.runtime.Alarm;
 import io.epochsink.runtime.ThreadEventLoop;
 import io.epochsink.table.api.BuildResult;
@@ -18,6 +19,7 @@ import io.epochsink.table.api.TableStore;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -89,6 +91,16 @@ public final class PlannedStore implements TableStore {
     public CompletableFuture<BuildResult> buildRequest(TableView base, List<CommitIntent> intents) {
         return buildIntents(
                 base, callOnLoop(() -> composer.composeDataRequest(base, Iterables.getOnlyElement(intents))));
+    }
+
+    @Override
+    public boolean needsFileCheck(PreparedEpoch epoch) {
+        return store.needsFileCheck(epoch);
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> findMissingFile(TableView base, CommitIntent.JobEpochs job) {
+        return store.findMissingFile(base, job);
     }
 
     @Override

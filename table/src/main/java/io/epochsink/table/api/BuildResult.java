@@ -5,9 +5,6 @@ public sealed interface BuildResult {
     /** A view has the snapshot {@code snapshotId} only if the request was applied. It is the new head, if main moves. */
     record Built(CommitRequest request, long snapshotId) implements BuildResult {}
 
-    /** A file of the job's epoch no longer exists, so the epoch must be discarded and staged again. */
-    record MissingFile(String job, String location) implements BuildResult {}
-
     /** The job's epoch can never be committed to this table. */
     record Uncommittable(String job, String reason) implements BuildResult {}
 

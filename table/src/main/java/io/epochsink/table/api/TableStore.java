@@ -1,7 +1,9 @@
 package io.epochsink.table.api;
 
 import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.PreparedEpoch;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The I/O of one table's sequencer, for one term. Calls may overlap, and none has an effect beyond the one it names. */
@@ -11,10 +13,15 @@ public interface TableStore extends AutoCloseable {
 
     /**
      * Writes the metadata files of a request that can be applied only while {@code main} is where it is in base, and the
-     * table has no later sequence number. Jobs whose files are still being checked are left out, unless that would be
-     * all of them.
+     * table has no later sequence number.
      */
     CompletableFuture<BuildResult> buildRequest(TableView base, List<CommitIntent> intents);
+
+    /** Returns whether another client's orphan removal may have deleted a file of {@code epoch}. It performs no I/O. */
+    boolean needsFileCheck(PreparedEpoch epoch);
+
+    /** Returns the location of a file of the job's epochs that is missing, or has another size. */
+    CompletableFuture<Optional<String>> findMissingFile(TableView base, CommitIntent.JobEpochs job);
 
     /** Sends one catalog call. A request may be sent several times, also concurrently. The future never fails. */
     CompletableFuture<CallOutcome> sendRequest(CommitRequest request);

@@ -50,21 +50,13 @@ public record ReplayAppender(ObjectStorage storage, Executor executor) {
         request.addReplayedRows(manifest.getAddedRowCount());
     }
 
+    /** The batch number does not show a replay by release 0.2.0, or that a rollback was undone. */
     private static void checkSelection(LoadedTable base, String job, ReplayEntry entry) {
-        if (!ReplayWatermark.readProperty(base.getMetadata(), job).equals(entry.getPreviousProperty())) {
-            throw new InvalidJobException(
-                    "Another replay of job " + job + " has committed; it is safe to repeat the command");
-        }
-        boolean hasEpochs = base.findWatermark(job)
-                .filter(watermark -> watermark.jobUuid().equals(entry.getJobUuid())
-                        && !watermark.isRolledBack()
-                        && watermark.epoch() >= entry.getJobEpoch())
-                .isPresent();
-        if (!hasEpochs
+        if (!ReplayWatermark.readProperty(base.getMetadata(), job).equals(entry.getPreviousProperty())
                 || !entry.getRolledBackSequenceNumbersList().stream()
                         .allMatch(number -> Rollbacks.isRolledBack(base.getMetadata(), number))) {
             throw new InvalidJobException(
-                    "Table %s was rolled back or restored during the replay of job %s; it is safe to repeat the command"
+                    "Table %s has gained replayed rows of job %s during this replay; it is safe to repeat the command"
                             .formatted(base.getName(), job));
         }
     }

@@ -48,7 +48,7 @@ public final class StagedFileVerifier {
     }
 
     /** Returns the location of a missing file that {@code epoch} needs: its ledger entry, a manifest or a data file. */
-    Optional<String> findMissingFile(LoadedTable base, PreparedEpoch epoch) {
+    public Optional<String> findMissingFile(LoadedTable base, PreparedEpoch epoch) {
         Checkpoint checkpoint = epoch.getCheckpoint();
         String entryLocation = Ledger.getEntryLocation(checkpoint);
         LedgerEntry entry;

@@ -70,6 +70,9 @@ public final class ReplayLedger {
         storage.putObject(location, content);
         return ReplayBatch.newBuilder()
                 .setJob(job)
+                .setJobUuid(entry.getJobUuid())
+                .setBatch(entry.getBatch())
+                .setJobEpoch(entry.getJobEpoch())
                 .setEntryLocation(location)
                 .setEntryDigest(Ledger.computeDigest(content))
                 .build();

@@ -5,18 +5,21 @@ import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.protocol.v1.CoordinatorRecord;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.ReplayBatch;
 import io.epochsink.protocol.v1.RoundStatus;
 import io.epochsink.protocol.v1.SchemaRequest;
 import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.simulation.store.TableState;
+import io.epochsink.table.api.ReplayFiles;
 import io.epochsink.table.api.TableVersion;
+import io.epochsink.table.api.Watermark;
 
 /** Appends what the administration service and a job's coordinator append for a change of a table. */
 record RequestClient(World world) {
     /** Submits a request of a random kind. A retirement of a job that exists, and a reset to a time, are refused. */
     void submitRandomRequest(JobSpec job) {
         TableRequest.Builder request = TableRequest.newBuilder();
-        switch (world.scheduler.getRandom().nextInt(5)) {
+        switch (world.scheduler.getRandom().nextInt(7)) {
             case 0 -> request.getSourceTimeBuilder().setJob(job.getName()).getRetireBuilder();
             case 1 -> request.getSourceTimeBuilder().setJob(job.getName()).getResetBuilder();
             case 2 ->
@@ -26,6 +29,7 @@ record RequestClient(World world) {
                         .setSourceTimeMicros(1);
             case 3 ->
                 request.getSettingsBuilder().setDeadLetterLocations(job.getTable() + TableState.DEAD_LETTER_SUFFIX);
+            case 4, 5 -> request.setReplay(stageReplay(job));
             default -> request.setSchemaJson("1");
         }
         submitRequest(job.getTable(), request);
@@ -50,6 +54,21 @@ record RequestClient(World world) {
                 .applyRecord(
                         ClusterTransitions.newRecord().setSubmitRequest(request).build());
         return request.getId();
+    }
+
+    /** Stores the job's next batch, as the replay does. Runs that overlap take the same number. */
+    ReplayBatch stageReplay(JobSpec job) {
+        TableState table = world.getTable(job.getTable()).getState();
+        String jobUuid =
+                table.findWatermark(job.getName()).map(Watermark::jobUuid).orElse("");
+        long batch =
+                ReplayFiles.getLastBatches(table.getVersion()).getOrDefault(ReplayFiles.getStagingId(jobUuid), 0L) + 1;
+        return ReplayBatch.newBuilder()
+                .setJob(job.getName())
+                .setJobUuid(jobUuid)
+                .setBatch(batch)
+                .setEntryLocation(jobUuid.isEmpty() ? "" : world.objects.putReplayBatch(job.getTable(), jobUuid, batch))
+                .build();
     }
 
     /** Does nothing unless the job has a running round, since only a member asks. */

@@ -2,8 +2,10 @@ package io.epochsink.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsink.table.api.CommitIntent;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
@@ -38,6 +40,11 @@ class SimulationTest {
                         "epoch shortened by its file budget",
                         "file of several writers committed",
                         "inline rows stored",
+                        "dead letters replayed",
+                        "job retired",
+                        "table request applied",
+                        "table request evicted",
+                        "table request refused",
                         "job fault: HOLD_UPLOADS",
                         "late record took effect",
                         "request applied after its committer died",
@@ -48,7 +55,11 @@ class SimulationTest {
                         "refusal: REFUSAL_CODE_LATE_JOIN",
                         "round: a chosen writer was lost during alignment",
                         "round: epoch N lacks reports from N",
-                        "round: the job continues from the table's watermark");
+                        "round: the job continues from the table's watermark")
+                .containsAll(Stream.of(CommitIntent.class.getDeclaredClasses())
+                        .filter(type -> type.isRecord() && CommitIntent.class.isAssignableFrom(type))
+                        .map(type -> "intent applied: " + type.getSimpleName())
+                        .toList());
     }
 
     @Test

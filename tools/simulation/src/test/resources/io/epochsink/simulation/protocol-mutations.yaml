@@ -78,9 +78,21 @@
   replacement: 'false'
   violation: 'P4|No progress'
 
+- mechanism: an old epoch waits for the check of its files
+  file: EpochVerifier
+  guard: 'if (<<check == null>> ||'
+  replacement: 'true'
+  violation: 'missing file|No progress'
+
+- mechanism: a replayed batch is committed once
+  file: RequestPlanner
+  guard: 'ReplayFiles.getLastBatches(view.getVersion())'
+  replacement: 'Map.<String, Long>of()'
+  violation: 'replayed twice'
+
 - mechanism: an epoch with a missing file is discarded
-  file: EpochPlanner
-  guard: 'reconcilers.containsKey(missing.job())'
+  file: JobReconciler
+  guard: 'job.getPreparedList().containsAll(checked)'
   replacement: 'false'
   violation: 'No progress|time does not advance'
 
@@ -100,7 +112,7 @@
   file: JobReconciler
   guard: 'if (<<invalidatesStagedEpochs(layout)>>)'
   replacement: 'false'
-  violation: 'saved under schema'
+  test: 'simulation.SchemaChangeTest'
 
 - mechanism: an adoption waits for its own fence
   file: Adoption

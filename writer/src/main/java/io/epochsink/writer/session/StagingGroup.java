@@ -2,6 +2,7 @@ package io.epochsink.writer.session;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.EpochLimit;
@@ -259,13 +260,18 @@ final class StagingGroup {
                                 MAX_SOURCE_ERROR_CHARS / members.size()))
                 .toList();
         sender.accept(WriterMessage.newBuilder()
-                .setDraftReport(parts.get(0).toBuilder()
+                .setDraftReport(addFiles(parts.get(0).toBuilder(), encoded)
                         .setRound(align.getRound())
                         .setEpoch(epoch)
-                        .addAllFiles(encoded.files())
-                        .addAllDeadLetterFiles(encoded.deadLetterFiles())
                         .addAllInlineRows(encoded.inlineRows())
                         .addAllPeerReports(parts.subList(1, parts.size()))));
+    }
+
+    @CanIgnoreReturnValue
+    private static Report.Builder addFiles(Report.Builder report, StagedEpoch staged) {
+        staged.unmatchedKeys()
+                .ifPresent(keys -> report.setListsUnmatchedKeys(true).addAllUnmatchedKeys(keys));
+        return report.addAllFiles(staged.files()).addAllDeadLetterFiles(staged.deadLetterFiles());
     }
 
     /** A source error also needs an epoch, because only a report carries it. */
@@ -321,7 +327,7 @@ final class StagingGroup {
             Report.Builder report =
                     parts.get(index).toBuilder().setRound(align.getRound()).setEpoch(nextEpoch);
             if (index == 0) {
-                report.addAllFiles(staged.files()).addAllDeadLetterFiles(staged.deadLetterFiles());
+                addFiles(report, staged);
             }
             reports.add(report.build());
             member.session.onReported(reports.get(index), scheduledCloseTime);

@@ -9,7 +9,10 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -42,6 +45,7 @@ final class EpochEncoder {
     private final Map<Integer, SliceEventTime> eventTimes = new HashMap<>();
     private final Map<Integer, Long> recordCounts = new HashMap<>();
     private final Map<Integer, Long> deadLetterCounts = new HashMap<>();
+    private final Queue<Optional<Set<String>>> unmatchedKeys = new ConcurrentLinkedQueue<>();
     private CompletableFuture<Void> otherDecoders = CompletableFuture.completedFuture(null);
     private boolean hasFirstRecord;
     private StagedEpoch summary = StagedEpoch.EMPTY;
@@ -69,7 +73,8 @@ final class EpochEncoder {
                     recordCounts,
                     deadLetterCounts,
                     draft.takeInlineRows(),
-                    draft.getRefusedBytes() > 0);
+                    draft.getRefusedBytes() > 0,
+                    mergeUnmatchedKeys());
             batches = draft.listDataFileBatches().iterator();
             return encodeNextBatch();
         });
@@ -92,6 +97,7 @@ final class EpochEncoder {
             }
         }
         addSummary(decoder.finishDecoding());
+        unmatchedKeys.addAll(decoder.listUnmatchedKeys());
     }
 
     /** Other threads start after the record with the highest priority, so they cannot take its file or memory. */
@@ -137,6 +143,12 @@ final class EpochEncoder {
                         files.subList(dataFileCount, files.size()),
                         summary,
                         isLastBatch));
+    }
+
+    private Optional<Set<String>> mergeUnmatchedKeys() {
+        Set<String> merged = new TreeSet<>();
+        unmatchedKeys.forEach(keys -> keys.ifPresent(merged::addAll));
+        return unmatchedKeys.stream().allMatch(Optional::isPresent) ? Optional.of(merged) : Optional.empty();
     }
 
     private EncodedFile encodeFile(FileDraft file) {

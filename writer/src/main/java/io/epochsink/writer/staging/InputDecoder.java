@@ -14,6 +14,8 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +112,11 @@ final class InputDecoder {
             }
         });
         return new StagedEpoch(List.of(), List.of(), eventTimes.getTimesBySlice(), recordCounts, deadLetterCounts);
+    }
+
+    /** Returns the result of {@link RecordDecoder#getUnmatchedKeys} for each decoder. */
+    List<Optional<Set<String>>> listUnmatchedKeys() {
+        return decoders.values().stream().map(RecordDecoder::getUnmatchedKeys).toList();
     }
 
     private boolean tryAddRow(RecordCursor cursor) {

@@ -4,6 +4,8 @@ import io.epochsink.protocol.v1.InlineRows;
 import io.epochsink.protocol.v1.StagedFile;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * Stored files, and rows for the coordinator to store, that together hold the first records of each slice of a request, once each.
@@ -12,6 +14,7 @@ import java.util.Map;
  * @param recordCounts by slice, how many of its first records are staged, as rows or dead letters; absent means 0
  * @param deadLetterCounts by slice, how many of those are dead letters; absent means 0
  * @param isMemoryExhausted whether records were omitted for lack of memory
+ * @param unmatchedKeys the only names under which an added column would change a row; empty if they are unknown
  */
 public record StagedEpoch(
         List<StagedFile> files,
@@ -20,9 +23,11 @@ public record StagedEpoch(
         Map<Integer, Long> recordCounts,
         Map<Integer, Long> deadLetterCounts,
         List<InlineRows> inlineRows,
-        boolean isMemoryExhausted) {
+        boolean isMemoryExhausted,
+        Optional<Set<String>> unmatchedKeys) {
     /** The result for a request without records. */
-    public static final StagedEpoch EMPTY = new StagedEpoch(List.of(), List.of(), Map.of(), Map.of(), Map.of());
+    public static final StagedEpoch EMPTY = new StagedEpoch(
+            List.of(), List.of(), Map.of(), Map.of(), Map.of(), List.of(), false, Optional.of(Set.of()));
 
     public StagedEpoch(
             List<StagedFile> files,
@@ -40,7 +45,7 @@ public record StagedEpoch(
             Map<Integer, Long> recordCounts,
             Map<Integer, Long> deadLetterCounts,
             List<InlineRows> inlineRows) {
-        this(files, deadLetterFiles, eventTimes, recordCounts, deadLetterCounts, inlineRows, false);
+        this(files, deadLetterFiles, eventTimes, recordCounts, deadLetterCounts, inlineRows, false, Optional.empty());
     }
 
     StagedEpoch withFiles(List<StagedFile> newFiles, List<StagedFile> newDeadLetterFiles) {
@@ -51,7 +56,8 @@ public record StagedEpoch(
                 recordCounts,
                 deadLetterCounts,
                 inlineRows,
-                isMemoryExhausted);
+                isMemoryExhausted,
+                unmatchedKeys);
     }
 
     /** Returns what counts against {@link StagingLimits#maxFileCount}. */

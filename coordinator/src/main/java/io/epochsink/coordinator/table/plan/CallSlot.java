@@ -49,6 +49,10 @@ public final class CallSlot {
                 && (failureCount > 0 || context.loop().getElapsed(startNanos).compareTo(interval) >= 0);
     }
 
+    public boolean isInFlight() {
+        return inFlight;
+    }
+
     /** Returns how many calls in a row have failed. */
     int getFailureCount() {
         return failureCount;

@@ -22,9 +22,6 @@ import org.slf4j.LoggerFactory;
 public final class TableMaintenance {
     private static final Logger LOG = LoggerFactory.getLogger(TableMaintenance.class);
 
-    /** A table whose views stay behind an earlier one for this long was restored from a backup. */
-    private static final Duration MAX_REPLICA_LAG = Duration.ofSeconds(10);
-
     private static final Duration RESTART_DELAY = Duration.ofSeconds(10);
 
     /** The state of the planners, which holds for one table UUID. */
@@ -59,7 +56,7 @@ public final class TableMaintenance {
     private final TableJobs jobs;
     private Planners planners;
     private @Nullable TableView latestView;
-    private long latestViewNanos;
+
     private long lastCommitNanos;
     private boolean needsCommit;
     private MaintenanceSettings settings = MaintenanceSettings.DISABLED;
@@ -85,7 +82,8 @@ public final class TableMaintenance {
         }
         try {
             plannerError = "";
-            if (view.findVersion().isPresent() && acceptView(view)) {
+            if (view.findVersion().isPresent()) {
+                acceptView(view);
                 advancePlanners(view, blocker);
             }
         } catch (RuntimeException error) {
@@ -169,16 +167,11 @@ public final class TableMaintenance {
         return plannerError.isEmpty() && base.equals(latestView);
     }
 
-    /** Returns false for a view that is older than one that was seen a moment ago, because loads can be stale. */
-    private boolean acceptView(TableView view) {
+    /** The loader discards stale views, so an earlier version is that of a restored table. */
+    private void acceptView(TableView view) {
         TableVersion version = view.getVersion();
         TableVersion previous = latestView == null ? version : latestView.getVersion();
-        if (!version.uuid().equals(previous.uuid())) {
-            planners = Planners.create(context, jobs);
-        } else if (version.lastSequenceNumber() < previous.lastSequenceNumber()) {
-            if (context.loop().getElapsed(latestViewNanos).compareTo(MAX_REPLICA_LAG) < 0) {
-                return false;
-            }
+        if (!version.uuid().equals(previous.uuid()) || version.lastSequenceNumber() < previous.lastSequenceNumber()) {
             planners = Planners.create(context, jobs);
         }
         if (latestView == null || version.lastSequenceNumber() != previous.lastSequenceNumber()) {
@@ -188,8 +181,6 @@ public final class TableMaintenance {
             settings = parseSettings(version);
         }
         latestView = view;
-        latestViewNanos = context.loop().getNanoTime();
-        return true;
     }
 
     private void advancePlanners(TableView view, String blocker) {

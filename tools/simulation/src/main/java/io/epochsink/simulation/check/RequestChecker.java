@@ -22,7 +22,7 @@ public final class RequestChecker implements TableListener {
     private final SimulatedTable table;
     private final Supplier<ClusterState> clusterState;
 
-    /** By request id, the number of the version that applied it. */
+    /** By request id, and by job UUID and replay batch, the number of the version that applied it. */
     private final Map<String, Long> appliedVersions = new HashMap<>();
 
     private final Set<String> submittedIds = new HashSet<>();
@@ -92,6 +92,14 @@ public final class RequestChecker implements TableListener {
         if (appliedVersions.put(request.getId(), table.getState().getVersionNumber() + 1) != null
                 || finishedIds.contains(request.getId())) {
             scheduler.reportViolation("Table request " + request.getId() + " is applied twice, or after its outcome");
+        }
+        if (request.hasReplay()) {
+            scheduler.countBranch("dead letters replayed");
+            String batch =
+                    request.getReplay().getJobUuid() + "/" + request.getReplay().getBatch();
+            if (appliedVersions.put(batch, table.getState().getVersionNumber() + 1) != null) {
+                scheduler.reportViolation("Batch " + batch + " is replayed twice");
+            }
         }
         String job = request.getSourceTime().getJob();
         if (request.getSourceTime().hasRetire() && !clusterState.get().containsJobs(job)) {

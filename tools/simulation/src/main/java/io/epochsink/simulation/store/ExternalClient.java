@@ -123,6 +123,10 @@ public final class ExternalClient {
                 .ifPresent(target -> setReference(TableState.MAIN, target, false));
     }
 
+    public void addColumn(String name) {
+        table.updateState(next -> next.addedColumns.put(++next.schemaId, name));
+    }
+
     public void changeSchema() {
         table.updateState(next -> next.schemaId++);
     }

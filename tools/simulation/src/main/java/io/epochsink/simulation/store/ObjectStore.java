@@ -12,6 +12,7 @@ import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.simulation.runtime.SimulatedProcess;
 import io.epochsink.table.api.CompletedEpoch;
+import io.epochsink.table.api.ReplayFiles;
 import io.epochsink.table.api.StoredFile;
 import io.epochsink.table.api.StoredFile.EpochFile;
 import io.epochsink.table.api.StoredFile.Kind;
@@ -38,7 +39,14 @@ public final class ObjectStore {
     public static final String LEDGER_ROOT = "ledger/";
 
     /** A record, as a row of a file. */
-    public record Row(int slice, long offset) {}
+    public record Row(int slice, long offset) {
+        public static final List<String> EXTRA_KEYS = List.of("a", "b", "c");
+
+        /** Returns the key that the record has beyond the table's first columns. */
+        public Optional<String> findExtraKey() {
+            return offset % 7 == 3 ? Optional.of(EXTRA_KEYS.get(slice % EXTRA_KEYS.size())) : Optional.empty();
+        }
+    }
 
     private record StagedRows(List<Row> rows) {}
 
@@ -193,6 +201,13 @@ public final class ObjectStore {
                 .withInfo(info);
     }
 
+    /** Stores the files of a replayed batch of one row, and returns the location of its manifest. */
+    public String putReplayBatch(String table, String jobUuid, long batch) {
+        Kind kind = new StoredFile.EpochFile(ReplayFiles.getStagingId(jobUuid), batch);
+        return putManifest(table, kind, 0, List.of(putContentFile(table, kind, List.of(createId()), "")))
+                .getLocation();
+    }
+
     ContentFile putContentFile(String table, @Nullable Kind kind, List<Long> rowIds, String deletesFrom) {
         ContentFile file = new ContentFile(createLocation(table, "data"), rowIds, deletesFrom);
         putObject(file.location(), table, kind, file);
@@ -230,11 +245,7 @@ public final class ObjectStore {
                 writeManifest(epoch, true));
         ledger.put(checkpoint.getDigest(), entry);
         putObject(entry.location(), table, describeEpoch(epoch), entry);
-        return PreparedEpoch.newBuilder()
-                .setCheckpoint(checkpoint)
-                .setPreviousDigest(epoch.previous().getDigest())
-                .setClosedAtUnixMs(epoch.closedAtUnixMillis())
-                .build();
+        return epoch.toPreparedEpoch().setCheckpoint(checkpoint).build();
     }
 
     void markRequested(String location) {

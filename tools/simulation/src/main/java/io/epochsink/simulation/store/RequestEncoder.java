@@ -8,6 +8,7 @@ import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.ReplayBatch;
 import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.protocol.v1.TableSettings;
 import io.epochsink.simulation.runtime.SimulatedProcess;
@@ -15,6 +16,7 @@ import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.DeadLetterBacklog;
 import io.epochsink.table.api.JobSourceTime;
+import io.epochsink.table.api.ReplayFiles;
 import io.epochsink.table.api.RequestLog;
 import io.epochsink.table.api.Rewrite;
 import io.epochsink.table.api.SnapshotInfo.Origin;
@@ -33,7 +35,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns intents into one request and stores its manifest lists. It stands for the product's Iceberg request builder. */
@@ -80,7 +81,7 @@ final class RequestEncoder {
         if (request.snapshots().isEmpty()) {
             return new BuildResult.NothingToCommit();
         }
-        request.epochs().stream().flatMap(this::streamFileLocations).forEach(objects::markRequested);
+
         Reference main = request.references().get(TableState.MAIN);
         if (main == null) {
             request.expiredSnapshotIds().clear();
@@ -125,7 +126,7 @@ final class RequestEncoder {
 
     private Optional<BuildResult> encodeIntent(CommitIntent intent) {
         if (intent instanceof CommitIntent.Epochs epochs) {
-            return appendEpochs(epochs);
+            appendEpochs(epochs);
         } else if (intent instanceof CommitIntent.RestoreReference reference) {
             return restoreReference(reference);
         } else if (intent instanceof CommitIntent.Fence fence) {
@@ -179,6 +180,7 @@ final class RequestEncoder {
         RequestLog log =
                 base.requestLog.addEntry(queued.getId(), getNextSequenceNumber(), refusal, REQUEST_LOG_CAPACITY);
         request.updates().add(next -> next.requestLog = log);
+        List<Manifest> added = new ArrayList<>();
         if (refusal.isEmpty()) {
             switch (queued.getChangeCase()) {
                 case SOURCE_TIME ->
@@ -188,12 +190,19 @@ final class RequestEncoder {
                                     stored.time(),
                                     stored.retired() || queued.getSourceTime().hasRetire(),
                                     stored.generation() + 1));
+                case REPLAY -> {
+                    ReplayBatch batch = queued.getReplay();
+                    added.add(objects.readObject(batch.getEntryLocation(), Manifest.class));
+                    request.updates()
+                            .add(next -> next.properties.put(
+                                    ReplayFiles.getBatchProperty(batch.getJobUuid()), Long.toString(batch.getBatch())));
+                }
                 case SETTINGS -> applySettings(queued.getSettings());
                 case SCHEMA_JSON -> request.updates().add(next -> next.schemaId++);
                 default -> throw new IllegalArgumentException("Cannot simulate " + queued.getChangeCase());
             }
         }
-        extendMain(List.of(), Set.of());
+        extendMain(added, Set.of());
     }
 
     private void editSourceTime(String job, UnaryOperator<JobSourceTime> edit) {
@@ -213,15 +222,7 @@ final class RequestEncoder {
         }
     }
 
-    private Optional<BuildResult> appendEpochs(CommitIntent.Epochs epochs) {
-        for (CommitIntent.JobEpochs job : epochs.jobs()) {
-            Optional<String> missing = streamFileLocations(job)
-                    .filter(location -> !objects.hasObject(location))
-                    .findFirst();
-            if (missing.isPresent()) {
-                return Optional.of(new BuildResult.MissingFile(job.job(), missing.get()));
-            }
-        }
+    private void appendEpochs(CommitIntent.Epochs epochs) {
         request.epochs().addAll(epochs.jobs());
         for (int index = 0; index < epochs.getSnapshotCount(); index++) {
             List<Manifest> added = new ArrayList<>();
@@ -235,7 +236,6 @@ final class RequestEncoder {
             }
             extendMain(added, Set.of());
         }
-        return Optional.empty();
     }
 
     /** Moves the job's watermark, and returns the manifests that it then covers. */
@@ -338,11 +338,5 @@ final class RequestEncoder {
 
     private List<Manifest> getHeadManifests() {
         return head == null ? List.of() : head.manifests();
-    }
-
-    private Stream<String> streamFileLocations(CommitIntent.JobEpochs job) {
-        return job.epochs().stream()
-                .flatMap(epoch -> objects.getLedgerRecord(epoch.getCheckpoint().getDigest())
-                        .streamFileLocations());
     }
 }

@@ -53,6 +53,7 @@ public final class SimulatedInlineRows {
         List<Report> reports = new ArrayList<>(epoch.reports());
         reports.add(Report.newBuilder()
                 .setRound(job.getRound())
+                .setListsUnmatchedKeys(true)
                 .addFiles(StagedFile.newBuilder()
                         .setName(name)
                         .setRowCount(rows.size())

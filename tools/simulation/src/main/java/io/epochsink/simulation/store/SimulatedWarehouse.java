@@ -22,15 +22,19 @@ import io.epochsink.table.api.TableStore;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Warehouse;
 import io.epochsink.table.api.Watermark;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** One coordinator process's access to the simulated store. */
 public final class SimulatedWarehouse implements Warehouse {
+    private static final Duration MAX_UNVERIFIED_AGE = Duration.ofSeconds(5);
+
     private final StoreConnection connection;
     private final SimulatedProcess process;
     private final ObjectStore objects;
@@ -81,6 +85,10 @@ public final class SimulatedWarehouse implements Warehouse {
         return new Store(Objects.requireNonNull(tables.get(table), table));
     }
 
+    private Stream<String> streamFileLocations(PreparedEpoch epoch) {
+        return objects.getLedgerRecord(epoch.getCheckpoint().getDigest()).streamFileLocations();
+    }
+
     private final class Store implements TableStore {
         private final SimulatedTable table;
 
@@ -102,6 +110,24 @@ public final class SimulatedWarehouse implements Warehouse {
                 }
                 return result;
             });
+        }
+
+        @Override
+        public boolean needsFileCheck(
+                PreparedEpoch
+                        epoch) { // A real orphan removal deletes only old files, so an epoch that the simulated one has
+            // damaged counts as old.
+            streamFileLocations(epoch).forEach(objects::markRequested);
+            return objects.getTime().toEpochMilli() - epoch.getClosedAtUnixMs() >= MAX_UNVERIFIED_AGE.toMillis()
+                    || !streamFileLocations(epoch).allMatch(objects::hasObject);
+        }
+
+        @Override
+        public CompletableFuture<Optional<String>> findMissingFile(TableView base, CommitIntent.JobEpochs job) {
+            return connection.callStore(() -> job.epochs().stream()
+                    .flatMap(SimulatedWarehouse.this::streamFileLocations)
+                    .filter(location -> !objects.hasObject(location))
+                    .findFirst());
         }
 
         @Override

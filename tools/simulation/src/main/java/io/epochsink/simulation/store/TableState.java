@@ -21,9 +21,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One version of a simulated table's metadata. Only a copy that the catalog has not yet published is modified. */
@@ -48,6 +50,9 @@ public final class TableState implements TableView {
     /** Has an entry for each job whose source time was edited. Simulated records have no event time. */
     final Map<String, JobSourceTime> sourceTimes = new TreeMap<>();
 
+    /** By schema id, the name of the column that it adds. Any other change has no entry. */
+    final Map<Integer, String> addedColumns = new TreeMap<>();
+
     RequestLog requestLog = RequestLog.EMPTY;
     long versionNumber;
     long lastSequenceNumber;
@@ -70,6 +75,7 @@ public final class TableState implements TableView {
         next.lastSequenceNumber = lastSequenceNumber;
         next.firstCommitUnixMillis = firstCommitUnixMillis;
         next.schemaId = schemaId;
+        next.addedColumns.putAll(addedColumns);
         next.requestLog = requestLog;
         next.sourceTimes.putAll(sourceTimes);
         return next;
@@ -107,6 +113,22 @@ public final class TableState implements TableView {
     @Override
     public int getSchemaId() {
         return schemaId;
+    }
+
+    /** Returns nothing unless the schema with this id only adds a column. */
+    public Optional<String> findAddedColumn(int id) {
+        return Optional.ofNullable(addedColumns.get(id));
+    }
+
+    @Override
+    public Optional<Set<String>> findAddedNames(String schemaJson) {
+        List<Integer> ids = IntStream.rangeClosed(Integer.parseInt(schemaJson) + 1, schemaId)
+                .boxed()
+                .toList();
+        return !ids.isEmpty() && addedColumns.keySet().containsAll(ids)
+                ? Optional.of(
+                        Set.copyOf(Maps.filterKeys(addedColumns, ids::contains).values()))
+                : Optional.empty();
     }
 
     @Override

@@ -26,7 +26,9 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -169,7 +171,12 @@ public record SimulatedStager(
                     Maps.toMap(recordCounts.keySet(), slice -> createEventTime()),
                     recordCounts,
                     deadLetters.stream().collect(Collectors.groupingBy(ObjectStore.Row::slice, Collectors.counting())),
-                    inlineRows);
+                    inlineRows,
+                    false,
+                    Optional.of(rowsByPartition.values().stream()
+                            .flatMap(List::stream)
+                            .flatMap(row -> row.findExtraKey().stream())
+                            .collect(Collectors.toCollection(TreeSet::new))));
             if (rowsByLocation.isEmpty()) {
                 result.complete(staged);
                 return;

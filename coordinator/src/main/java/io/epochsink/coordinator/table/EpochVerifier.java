@@ -1,0 +1,108 @@
+package io.epochsink.coordinator.table;
+
+import io.epochsink.coordinator.table.plan.CallSlot;
+import io.epochsink.runtime.ExponentialBackoff;
+import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.TableView;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps an old epoch out of a request until its staged files are known to exist.
+ *
+ * <p>After an outage every job needs the check. Each is committed soon after its own has ended, so no job waits long
+ * for another's files. A result serves the calls up to the first that ends, so the request that ends an outage has a check of its own.
+ */
+final class EpochVerifier {
+    private static final int MAX_CONCURRENT_CHECKS = 8;
+    private static final ExponentialBackoff BACKOFF =
+            new ExponentialBackoff(Duration.ofMillis(100), Duration.ofSeconds(1));
+
+    /** How long a request waits for all its checks, before it goes without the jobs whose checks are slow. */
+    private static final Duration BATCH_TIMEOUT = Duration.ofMillis(500);
+
+    private static final Duration MAX_RESULT_AGE = Duration.ofSeconds(5);
+
+    private final class Check {
+        final CallSlot calls;
+        final long startNanos = context.loop.getNanoTime();
+
+        @Nullable
+        Long passedNanos;
+
+        Check(String job) {
+            calls = new CallSlot(context.createPlannerContext(), "check the staged files of job " + job, BACKOFF);
+        }
+    }
+
+    private final CommitContext context;
+    private final BiConsumer<CommitIntent.JobEpochs, String> onMissingFile;
+    private final Map<CommitIntent.JobEpochs, Check> checks = new LinkedHashMap<>();
+
+    EpochVerifier(CommitContext context, BiConsumer<CommitIntent.JobEpochs, String> onMissingFile) {
+        this.context = context;
+        this.onMissingFile = onMissingFile;
+    }
+
+    /** Starts the checks that {@code jobs} need, and returns those that a request may hold now. If none, the alarm runs again. */
+    List<CommitIntent.JobEpochs> selectVerified(TableView base, List<CommitIntent.JobEpochs> jobs) {
+        checks.keySet().retainAll(jobs);
+        checks.values()
+                .removeIf(check -> check.passedNanos != null
+                        && context.loop.getElapsed(check.passedNanos).compareTo(MAX_RESULT_AGE) >= 0);
+        List<CommitIntent.JobEpochs> verified = new ArrayList<>();
+        boolean isBatchComplete = true;
+        for (CommitIntent.JobEpochs job : jobs) {
+            Check check = job.epochs().stream().anyMatch(context.store::needsFileCheck)
+                    ? checks.computeIfAbsent(job, unused -> new Check(job.job()))
+                    : null;
+            if (check == null || check.passedNanos != null) {
+                verified.add(job);
+            } else {
+                startCheck(base, job, check);
+                isBatchComplete &= context.alarm.checkOrArmTimeout(check.startNanos, BATCH_TIMEOUT);
+            }
+        }
+        return isBatchComplete ? verified : List.of();
+    }
+
+    void onCallEnded(List<CommitIntent> intents) {
+        for (CommitIntent intent : intents) {
+            if (intent instanceof CommitIntent.Epochs epochs) {
+                checks.entrySet()
+                        .removeIf(check -> check.getValue().passedNanos != null
+                                && epochs.jobs().contains(check.getKey()));
+            }
+        }
+    }
+
+    /** Returns why the check of one of {@code jobs} fails; empty if none does. */
+    String getError(Set<String> jobs) {
+        return checks.entrySet().stream()
+                .filter(check -> jobs.contains(check.getKey().job()))
+                .map(check -> check.getValue().calls.getError())
+                .filter(error -> !error.isEmpty())
+                .findFirst()
+                .orElse("");
+    }
+
+    private void startCheck(TableView base, CommitIntent.JobEpochs job, Check check) {
+        if (check.calls.isFree()
+                && checks.values().stream()
+                                .filter(other -> other.calls.isInFlight())
+                                .count()
+                        < MAX_CONCURRENT_CHECKS) {
+            check.calls.startCall(
+                    context.store.findMissingFile(base, job),
+                    missing -> missing.ifPresentOrElse(
+                            location -> onMissingFile.accept(job, location),
+                            () -> check.passedNanos = context.loop.getNanoTime()));
+        }
+    }
+}

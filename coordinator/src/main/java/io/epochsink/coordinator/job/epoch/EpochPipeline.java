@@ -190,7 +190,7 @@ public final class EpochPipeline {
 
     /** Returns what delays the oldest unsaved epoch once it is complete; empty if that is less than an interval. */
     public Optional<Blocker> findBlocker() {
-        if (Jobs.getSliceCount(alignedJob) == 0) {
+        if (isWaitingForSlices()) {
             return Optional.of(
                     BlockerCause.SOURCE.createBlocker("The writers have found no file or partition in the source"));
         }
@@ -236,6 +236,7 @@ public final class EpochPipeline {
             // A writer that forms no group does not answer probes.
             boolean isIdle = alignedJob.getSpec().getIdleEpochIntervalMs() > 0
                     && epoch.limits.isEmpty()
+                    && !EpochTimes.awaitsSavedThroughTime(written.getCheckpoint())
                     && written.getCheckpoint().getEndOffsetsList().equals(lastPrepared.getEndOffsetsList())
                     && groupsByStream.values().stream().allMatch(group -> group.isDeclared);
             state = isIdle ? State.IDLE : State.OPEN;
@@ -311,9 +312,13 @@ public final class EpochPipeline {
         return true;
     }
 
+    /** Until its source is discovered a job has no slices, and an epoch is useful only to advance its source time. */
+    private boolean isWaitingForSlices() {
+        return Jobs.getSliceCount(alignedJob) == 0 && !alignedJob.getSpec().getAdvanceWhenIdle();
+    }
+
     private boolean closeEpochIfDue() {
-        // Until its source is discovered a job has no slices, and an epoch would cover none of those that exist.
-        if (Jobs.getSliceCount(alignedJob) == 0
+        if (isWaitingForSlices()
                 || hasUnpreparedEpoch()
                 || unsavedEpochs.size() >= epochs.window.getSize(alignedJob.getSpec())
                 || !context.alarm.checkOrArmDeadline(membership.memberLimit.getRetryNanos())

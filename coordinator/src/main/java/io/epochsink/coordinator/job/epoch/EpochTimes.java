@@ -42,6 +42,10 @@ final class EpochTimes {
                 : previous;
     }
 
+    static boolean awaitsSavedThroughTime(Checkpoint checkpoint) {
+        return checkpoint.hasCompleteness() && !checkpoint.getCompleteness().hasSavedThroughUnixMs();
+    }
+
     void setTimes(Checkpoint.Builder checkpoint) {
         long sourceMicros;
         if (reports.stream().anyMatch(Report::hasCoverage)) {

@@ -37,5 +37,10 @@
       <artifactId>bcpkix-jdk18on</artifactId>
       <version>1.82</version>
     </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
+      <version>${kafka.version}</version>
+    </dependency>
   </dependencies>
 </project>

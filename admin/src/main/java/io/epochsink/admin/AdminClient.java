@@ -7,12 +7,14 @@ import io.epochsink.protocol.security.TransportSecurity;
 import io.epochsink.protocol.v1.AddNodeRequest;
 import io.epochsink.protocol.v1.AdminGrpc.AdminBlockingStub;
 import io.epochsink.protocol.v1.AlterJob;
+import io.epochsink.protocol.v1.CheckJobRequest;
 import io.epochsink.protocol.v1.ClusterStatus;
 import io.epochsink.protocol.v1.Column;
 import io.epochsink.protocol.v1.DrainNode;
 import io.epochsink.protocol.v1.GetClusterRequest;
 import io.epochsink.protocol.v1.GetJobRequest;
 import io.epochsink.protocol.v1.GetTableRequest;
+import io.epochsink.protocol.v1.JobCheck;
 import io.epochsink.protocol.v1.JobDetails;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobStatus;
@@ -87,13 +89,7 @@ public final class AdminClient implements AutoCloseable {
     /** {@code kafkaProperties} hold the credentials of the registry from whose schema a missing table is created. */
     @CanIgnoreReturnValue
     public JobDetails submitJob(JobFile file, Map<String, String> kafkaProperties) {
-        JobSpec spec = file.buildSpec(Instant.now());
-        for (JobDetails existing : listJobs()) {
-            if (existing.getSpec().getName().equals(spec.getName())
-                    && SourceSpecs.parseOptions(existing.getSpec().getSource()) instanceof GeneratorOptions generator) {
-                return submitJob(file.buildSpec(generator.startTime()));
-            }
-        }
+        JobSpec spec = buildSubmittedSpec(file);
         try {
             return submitJob(spec);
         } catch (AdminException error) {
@@ -161,6 +157,15 @@ public final class AdminClient implements AutoCloseable {
                         !current.getField(field).equals(change.getSpec().getField(field)))
                 .map(FieldDescriptor::getName)
                 .toList();
+    }
+
+    /** Returns what the job would find. Unless {@code isUpdate} is set, it throws where a submission would be refused. */
+    public JobCheck checkJob(JobFile file, boolean isUpdate) {
+        CheckJobRequest request = CheckJobRequest.newBuilder()
+                .setSpec(buildSubmittedSpec(file))
+                .setIsUpdate(isUpdate)
+                .build();
+        return caller.call(timeout, SLOW_ATTEMPT_TIMEOUT, stub -> stub.checkJob(request));
     }
 
     public JobDetails getJob(String job) {
@@ -287,5 +292,16 @@ public final class AdminClient implements AutoCloseable {
     @CanIgnoreReturnValue
     private <T> T call(Function<AdminBlockingStub, T> method) {
         return caller.call(timeout, ATTEMPT_TIMEOUT, method);
+    }
+
+    private JobSpec buildSubmittedSpec(JobFile file) {
+        JobSpec spec = file.buildSpec(Instant.now());
+        for (JobDetails existing : listJobs()) {
+            if (existing.getSpec().getName().equals(spec.getName())
+                    && SourceSpecs.parseOptions(existing.getSpec().getSource()) instanceof GeneratorOptions generator) {
+                return file.buildSpec(generator.startTime());
+            }
+        }
+        return spec;
     }
 }

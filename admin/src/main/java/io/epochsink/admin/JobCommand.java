@@ -1,9 +1,9 @@
 package io.epochsink.admin;
 
 import io.epochsink.monitoring.StatusJson;
+import io.epochsink.protocol.v1.JobCheck;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobStatus;
-import io.epochsink.storage.PropertiesFiles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -12,7 +12,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -30,20 +29,24 @@ public final class JobCommand {
     @Command(name = "submit", description = "Create a job, and its table if that is missing. Repeating it is harmless.")
     void submitJob(
             @Parameters(paramLabel = "FILE") Path file,
-            @Option(
-                            names = "--kafka-properties",
-                            paramLabel = "FILE",
-                            description = "Holds the schema registry's credentials, to create the table from a schema.")
-                    @Nullable
-                    Path kafkaPropertiesFile,
+            @Option(names = "--dry-run", description = "Only check the job, its table, its topics and its pool.")
+                    boolean isDryRun,
+            @Mixin KafkaPropertiesOption kafka,
             @Mixin ConnectionOptions connection)
             throws IOException {
-        Map<String, String> kafkaProperties = kafkaPropertiesFile == null
-                ? Map.of()
-                : PropertiesFiles.readProperties("--kafka-properties", kafkaPropertiesFile);
+        Map<String, String> kafkaProperties = kafka.loadProperties();
         JobFile jobFile = JobFile.read(file);
         int writerCountInFile = jobFile.buildSpec(Instant.now()).getWriterCount();
         try (AdminClient client = connection.openForChange()) {
+            if (isDryRun) {
+                JobSpec spec = jobFile.buildSpec(Instant.now());
+                JobCheck check = client.checkJob(jobFile, /* isUpdate= */ false);
+                new DryRun(kafkaProperties, getOut()).checkJob(spec, check);
+                getOut().printf(
+                                "Job %s would write to the %s table %s.%n",
+                                spec.getName(), check.hasLayout() ? "existing" : "new", spec.getTable());
+                return;
+            }
             JobStatus job = client.submitJob(jobFile, kafkaProperties).getStatus();
             getOut().printf(
                             "Job %s writes to %s, after epoch %d.%n",
@@ -60,11 +63,16 @@ public final class JobCommand {
     void updateJob(
             @Parameters(paramLabel = "FILE") Path file,
             @Option(names = "--dry-run", description = "Only check the change, and list it.") boolean isDryRun,
-            @Mixin ConnectionOptions connection) {
+            @Mixin KafkaPropertiesOption kafka,
+            @Mixin ConnectionOptions connection)
+            throws IOException {
         JobFile jobFile = JobFile.read(file);
         String job = jobFile.buildSpec(Instant.EPOCH).getName();
         try (AdminClient client = connection.openForChange()) {
             List<String> changes = client.updateJob(jobFile, isDryRun);
+            if (isDryRun) {
+                new DryRun(kafka.loadProperties(), getOut()).checkUpdate(client, jobFile);
+            }
             if (changes.isEmpty()) {
                 getOut().printf("Job %s already has this definition.%n", job);
                 return;

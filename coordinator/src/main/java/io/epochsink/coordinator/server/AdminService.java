@@ -15,11 +15,13 @@ import io.epochsink.protocol.v1.Acknowledgement;
 import io.epochsink.protocol.v1.AddNodeRequest;
 import io.epochsink.protocol.v1.AdminGrpc;
 import io.epochsink.protocol.v1.AlterJob;
+import io.epochsink.protocol.v1.CheckJobRequest;
 import io.epochsink.protocol.v1.ClusterStatus;
 import io.epochsink.protocol.v1.DrainNode;
 import io.epochsink.protocol.v1.GetClusterRequest;
 import io.epochsink.protocol.v1.GetJobRequest;
 import io.epochsink.protocol.v1.GetTableRequest;
+import io.epochsink.protocol.v1.JobCheck;
 import io.epochsink.protocol.v1.JobDetails;
 import io.epochsink.protocol.v1.JobList;
 import io.epochsink.protocol.v1.JobSpec;
@@ -71,6 +73,11 @@ final class AdminService extends AdminGrpc.AdminImplBase {
                 () -> member.readState()
                         .thenCompose(state -> submitter.prepareRecord(state, spec))
                         .thenCompose(this::appendRecord));
+    }
+
+    @Override
+    public void checkJob(CheckJobRequest request, StreamObserver<JobCheck> response) {
+        sendResult(response, status.getRecentState().thenCompose(state -> submitter.checkJob(state, request)));
     }
 
     @Override

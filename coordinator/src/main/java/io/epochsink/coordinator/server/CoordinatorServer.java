@@ -101,8 +101,8 @@ final class CoordinatorServer implements AutoCloseable {
         SessionService sessions = new SessionService(host, config.limits(), rejections);
         resources.register(sessions::close);
         RequestSubmitter requests = new RequestSubmitter(member, status, warehouse);
-        AdminService admin =
-                new AdminService(member, status, nodes, new JobSubmitter(warehouse, requests), requests, security);
+        AdminService admin = new AdminService(
+                member, status, nodes, new JobSubmitter(warehouse, requests, host), requests, security);
         GrpcPort port = GrpcPort.start(
                 config.listenAddress(),
                 security,

@@ -2,20 +2,25 @@ package io.epochsink.coordinator.server;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochsink.coordinator.node.CoordinatorNode;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.FormatVersions;
 import io.epochsink.monitoring.ErrorMessages;
 import io.epochsink.protocol.v1.AlterJob;
 import io.epochsink.protocol.v1.BadRecordPolicy;
+import io.epochsink.protocol.v1.CheckJobRequest;
 import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.JobCheck;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.LogRecord;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.SubmitJob;
+import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.runtime.Futures;
 import io.epochsink.sources.options.SourceSpecs;
 import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.api.TableStore;
 import io.epochsink.table.api.Warehouse;
 import io.grpc.Status;
 import java.time.Duration;
@@ -38,8 +43,10 @@ final class JobSubmitter {
 
     private final Warehouse warehouse;
     private final RequestSubmitter requests;
+    private final NodeHost host;
 
-    JobSubmitter(Warehouse warehouse, RequestSubmitter requests) {
+    JobSubmitter(Warehouse warehouse, RequestSubmitter requests, NodeHost host) {
+        this.host = host;
         this.requests = requests;
         this.warehouse = warehouse;
     }
@@ -47,14 +54,7 @@ final class JobSubmitter {
     /** Returns the record to append, once the job's table exists and accepts the job. */
     CompletableFuture<LogRecord> prepareRecord(ClusterState state, JobSpec submitted) {
         JobSpec spec = submitted.toBuilder().clearInitialColumns().build();
-        checkSpec(spec);
-        LogRecord record = ClusterTransitions.newRecord()
-                .setSubmitJob(SubmitJob.newBuilder()
-                        .setSpec(spec)
-                        .setProposedUuid(UUID.randomUUID().toString()))
-                .build();
-        checkAcceptance(state, record);
-        SourceChecks.checkSource(state, spec);
+        LogRecord record = createValidRecord(state, spec);
         if (state.containsJobs(spec.getName())) {
             // If the table of an existing job was dropped, the job must stop, and not get a new table.
             return CompletableFuture.completedFuture(record);
@@ -91,6 +91,47 @@ final class JobSubmitter {
                 .thenCompose(settings -> applySettings(isDryRun ? Optional.empty() : settings, record));
     }
 
+    /** Returns what the job would find, without creating or changing anything. */
+    CompletableFuture<JobCheck> checkJob(ClusterState state, CheckJobRequest request) {
+        JobSpec spec = request.getSpec();
+        if (!request.getIsUpdate()) {
+            var unused = createValidRecord(state, spec);
+        }
+        return findLayout(spec.toBuilder()
+                        .setBadRecordPolicy(BadRecordPolicy.BAD_RECORD_POLICY_FAIL)
+                        .build())
+                .thenCombine(host.queryNode(CoordinatorNode::listPoolStatuses), (layout, pools) -> {
+                    JobCheck.Builder check = JobCheck.newBuilder();
+                    layout.ifPresent(check::setLayout);
+                    pools.stream()
+                            .filter(pool -> pool.pool().equals(spec.getPool()))
+                            .forEach(pool -> check.setPoolProcessCount(pool.processCount()));
+                    return check.build();
+                });
+    }
+
+    /** Returns the layout of the job's table, if that exists, once the table has accepted the job. */
+    private CompletableFuture<Optional<TableLayout>> findLayout(JobSpec spec) {
+        TableStore store = warehouse.openTable(spec.getTable());
+        return awaitCatalog(spec, store.loadTable())
+                .whenComplete((view, error) -> store.close())
+                .thenCompose(view -> view.findVersion().isEmpty()
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : prepareTable(spec).thenApply(settings -> Optional.of(view.getLayout(spec))));
+    }
+
+    private static LogRecord createValidRecord(ClusterState state, JobSpec spec) {
+        checkSpec(spec);
+        LogRecord record = ClusterTransitions.newRecord()
+                .setSubmitJob(SubmitJob.newBuilder()
+                        .setSpec(spec)
+                        .setProposedUuid(UUID.randomUUID().toString()))
+                .build();
+        checkAcceptance(state, record);
+        SourceChecks.checkSource(state, spec);
+        return record;
+    }
+
     private static void checkSpec(JobSpec spec) {
         checkArgument(
                 spec.getSerializedSize() <= MAX_SPEC_BYTES,
@@ -119,16 +160,17 @@ final class JobSubmitter {
     }
 
     private CompletableFuture<Optional<TableRequest>> prepareTable(JobSpec spec) {
-        return warehouse
-                .createOrValidateTable(spec)
-                .orTimeout(CATALOG_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .handle((request, error) -> {
-                    if (error != null) {
-                        throw describeTableError(spec.getTable(), Futures.unwrapError(error))
-                                .asRuntimeException();
-                    }
-                    return request;
-                });
+        return awaitCatalog(spec, warehouse.createOrValidateTable(spec));
+    }
+
+    private static <T> CompletableFuture<T> awaitCatalog(JobSpec spec, CompletableFuture<T> call) {
+        return call.orTimeout(CATALOG_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).handle((result, error) -> {
+            if (error != null) {
+                throw describeTableError(spec.getTable(), Futures.unwrapError(error))
+                        .asRuntimeException();
+            }
+            return result;
+        });
     }
 
     private static Status describeTableError(String table, Throwable error) {

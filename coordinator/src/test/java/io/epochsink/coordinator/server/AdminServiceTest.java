@@ -97,6 +97,21 @@ class AdminServiceTest {
     }
 
     @Test
+    void checkOfAJobRefusesWhatASubmissionWouldAndCreatesNothing() {
+        for (int count = 0; count < 2; count++) {
+            assertThat(client.checkJob(createJobFile("first"), false).hasLayout())
+                    .isFalse();
+        }
+        assertThat(client.listJobs()).isEmpty();
+
+        client.submitJob(createJobFile("first"));
+        assertThat(client.checkJob(createJobFile("second"), false).getLayout().getSchemaJson())
+                .contains("long");
+        assertThatThrownBy(() -> client.checkJob(createJobFile("second", "columns: {id: string}"), false))
+                .hasMessageContainingAll("test.events", "string");
+    }
+
+    @Test
     void refusesAStartTimeInTheFuture() {
         JobFile file = createSourceJobFile(
                 "parcels", "type: kafka, topic: a, start_from: {timestamp: '2999-01-01T00:00:00Z'}");

@@ -1,0 +1,89 @@
+package io.epochsink.admin;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochsink.protocol.v1.JobCheck;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.sources.options.KafkaOptions;
+import io.epochsink.sources.options.SourceSpecs;
+import io.grpc.Status;
+import java.io.PrintWriter;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
+/** The checks of {@code --dry-run} for what a job needs but a submission does not: its topics and its pool. */
+final class DryRun {
+    private static final int KAFKA_TIMEOUT_MS = 5_000;
+
+    private final Map<String, String> kafkaProperties;
+    private final PrintWriter out;
+
+    DryRun(Map<String, String> kafkaProperties, PrintWriter out) {
+        this.kafkaProperties = kafkaProperties;
+        this.out = out;
+    }
+
+    void checkUpdate(AdminClient client, JobFile file) {
+        try {
+            checkJob(file.buildSpec(Instant.now()), client.checkJob(file, /* isUpdate= */ true));
+        } catch (AdminException e) {
+            if (e.getCode() != Status.Code.UNIMPLEMENTED) {
+                throw e;
+            }
+            out.println("The source and the pool were not checked, because the coordinator runs an earlier release.");
+        }
+    }
+
+    /** Throws {@link AdminException} if the job could not run now. */
+    void checkJob(JobSpec spec, JobCheck cluster) {
+        if (!spec.getPool().isEmpty() && cluster.getPoolProcessCount() == 0) {
+            throw new AdminException(
+                    Status.Code.FAILED_PRECONDITION,
+                    "pool %s has no process; start one with: epochsink writer --pool %s"
+                            .formatted(spec.getPool(), spec.getPool()));
+        }
+        if (SourceSpecs.parseOptions(spec.getSource()) instanceof KafkaOptions kafka) {
+            checkTopics(kafka);
+        }
+    }
+
+    /** Only writers need to reach the brokers, so an error other than a missing topic is printed and not thrown. */
+    private void checkTopics(KafkaOptions source) {
+        Map<String, Object> config = new HashMap<>(kafkaProperties);
+        source.bootstrapServers()
+                .ifPresent(servers -> config.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, servers));
+        if (!config.containsKey(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG)) {
+            out.println("The topics were not checked: pass the writers' --kafka-properties, which name the brokers.");
+            return;
+        }
+        try (Admin admin = Admin.create(config)) {
+            admin.describeTopics(source.topics(), new DescribeTopicsOptions().timeoutMs(KAFKA_TIMEOUT_MS))
+                    .topicNameValues()
+                    .forEach(this::awaitTopic);
+        } catch (KafkaException e) {
+            // Its cause can quote a password of sasl.jaas.config.
+            out.println(
+                    "The topics were not checked: the brokers' names or the --kafka-properties are invalid on this machine.");
+        }
+    }
+
+    private void awaitTopic(String topic, Future<?> description) {
+        try {
+            Uninterruptibles.getUninterruptibly(description);
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof UnknownTopicOrPartitionException) {
+                throw new AdminException(Status.Code.FAILED_PRECONDITION, "Kafka topic " + topic + " does not exist");
+            }
+            out.printf(
+                    "Topic %s was not checked; if the brokers need credentials, pass --kafka-properties: %s%n",
+                    topic, e.getCause());
+        }
+    }
+}

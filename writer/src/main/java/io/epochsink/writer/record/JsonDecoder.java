@@ -101,15 +101,23 @@ public final class JsonDecoder implements RecordDecoder {
             key = object.readKey(key, reader);
             int valueStart = reader.getPosition();
             Token token = reader.readToken();
-            if (token == Token.NULL && key.nullFailure != null) {
-                throw key.nullFailure;
+            if (key.scalarColumn != null && token != Token.NULL) {
+                scalars.writeToken(key.scalarColumn, token);
+            } else {
+                readValueOfKey(key, token, valueStart, row);
             }
-            JsonDestination[] destinations = key.destinations;
-            readValue(destinations[0], token, row);
-            for (int index = 1; index < destinations.length; index++) {
-                reader.rewindTo(valueStart);
-                readValue(destinations[index], reader.readToken(), row);
-            }
+        }
+    }
+
+    private void readValueOfKey(JsonDestination.Key key, Token token, int valueStart, RowBuilder row)
+            throws InvalidValueException {
+        if (token == Token.NULL && key.nullFailure != null) {
+            throw key.nullFailure;
+        }
+        readValue(key.destinations[0], token, row);
+        for (int index = 1; index < key.destinations.length; index++) {
+            reader.rewindTo(valueStart);
+            readValue(key.destinations[index], reader.readToken(), row);
         }
     }
 

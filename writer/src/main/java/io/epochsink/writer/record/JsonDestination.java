@@ -21,6 +21,8 @@ final class JsonDestination {
     static final class Key {
         /** One for each column that takes the value. */
         final JsonDestination[] destinations;
+        /** The column, in the usual case that one primitive column takes the value as it is; otherwise null. */
+        final @Nullable Field scalarColumn;
         /** Null if the value may be null. */
         final @Nullable InvalidValueException nullFailure;
 
@@ -33,6 +35,9 @@ final class JsonDestination {
             this.destinations = destinations;
             this.nullFailure = nullFailure;
             this.jsonBytes = jsonBytes;
+            Field only =
+                    (destinations.length == 1 && destinations[0].timeCount == null) ? destinations[0].column : null;
+            scalarColumn = (only != null && only.children.length == 0) ? only : null;
         }
     }
 

@@ -16,6 +16,8 @@ import java.time.format.DateTimeFormatter;
  */
 public final class ValueConverter {
     private static final int NANOS_PER_SECOND = 1_000_000_000;
+    /** In the year 2112. A smaller count of milliseconds cannot overflow in microseconds. */
+    private static final long MAX_UNCHECKED_MICROS = 1L << 52;
 
     private final RowBuilder row;
     private final JobSpec spec;
@@ -81,6 +83,17 @@ public final class ValueConverter {
     /** An integer column takes the count itself. */
     public void writeTimeCount(Field column, long count, TimeCount meaning) throws InvalidValueException {
         int unitsPerSecond = meaning.unitsPerSecond();
+        int microsPerUnit = unitsPerSecond == 1_000 ? 1_000 : unitsPerSecond == 1_000_000 ? 1 : 0;
+        // The usual case needs no division.
+        if (column.kind == FieldKind.TIMESTAMPTZ
+                && meaning.kind() == TimeCount.Kind.INSTANT
+                && microsPerUnit != 0
+                && count >= 0
+                && count < MAX_UNCHECKED_MICROS
+                && count * microsPerUnit < MAX_UNCHECKED_MICROS) {
+            row.writeLong(column, count * microsPerUnit);
+            return;
+        }
         long seconds = Math.floorDiv(count, unitsPerSecond);
         long nanos = (count - seconds * unitsPerSecond) * (NANOS_PER_SECOND / unitsPerSecond);
         if (column.kind == FieldKind.LONG || column.kind == FieldKind.INT) {

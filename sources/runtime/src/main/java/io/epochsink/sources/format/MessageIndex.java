@@ -17,6 +17,7 @@ import java.util.Map;
 final class MessageIndex {
     static final int NO_OCCURRENCE = -1;
 
+    private static final int WIRE_TYPE_BITS = 3;
     private static final int INITIAL_CAPACITY = 32;
     private static final int MAX_RETAINED_CAPACITY = 1 << 10;
 
@@ -24,6 +25,9 @@ final class MessageIndex {
     private final Descriptor message;
     private final boolean ignoresUnknown;
     private final FieldDescriptor[] fields;
+    /** Of each field, unless it is packed. */
+    private final int[] tags;
+
     private final Map<Integer, Integer> extensionIndexesByNumber = new HashMap<>();
     private final int[] firstOccurrences;
     private final int[] lastOccurrences;
@@ -38,7 +42,10 @@ final class MessageIndex {
         this.message = message;
         this.ignoresUnknown = ignoresUnknown;
         fields = fieldsAndExtensions.toArray(FieldDescriptor[]::new);
+        tags = new int[fields.length];
         for (int index = 0; index < fields.length; index++) {
+            tags[index] = (fields[index].getNumber() << WIRE_TYPE_BITS)
+                    | fields[index].getLiteType().getWireType();
             if (fields[index].isExtension()) {
                 extensionIndexesByNumber.put(fields[index].getNumber(), index);
             }
@@ -67,13 +74,11 @@ final class MessageIndex {
             int number = WireFormat.getTagFieldNumber(tag);
             int wireType = WireFormat.getTagWireType(tag);
             readBits(number == 0 ? -1 : wireType);
-            int index = expectedIndex < fields.length && fields[expectedIndex].getNumber() == number
-                    ? expectedIndex
-                    : findFieldIndex(number);
-            FieldDescriptor field = index < 0 ? null : fields[index];
-            if (field != null
-                    && (wireType == field.getLiteType().getWireType()
-                            || (wireType == WireFormat.WIRETYPE_LENGTH_DELIMITED && field.isPackable()))) {
+            boolean isExpected = expectedIndex < tags.length && tags[expectedIndex] == tag;
+            int index = isExpected ? expectedIndex : findFieldIndex(number);
+            if (index >= 0
+                    && (tags[index] == tag
+                            || (wireType == WireFormat.WIRETYPE_LENGTH_DELIMITED && fields[index].isPackable()))) {
                 addOccurrence(index, tagPosition);
                 expectedIndex = index + 1;
             } else if (!ignoresUnknown) {

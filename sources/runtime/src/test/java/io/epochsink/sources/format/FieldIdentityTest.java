@@ -12,6 +12,7 @@ import java.util.Map;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A field keeps its column while schemas change, and never takes another field's. */
@@ -173,17 +174,65 @@ class FieldIdentityTest extends RegistryTest {
     }
 
     @Test
-    void mappingOfAFieldThatNoVersionHasIsADeadLetter() throws IOException {
-        Producer first = registerAvro("{'name': 'id', 'type': 'int'}");
-        Producer second = registerAvro("{'name': 'after', 'type': " + CARD + "}");
-        FormatFixture job = createJob("avro", Map.of("amount", "value.after.cnets"), "id int", "amount int");
-        job.spec.setUnknownFieldPolicy(UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_IGNORE);
-
-        assertThat(job.getReason(second.encodeRecord("{'after': {'cents': 1}}")))
-                .contains("after.cnets", "source.mapping.amount");
-        assertThat(job.replaceSource(createSource("avro", Map.of("amount", "value.after.cents")))
-                        .listRows(first.encodeRecord("{'id': 1}")))
+    void mappedFieldThatNoVersionHasYetIsNull() throws IOException {
+        byte[] value = registerAvro("{'name': 'id', 'type': 'int'}").encodeRecord("{'id': 1}");
+        assertThat(createJob("avro", Map.of("grams", "value.weight"), "id int", "grams int")
+                        .listRows(value))
                 .containsExactly(Map.of("id", 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"at", "mapped"})
+    void integerColumnTakesCountsOfOneUnit(String column) throws IOException {
+        String field = "{'name': 'at', 'type': {'type': 'long', 'logicalType': 'timestamp-millis'}}";
+        FormatFixture job = createJob(
+                "avro",
+                column.equals("at") ? Map.of() : Map.of(column, "value.at"),
+                column + " long",
+                "instant timestamptz");
+        job.stageValues(registerAvro(field).encodeRecord("{'at': 1000}"));
+        byte[] micros = registerAvro(field.replace("millis", "micros")).encodeRecord("{'at': 1000000}");
+
+        assertThat(job.getReason(micros)).contains("unit").endsWith("[ambiguous_field]");
+        assertThat(job.replaceSource(createSource("avro", Map.of("instant", "value.at")))
+                        .listRows(micros))
+                .hasToString("[{instant=1970-01-01T00:00:01Z}]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            package v2; message Event { int32 total = 1; }           | total: 1
+            message Parcel { int32 total = 1; }                      | total: 1
+            message Event { N m = 2; } message N { int32 price = 1; } | m { price: 1 }
+            """)
+    void fieldThatIsRenamedWithItsMessageIsAmbiguous(String definitions, String record) throws IOException {
+        Producer first =
+                registerProtobuf("message Event { int32 amount = 1; M m = 2; } message M { int32 cents = 1; }");
+        FormatFixture derived = createJob("protobuf", Map.of());
+        FormatFixture named = createJob("protobuf", Map.of(), "amount int", "m struct<cents: int>");
+        FormatFixture mapped =
+                createJob("protobuf", Map.of("a", "value.amount", "c", "value.m.cents"), "a int", "c int");
+        named.stageValues(first.encodeRecord(""));
+        mapped.stageValues(first.encodeRecord(""));
+        byte[] value = registerProtobuf(definitions).encodeRecord(record);
+
+        for (FormatFixture job : List.of(derived, named, mapped)) {
+            assertThat(job.getReason(value)).contains("#1").endsWith("[ambiguous_field]");
+        }
+    }
+
+    @Test
+    void messagesOfOneFileHaveSeparateNumbersAndCanBeRenamed() throws IOException {
+        String payment = "message Payment { int32 amount = 1; } ";
+        String scan = "message Scan { int32 grams = 1; } ";
+        byte[] first = registerProtobuf(payment + scan).encodeRecord("amount: 1");
+        FormatFixture job = createJob("protobuf", Map.of());
+
+        assertThat(job.listRows(
+                        first,
+                        registerProtobuf(scan + payment).encodeRecord("grams: 2"),
+                        registerProtobuf("package v2; " + payment).encodeRecord("amount: 3")))
+                .containsExactly(Map.of("amount", 1), Map.of("grams", 2), Map.of("amount", 3));
     }
 
     @Test

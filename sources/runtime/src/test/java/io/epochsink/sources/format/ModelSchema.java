@@ -33,7 +33,8 @@ final class ModelSchema {
         final Set<String> names = new HashSet<>();
 
         final Set<String> aliases = new HashSet<>();
-        final String typeName;
+        final String firstTypeName;
+        String typeName;
         final String parentTypeName;
         final int number;
         Kind kind;
@@ -49,6 +50,7 @@ final class ModelSchema {
             this.number = number;
             this.kind = kind;
             this.typeName = typeName;
+            firstTypeName = typeName;
             setName(name);
         }
 
@@ -73,13 +75,16 @@ final class ModelSchema {
     private final Random random;
     private final String format;
     private final boolean isAmbiguous;
+    private final boolean hasHistory;
     private int typeCount;
 
     /** Only if it {@code isAmbiguous} does it use a name or number again, or change a type in an incompatible way. */
-    ModelSchema(Random random, String format, boolean isAmbiguous) {
+    ModelSchema(Random random, String format, boolean isAmbiguous, boolean hasHistory) {
+        this.hasHistory = hasHistory;
         this.random = random;
         this.format = format;
-        this.isAmbiguous = isAmbiguous;
+        // Only the history shows an alias that no saved record has had, or that a value's message replaces another.
+        this.isAmbiguous = isAmbiguous && (hasHistory || !format.equals("avro"));
         for (int count = 0; count < 3; count++) {
             addField(root);
         }
@@ -94,7 +99,7 @@ final class ModelSchema {
         }
         // A column that another topic fills under the field's earlier name or type makes these changes ambiguous.
         boolean mayDiverge = isAmbiguous || field.names.stream().allMatch(name -> name.startsWith("f"));
-        switch (random.nextInt(isAmbiguous ? 11 : 8)) {
+        switch (random.nextInt(isAmbiguous ? 12 : 8)) {
             case 0, 1 -> addField(parent);
             case 2, 3 -> {
                 if (mayDiverge) {
@@ -122,6 +127,8 @@ final class ModelSchema {
                     renameField(field, otherName);
                 }
             }
+            case 10 ->
+                parent.typeName += (format.equals("protobuf") && (hasHistory || !parent.equals(root))) ? "x" : "";
             default -> {
                 parent.children.remove(field);
                 addField(parent, field.name, field.kind);
@@ -144,7 +151,11 @@ final class ModelSchema {
         int usedNumber = 2 + random.nextInt(parent.lastChildNumber++);
         boolean reusesNumber = isAmbiguous && parent.children.stream().noneMatch(child -> child.number == usedNumber);
         ModelField field = new ModelField(
-                name, reusesNumber ? usedNumber : parent.lastChildNumber, kind, "Type" + typeCount++, parent.typeName);
+                name,
+                reusesNumber ? usedNumber : parent.lastChildNumber,
+                kind,
+                "Type" + typeCount++,
+                parent.firstTypeName);
         parent.children.add(field);
         for (int count = field.isNested() ? 2 : 0; count > 0; count--) {
             addField(field);

@@ -102,10 +102,7 @@ class SchemaEvolutionPropertyTest extends RegistryTest {
         Job job = new Job();
         job.topic = topic;
         job.format = FORMATS.get(random.nextInt(FORMATS.size()));
-        // Only the history shows an alias that no saved record has had.
-        boolean hasAmbiguousChanges =
-                isAmbiguous && !earlierJobs.isEmpty() && (hasHistory || !job.format.equals("avro"));
-        job.schema = new ModelSchema(random, job.format, hasAmbiguousChanges);
+        job.schema = new ModelSchema(random, job.format, isAmbiguous && !earlierJobs.isEmpty(), hasHistory);
         registerVersion(job);
         for (int count = hasHistory ? random.nextInt(4) : 0; count > 0; count--) {
             job.schema.changeSchema();

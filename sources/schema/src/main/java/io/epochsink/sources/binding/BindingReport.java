@@ -59,7 +59,7 @@ public final class BindingReport {
         List<SourceType> types = new ArrayList<>();
         for (RegisteredSchema latest : schemasByTopic.values()) {
             types.addAll(latest.schema().listRecordTypes());
-            types.addAll(latest.history().recordTypes());
+            latest.history().versions().forEach(types::addAll);
         }
         return source.format().mappings().stream()
                 .flatMap(mapping -> SourceSchemas.findMissingField(mapping, types).stream())

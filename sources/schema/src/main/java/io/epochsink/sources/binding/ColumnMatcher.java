@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the columns that the fields of one record or message fill without a mapping. It refuses to choose between two. */
@@ -29,6 +30,8 @@ final class ColumnMatcher {
     private final List<Claim> claims = new ArrayList<>();
     /** From comments without a topic, which no history confirms or refutes. */
     private final List<Claim> unprovenClaims = new ArrayList<>();
+    /** Of the messages that this one replaces. */
+    private final List<Claim> replacedClaims = new ArrayList<>();
 
     /** {@code path} is that of the record or message, and {@code struct} is its column. */
     ColumnMatcher(ColumnNames names, TopicFields topic, KnownFields known, String path, Field struct)
@@ -37,15 +40,11 @@ final class ColumnMatcher {
         this.known = known;
         this.struct = struct;
         origin = path.isEmpty() ? "value." : "value." + path + ".";
-        for (FieldIdentity identity : known.stored) {
-            Field column = identity.column() == null ? null : names.findColumn(struct, identity.column());
-            if (column != null) {
-                claims.add(new Claim(identity.number(), identity.name(), column));
-            }
-        }
+        addClaims(known.stored, claims);
+        addClaims(known.replaced, replacedClaims);
         for (Field column : struct.children) {
             NumberComment comment = NumberComment.parseComment(column.comment).orElse(null);
-            if (comment != null && comment.messageName().equals(known.struct.getName())) {
+            if (comment != null) {
                 addComment(comment, column, topic);
             }
         }
@@ -59,7 +58,11 @@ final class ColumnMatcher {
     /** Returns null if the field has no column. Throws if its identity and its name disagree. */
     @Nullable
     Field findColumn(Member field) throws InvalidValueException {
-        return field.number() == 0 ? findByAliases(field) : findByNumber(field);
+        Field column = field.number() == 0 ? findByAliases(field) : findByNumber(field);
+        if (column != null) {
+            known.checkUnit(field, column);
+        }
+        return column;
     }
 
     /** Like {@link #findColumn}, but returns null for an ambiguous field. */
@@ -77,10 +80,37 @@ final class ColumnMatcher {
                 .formatted(first.name(), second.name(), column.getPath(), formatMapping(column, first)));
     }
 
+    private void addClaims(List<FieldIdentity> identities, List<Claim> destination) throws InvalidValueException {
+        for (FieldIdentity identity : identities) {
+            Field column = identity.column() == null ? null : names.findColumn(struct, identity.column());
+            if (column != null) {
+                destination.add(new Claim(identity.number(), identity.name(), column));
+            }
+        }
+    }
+
+    /** Returns the columns that have the field's number, but may belong to another field. */
+    private Set<Field> listDoubtfulColumns(Member field, Set<Field> numbered, @Nullable Field named) {
+        if (!numbered.isEmpty()) {
+            return (named != null || known.hasOneNumber(field.name())) ? Set.of() : numbered;
+        }
+        Set<Field> columns = listColumns(unprovenClaims, claim -> claim.number == field.number());
+        columns.addAll(
+                listColumns(replacedClaims, claim -> !claim.column.equals(named) && claim.number == field.number()));
+        return columns;
+    }
+
     /** A comment without a topic holds for each topic whose history has its number under the column's name. */
     private void addComment(NumberComment comment, Field column, TopicFields topic) throws InvalidValueException {
         Claim claim = new Claim(comment.number(), "", column);
-        if (comment.topic().isEmpty()
+        if (!comment.messageName().equals(known.struct.getName())) {
+            boolean isOfTopic = comment.topic().isEmpty()
+                    ? topic.isRegistered(comment.messageName())
+                    : comment.topic().equals(topic.topic);
+            if (isOfTopic && (!struct.isRoot() || topic.isReplacedBy(comment.messageName(), known.struct))) {
+                replacedClaims.add(claim);
+            }
+        } else if (comment.topic().isEmpty()
                 ? findByNames(known.listNames(comment.number())).contains(column)
                 : comment.topic().equals(topic.topic)) {
             claims.add(claim);
@@ -98,7 +128,10 @@ final class ColumnMatcher {
             return Iterables.getOnlyElement(numbered);
         }
         Field named = findByName(field.name());
-        if (named != null && numbered.isEmpty() && claims.stream().anyMatch(claim -> claim.column.equals(named))) {
+        if (named != null
+                && numbered.isEmpty()
+                && Stream.concat(claims.stream(), replacedClaims.stream())
+                        .anyMatch(claim -> claim.column.equals(named) && claim.number != field.number())) {
             throw createFailure(
                     "field %s has number %d, but column %s belongs to another number; decide with source.mapping: %s, or NEW_COLUMN: %s#%d"
                             .formatted(
@@ -110,9 +143,7 @@ final class ColumnMatcher {
                                     field.number()));
         }
         Field column = selectColumn(field, numbered, named);
-        Set<Field> doubtful = numbered.isEmpty()
-                ? listColumns(unprovenClaims, claim -> claim.number == field.number())
-                : named == null && !known.hasOneNumber(field.name()) ? numbered : Set.of();
+        Set<Field> doubtful = listDoubtfulColumns(field, numbered, named);
         if (!doubtful.isEmpty()) {
             Field other = doubtful.iterator().next();
             throw createFailure(

@@ -1,6 +1,8 @@
 package io.epochsink.sources.binding;
 
+import io.epochsink.sources.schema.SourceType;
 import io.epochsink.sources.schema.SourceType.Member;
+import io.epochsink.writer.record.TimeCount;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -10,18 +12,44 @@ import org.jspecify.annotations.Nullable;
  * @param structName the record or message that has the field
  * @param number 0 unless it is a Protobuf field
  * @param column the name of the column that the field has filled without a mapping; null for none
+ * @param meaning what its values need to be understood: the name of its Protobuf message, or the unit of its count of time; or empty
  */
 record FieldIdentity(
         String structName,
         int number,
         String name,
         Set<String> aliases,
-        @Nullable String column) {
+        @Nullable String column,
+        String meaning) {
     FieldIdentity(String structName, Member field, @Nullable String column) {
-        this(structName, field.number(), field.name(), field.aliases(), column);
+        this(
+                structName,
+                field.number(),
+                field.name(),
+                field.aliases(),
+                column,
+                describeMeaning(field.type(), field.number() != 0));
     }
 
     FieldIdentity withoutColumn() {
-        return new FieldIdentity(structName, number, name, aliases, null);
+        return new FieldIdentity(structName, number, name, aliases, null, meaning);
+    }
+
+    private static String describeMeaning(SourceType type, boolean isProtobuf) {
+        if (type instanceof SourceType.Union union) {
+            return union.members().getFields().stream()
+                    .map(member -> describeMeaning(member.type(), false))
+                    .filter(meaning -> !meaning.isEmpty())
+                    .findFirst()
+                    .orElse("");
+        }
+        if (type.findItem() instanceof SourceType item) {
+            return describeMeaning(item, isProtobuf);
+        }
+        TimeCount count = type.timeCount();
+        if (count != null) {
+            return count.kind() == TimeCount.Kind.DATE ? "days" : "1/" + count.unitsPerSecond() + " s";
+        }
+        return (type instanceof SourceType.Struct message && isProtobuf) ? message.getName() : "";
     }
 }

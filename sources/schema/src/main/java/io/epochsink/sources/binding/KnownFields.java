@@ -5,26 +5,67 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
+import io.epochsink.sources.schema.SourceType.Member;
 import io.epochsink.sources.schema.SourceType.Struct;
+import io.epochsink.storage.DeadLetterReason;
+import io.epochsink.writer.record.Field;
+import io.epochsink.writer.record.FieldKind;
+import io.epochsink.writer.record.InvalidValueException;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The names, numbers and aliases of one record's or message's fields, in every known version and from the oldest. */
 final class KnownFields {
     final Struct struct;
     final List<FieldIdentity> stored;
+    /** The stored fields of the messages that this one replaces. The wire format cannot tell whether it only renames them. */
+    final List<FieldIdentity> replaced;
 
     private final SetMultimap<String, Integer> numbersByName = LinkedHashMultimap.create();
     private final SetMultimap<Integer, String> namesByNumber = LinkedHashMultimap.create();
     private final SetMultimap<String, String> aliasesByName = LinkedHashMultimap.create();
     private final SetMultimap<String, String> namesByAlias = LinkedHashMultimap.create();
 
-    KnownFields(Struct struct, List<FieldIdentity> stored, List<FieldIdentity> registered) {
+    KnownFields(
+            Struct struct, List<FieldIdentity> stored, List<FieldIdentity> registered, List<FieldIdentity> replaced) {
+        this.replaced = replaced;
         this.struct = struct;
         this.stored = stored;
         stored.forEach(this::addIdentity);
         registered.forEach(this::addIdentity);
         struct.getFields().forEach(field -> addIdentity(new FieldIdentity(struct.getName(), field, null)));
+    }
+
+    /** Returns each {@link FieldIdentity#meaning} that is stored for {@code field}, from the oldest. */
+    List<String> listMeanings(Member field) {
+        Set<String> otherNames = listOtherNames(field.name());
+        return Stream.concat(stored.stream(), replaced.stream())
+                .filter(identity -> !identity.meaning().isEmpty() && identity.number() == field.number())
+                .filter(identity -> field.number() != 0
+                        || identity.name().equals(field.name())
+                        || otherNames.contains(identity.name()))
+                .map(FieldIdentity::meaning)
+                .toList();
+    }
+
+    /** Throws if {@code column} takes the field's counts of time as integers, and their unit has changed. */
+    void checkUnit(Member field, Field column) throws InvalidValueException {
+        String unit = new FieldIdentity(struct.getName(), field, null).meaning();
+        Field leaf = column;
+        while (leaf.children.length > 0) {
+            leaf = leaf.children[leaf.children.length - 1];
+        }
+        if (field.number() != 0 || unit.isEmpty() || (leaf.kind != FieldKind.INT && leaf.kind != FieldKind.LONG)) {
+            return;
+        }
+        String firstUnit = listMeanings(field).stream().findFirst().orElse(unit);
+        if (!firstUnit.equals(unit)) {
+            throw new InvalidValueException(
+                    DeadLetterReason.AMBIGUOUS_FIELD,
+                    "in %s, the unit of field %s is %s, but column %s counts %s; give the field a column of a date or time type with source.mapping"
+                            .formatted(struct.getName(), field.name(), unit, column.getPath(), firstUnit));
+        }
     }
 
     Set<Integer> listNumbers(String name) {

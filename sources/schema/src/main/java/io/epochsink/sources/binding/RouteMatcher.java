@@ -38,7 +38,15 @@ final class RouteMatcher {
                                                 == numbers.stream().findFirst().orElse(-1)
                                         : numbers.contains(field.number()))));
         if (renamed.isEmpty()) {
-            return named.or(() -> findIgnoringCase(known.struct, name));
+            Optional<Member> field = named.or(() -> findIgnoringCase(known.struct, name));
+            List<Member> successors = listFields(
+                    known.struct,
+                    other -> known.replaced.stream()
+                            .anyMatch(identity -> identity.name().equals(name) && identity.number() == other.number()));
+            if (field.isEmpty() && !successors.isEmpty() && !choosesName) {
+                throw createFailure(route, known.struct, successors.get(0));
+            }
+            return field;
         }
         Member other = renamed.get(0);
         boolean isPlainRename = other.number() == 0 || (known.hasOneNumber(name) && known.hasOneNumber(other.name()));
@@ -48,12 +56,16 @@ final class RouteMatcher {
         if (choosesName) {
             return Optional.empty();
         }
-        throw new InvalidValueException(
+        throw createFailure(route, known.struct, other);
+    }
+
+    private static InvalidValueException createFailure(Route route, Struct struct, Member other) {
+        return new InvalidValueException(
                 DeadLetterReason.AMBIGUOUS_FIELD,
                 "in %s, the name %s of source.mapping.%s may now mean the field %s; replace it with %s if it does, and otherwise with =%2$s"
                         .formatted(
-                                known.struct.getName(),
-                                name,
+                                struct.getName(),
+                                route.names().get(0),
                                 route.column().getPath(),
                                 other.name(),
                                 other.number() == 0 ? "=" + other.name() : "#" + other.number()));

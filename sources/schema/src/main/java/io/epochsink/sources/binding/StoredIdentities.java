@@ -20,6 +20,7 @@ record StoredIdentities(ImmutableSetMultimap<String, FieldIdentity> identitiesBy
     private static final int FORMAT_VERSION = 1;
     private static final ObjectMapper MAPPER = new ObjectMapper();
     private static final int COLUMN_INDEX = 2;
+    private static final int MEANING_INDEX = 3;
 
     /** Throws {@link IllegalArgumentException} if {@code json} is neither empty nor valid. */
     static StoredIdentities parseJson(String json) {
@@ -58,8 +59,9 @@ record StoredIdentities(ImmutableSetMultimap<String, FieldIdentity> identitiesBy
                     .addArray();
             field.add(identity.number()).add(identity.name());
             if (!identity.name().equals(identity.column())
-                    || !identity.aliases().isEmpty()) {
-                field.add(identity.column());
+                    || !identity.aliases().isEmpty()
+                    || !identity.meaning().isEmpty()) {
+                field.add(identity.column()).add(identity.meaning());
                 identity.aliases().stream().sorted().forEach(field::add);
             }
         });
@@ -87,7 +89,11 @@ record StoredIdentities(ImmutableSetMultimap<String, FieldIdentity> identitiesBy
                 structName,
                 field.path(0).asInt(),
                 name,
-                field.valueStream().skip(COLUMN_INDEX + 1).map(JsonNode::asText).collect(Collectors.toSet()),
-                field.has(COLUMN_INDEX) ? field.get(COLUMN_INDEX).textValue() : name);
+                field.valueStream()
+                        .skip(MEANING_INDEX + 1)
+                        .map(JsonNode::asText)
+                        .collect(Collectors.toSet()),
+                field.has(COLUMN_INDEX) ? field.get(COLUMN_INDEX).textValue() : name,
+                field.path(MEANING_INDEX).asText());
     }
 }

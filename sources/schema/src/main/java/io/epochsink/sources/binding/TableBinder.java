@@ -5,14 +5,11 @@ import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import io.epochsink.sources.options.ColumnMapping;
-import io.epochsink.sources.options.KafkaOptions;
 import io.epochsink.sources.options.SourceOptions;
 import io.epochsink.sources.schema.SchemaHistory;
 import io.epochsink.sources.schema.SourceType;
 import io.epochsink.sources.schema.SourceType.Struct;
-import io.epochsink.storage.DeadLetterReason;
 import io.epochsink.writer.record.Field;
-import io.epochsink.writer.record.InvalidValueException;
 import io.epochsink.writer.record.JsonBinding;
 import io.epochsink.writer.record.Target;
 import io.epochsink.writer.record.Target.Route;
@@ -80,13 +77,16 @@ public final class TableBinder {
 
     /** Binds the values of {@code topic} that have {@code type}. */
     public RecordBinding bindRecord(SourceType type, String topic, SchemaHistory history) {
-        TopicFields fields =
-                new TopicFields(topic, storedIdentities.identitiesByTopic().get(topic), history);
+        TopicFields fields = new TopicFields(
+                topic,
+                storedIdentities.identitiesByTopic().get(topic),
+                history,
+                source.format().registryUrl().isEmpty());
         TypeBinder binder = new TypeBinder(table, fields, mappedColumns, addsColumns);
         Binding root = binder.bindValue(type, valueTarget);
         StoredIdentities identities = storedIdentities.addIdentities(topic, binder.identities);
         return new RecordBinding(
-                findMisspelledMapping(binder.filledColumns, topic, history).orElse(root),
+                root,
                 table.layout,
                 binder,
                 identities.equals(storedIdentities) ? table.layout.getFieldIdentities() : identities.encodeJson());
@@ -97,7 +97,7 @@ public final class TableBinder {
         Route route = getRoute(mapping);
         List<String> names =
                 route.names().isEmpty() && route.column().type.isPrimitiveType() ? findOnlyField(type) : route.names();
-        return new TypeBinder(table, new TopicFields("", List.of(), SchemaHistory.UNKNOWN), mappedColumns, false)
+        return new TypeBinder(table, new TopicFields("", List.of(), SchemaHistory.UNKNOWN, false), mappedColumns, false)
                 .bindValue(type, createKeyTarget(new Route(names, route.parent(), route.column())));
     }
 
@@ -131,21 +131,5 @@ public final class TableBinder {
 
     private Route getRoute(ColumnMapping mapping) {
         return Objects.requireNonNull(routesByMapping.get(mapping));
-    }
-
-    /** Only the history of the job's only subject proves that none of its records has a mapped field. */
-    private Optional<Binding> findMisspelledMapping(Set<Field> filledColumns, String topic, SchemaHistory history) {
-        if (!(source instanceof KafkaOptions kafka)
-                || kafka.topics().size() > 1
-                || !history.subject().endsWith(topic + "-value")) {
-            return Optional.empty();
-        }
-        return routesByMapping.entrySet().stream()
-                .filter(route -> route.getValue().parent().isRoot()
-                        && !filledColumns.contains(route.getValue().column()))
-                .flatMap(route -> SourceSchemas.findMissingField(route.getKey(), history.recordTypes()).stream())
-                .findFirst()
-                .map(problem ->
-                        new Binding.NoColumn("", new InvalidValueException(DeadLetterReason.UNKNOWN_FIELD, problem)));
     }
 }

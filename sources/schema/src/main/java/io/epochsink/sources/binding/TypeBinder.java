@@ -30,7 +30,6 @@ final class TypeBinder {
 
     final SchemaEdit edit;
     final Set<FieldIdentity> identities = new LinkedHashSet<>();
-    final Set<Field> filledColumns = new HashSet<>();
 
     private final TableColumns table;
     private final TopicFields topic;
@@ -41,6 +40,8 @@ final class TypeBinder {
     private int unplacedCount;
 
     private boolean hasInexactName;
+    /** The Protobuf messages that other versions have in the position of the value that is being bound. */
+    private List<String> replacedMessages = List.of();
 
     TypeBinder(TableColumns table, TopicFields topic, Set<Field> mappedColumns, boolean addsColumns) {
         this.table = table;
@@ -58,12 +59,10 @@ final class TypeBinder {
     Binding bindValue(SourceType type, Target target) {
         List<Binding> bindings = new ArrayList<>();
         for (Target part : target.splitByColumn()) {
-            Optional.ofNullable(part.column()).ifPresent(filledColumns::add);
             try {
                 bindings.add(bindOneColumn(type, part));
             } catch (InvalidValueException ambiguity) {
                 hasInexactName = true;
-                part.routes().forEach(route -> filledColumns.add(route.column()));
                 bindings.add(new Binding.NoColumn(part.path(), ambiguity));
             }
         }
@@ -119,21 +118,29 @@ final class TypeBinder {
                 && !struct.getName().isEmpty()
                 && !struct.getFields().isEmpty()) {
             // The column shows the presence of a record that had no fields.
-            String simpleName = struct.getName().substring(struct.getName().lastIndexOf('.') + 1);
-            return new Binding.Copies(
-                    List.of(whole, bindSibling(new Member("as_" + simpleName, struct), target, column)));
+            return new Binding.Copies(List.of(
+                    whole, bindSibling(new Member("as_" + struct.getSimpleName(), struct), target, column)));
         }
         return whole;
     }
 
     private Binding bindFields(Struct struct, Target target) throws InvalidValueException {
-        KnownFields known = topic.getKnownFields(struct);
+        if (enclosingStructs.isEmpty() && struct.getFields().stream().anyMatch(field -> field.number() != 0)) {
+            identities.add(
+                    new FieldIdentity(TopicFields.VALUE_TYPES, new Member(struct.getName(), struct), struct.getName()));
+            replacedMessages = topic.listReplacedValueTypes(struct);
+        }
+        List<String> ownReplacedMessages = replacedMessages;
+        KnownFields known = topic.getKnownFields(struct, ownReplacedMessages);
         Map<Route, Member> fieldsByRoute = new HashMap<>();
         Set<String> mappedNames = new HashSet<>();
         for (Route route : target.routes()) {
             Optional<Member> field = RouteMatcher.findField(route, known);
             field.ifPresent(found -> fieldsByRoute.put(route, found));
-            field.filter(found -> route.names().size() == 1).ifPresent(found -> mappedNames.add(found.name()));
+            if (field.isPresent() && route.names().size() == 1) {
+                known.checkUnit(field.get(), route.column());
+                mappedNames.add(field.get().name());
+            }
         }
         Map<String, Field> columnsByName = matchColumns(known, target, mappedNames);
         List<Binding> bindings = new ArrayList<>();
@@ -144,6 +151,7 @@ final class TypeBinder {
             if (!struct.getName().isEmpty()) {
                 identities.add(new FieldIdentity(struct.getName(), field, column == null ? null : column.name));
             }
+            replacedMessages = known.listMeanings(field);
             Target fieldTarget =
                     target.enterField(field.name(), column, route -> field.equals(fieldsByRoute.get(route)));
             Binding binding = wasDropped(field, known, fieldTarget)
@@ -152,6 +160,7 @@ final class TypeBinder {
             InvalidValueException nullFailure = target.findDeleteEventFailure(field.name());
             bindings.add(nullFailure == null ? binding : new Binding.NotNull(binding, nullFailure));
         }
+        replacedMessages = ownReplacedMessages;
         enclosingStructs.remove(enclosingStructs.size() - 1);
         return new Binding.Fields(bindings);
     }

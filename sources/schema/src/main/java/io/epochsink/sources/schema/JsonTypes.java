@@ -135,7 +135,10 @@ public final class JsonTypes {
     private static Scalar classifyScalar(JsonParser parser) throws IOException {
         return switch (parser.currentToken()) {
             case VALUE_TRUE, VALUE_FALSE -> BOOLEAN;
-            case VALUE_NUMBER_INT -> parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER ? BIG_INTEGER : LONG;
+            case VALUE_NUMBER_INT ->
+                parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER
+                        ? LONG
+                        : parser.getTextLength() <= Scalar.MAX_DECIMAL_PRECISION ? BIG_INTEGER : STRING;
             case VALUE_NUMBER_FLOAT -> DOUBLE;
             default -> STRING;
         };

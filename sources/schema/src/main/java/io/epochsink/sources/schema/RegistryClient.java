@@ -81,7 +81,7 @@ public final class RegistryClient {
                 .map(JsonNode::asInt)
                 .sorted()
                 .toList();
-        List<SourceType> recordTypes = new ArrayList<>();
+        List<List<SourceType>> recordTypes = new ArrayList<>();
         for (int version : versions.subList(Math.max(0, versions.size() - MAX_HISTORY_LENGTH), versions.size())) {
             String path = getVersionPath(subject, version);
             List<SourceType> types = recordTypesByVersion.getIfPresent(path);
@@ -89,7 +89,9 @@ public final class RegistryClient {
                 types = fetchRecordTypes(path, subject);
                 recordTypesByVersion.put(path, types);
             }
-            recordTypes.addAll(types);
+            if (!types.isEmpty()) {
+                recordTypes.add(types);
+            }
         }
         return recordTypes.isEmpty() ? SchemaHistory.UNKNOWN : new SchemaHistory(subject, recordTypes);
     }

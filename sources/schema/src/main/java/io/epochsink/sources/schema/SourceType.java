@@ -104,6 +104,10 @@ public sealed interface SourceType extends JsonBinding.Declaration {
             return name;
         }
 
+        public String getSimpleName() {
+            return name.substring(name.lastIndexOf('.') + 1);
+        }
+
         public Set<String> getAliases() {
             return aliases;
         }

@@ -8,6 +8,7 @@ import io.epochsink.protocol.v1.JobShare;
 import io.epochsink.protocol.v1.PoolOffer;
 import io.epochsink.runtime.Alarm;
 import io.epochsink.runtime.GuardedEventLoop;
+import io.epochsink.writer.log.FileLogDisk;
 import io.epochsink.writer.log.LogDisk;
 import io.epochsink.writer.session.PoolLink;
 import java.io.IOException;
@@ -215,9 +216,7 @@ final class PoolMember implements PoolLink.Member {
     private void deleteLog(Writer writer) {
         LogDisk disk = environment.disks().apply(writer.getJobName(), writer.getWriterId());
         try {
-            for (String name : disk.listFiles()) {
-                disk.delete(name);
-            }
+            FileLogDisk.deleteLog(disk);
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }

@@ -1,7 +1,5 @@
 package io.epochsink.sources;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import io.epochsink.monitoring.MonitoringOptions;
 import io.epochsink.monitoring.MonitoringServer;
 import io.epochsink.protocol.Limits;
@@ -14,8 +12,8 @@ import io.epochsink.storage.PropertiesFiles;
 import io.epochsink.writer.PoolHost;
 import io.epochsink.writer.WriterClient;
 import io.epochsink.writer.WriterClientConfig;
+import io.epochsink.writer.log.FileLogDisk;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -177,10 +175,7 @@ public final class WriterCommand implements Callable<Integer> {
 
     /** The pool has replaced the writers of an earlier run, so nothing would read or delete their logs. */
     private void deleteLogs() throws IOException {
-        Path logs = dataDirectory.resolve("logs");
-        if (Files.exists(logs)) {
-            MoreFiles.deleteDirectoryContents(logs, RecursiveDeleteOption.ALLOW_INSECURE);
-        }
+        FileLogDisk.deleteAllLogs(dataDirectory.resolve("logs"));
     }
 
     private WriterHost openHost(TransportSecurity transportSecurity) throws IOException {

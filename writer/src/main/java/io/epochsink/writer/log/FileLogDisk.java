@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,6 +30,30 @@ public final class FileLogDisk implements LogDisk {
 
     public FileLogDisk(Path directory) {
         this.directory = directory;
+    }
+
+    /** Deletes a closed log. Its directory can hold an operator's files too, which stay. */
+    public static void deleteLog(LogDisk disk) throws IOException {
+        for (String name : disk.listFiles()) {
+            if (Segment.parseFileName(name).isPresent()) {
+                disk.delete(name);
+            }
+        }
+    }
+
+    /** Deletes the log in each directory {@code logsDirectory/JOB/WRITER}. A symbolic link can lead to another process's logs, and is skipped. */
+    public static void deleteAllLogs(Path logsDirectory) throws IOException {
+        for (File jobDirectory : listReadableDirectories(logsDirectory.toFile())) {
+            for (File writerDirectory : listReadableDirectories(jobDirectory)) {
+                deleteLog(new FileLogDisk(writerDirectory.toPath()));
+            }
+        }
+    }
+
+    private static List<File> listReadableDirectories(File parent) {
+        File[] directories =
+                parent.listFiles(file -> Files.isDirectory(file.toPath(), LinkOption.NOFOLLOW_LINKS) && file.canRead());
+        return directories == null ? List.of() : List.of(directories);
     }
 
     @Override

@@ -23,6 +23,19 @@ Files are kept sorted by content, so a new one costs a logarithmic number of com
 
 A file is opened by name for each batch, so that a replacement is seen and 20,000 idle files hold no descriptors.
 
+## Gzip files
+
+A member's checksum follows its content, so a flipped bit was committed before it was detected. Holding lines until the checksum
+needs unbounded memory, so the file is decompressed twice, and checksums of its stored chunks prove that both passes read the same bytes.
+`GZIPInputStream` ends silently at bytes that start no member; Commons Compress reads one member and leaves the rest to us.
+
+## Repairs
+
+A repair within the first 4 KiB, or a longer gzip version, changes a file's identity although no saved line has changed. Ignoring the identity
+would disable the check against rotation, which needs it in the discovering process. So the owner verifies the saved
+fingerprint, and a round gives the slice its new identity. Discarding a writer's log at the first mismatch lost unsaved lines silently
+in a rotation, so the job stops first, and the log is discarded after its resume.
+
 ## A last line without a newline
 
 Waiting for the newline would never read the last record of a file that was saved without one. Reading the line at once

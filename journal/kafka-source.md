@@ -45,8 +45,20 @@ replays records that no running source has seen. Asking the source at the cut wo
 | Append from the deserializer | It receives no partition or offset |
 | **Throw from the deserializer at a byte limit** | Chosen. `CompletedFetch` returns the records so far and retries that record in the next poll, without a fetch. It logs an error each time, so its logger is off. |
 
-Two cases remain: the client allocates one record whole, whatever its size, and calls no deserializer for a record that has
-only headers. Bounding those needs a fetch client of our own.
+The client also allocates one record whole, whatever its size, before any deserializer runs.
+
+| Option | Assessment |
+|---|---|
+| Catch the `OutOfMemoryError` | The launcher exits on one, and an allocation that just fits fails other threads |
+| A fetch client of our own | It would repeat leader discovery, fetch sessions, truncation checks and aborted transactions |
+| **Replace the iterator of compressed batches** | Chosen. It uses five private fields of kafka-clients, so every Kafka test fails if an upgrade renames one. |
+
+## Starting at a time
+
+The broker's search returns the first batch with a later timestamp, which can be a transaction marker, with the broker's time, or
+an aborted record. Filtering by time while reading would need a stored flag for "has started". So discovery continues the search
+with a `read_committed` consumer, and the result is an ordinary start offset. An offset out of range is refused at the same step,
+because a slice's start offset never changes.
 
 ## Which errors stop a job
 

@@ -30,9 +30,15 @@ in its epoch left the source time 16 hours ahead.
 session applies them to the carried jump. Saved and reported states are separate, so a record that is staged again does not
 confirm itself. An epoch that is over an hour before the slice's confirmed time replaces that time.
 
-Two cases still need `job reset-source-time` if they occur in every slice that is not idle: two wrong times that confirm each
-other, and a wrong time that is the first that a writer gets from a slice and alone in its epoch. The first time must count, or
-a slice with one record would have none, and the times of slices are kept only in the writer's memory.
+## A minority of fast clocks
+
+A clock that is half an hour fast makes no jump, and a slice's maximum kept its time. A plain quantile would make an ordered
+stream's time lag its last event. `RecentTimes` sorts the last 128 times, and walks up from the upper quartile until the first gap,
+which is relative to their usual distance. Ordered streams of any density keep their maximum.
+
+The times of slices are only in a writer's memory, so a resumed slice needs three records. Two cases still need `job reset-source-time`
+if they occur in every slice that is not idle, at times before the [saved-through time](saved-through.md): a quarter of the recent
+records are wrong, or the only record of a new slice is.
 
 ## Times in the future
 

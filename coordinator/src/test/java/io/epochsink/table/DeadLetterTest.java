@@ -178,9 +178,16 @@ class DeadLetterTest extends RewritableTableTest {
         TableFixture.repeatUntil(
                 "the table exists", committer::loadTable, () -> fixture.externalCatalog.tableExists(identifier));
         waitForDeadLetters(1, 2);
+        String uuid = fixture.loadDeadLetterTable().uuid().toString();
+        TableFixture.waitUntil(
+                "the table is linked",
+                () -> fixture.loadTable()
+                        .properties()
+                        .get(TableLocations.DEAD_LETTER_PROPERTY)
+                        .contains(uuid));
         job.updateLayout(committer.loadTable());
         assertThat(job.getState().getLayout().getWritePropertiesOrThrow(TableLocations.DEAD_LETTER_PROPERTY))
-                .contains(fixture.loadDeadLetterTable().uuid().toString());
+                .contains(uuid);
         committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
         waitForDeadLetters(1, 2, 3);
     }

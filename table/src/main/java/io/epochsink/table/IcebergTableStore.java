@@ -160,7 +160,7 @@ final class IcebergTableStore implements TableStore {
             if (intent instanceof CommitIntent.Epochs epochs) {
                 EpochAppender.appendEpochs(request, epochs.jobs());
             } else if (intent instanceof CommitIntent.Fence fence) {
-                request.applySettings(fence.settings());
+
                 EpochAppender.appendFence(request, fence.newJobUuids());
             } else if (intent instanceof CommitIntent.SchemaUpdate update) {
                 Optional<BuildResult> refusal = SchemaAppender.appendChanges(request, update.jobs());

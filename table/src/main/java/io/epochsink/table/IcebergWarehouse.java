@@ -14,6 +14,7 @@ import io.epochsink.table.api.CompletedEpoch;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.RewriteExecutor;
 import io.epochsink.table.api.TableStore;
+import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.Warehouse;
 import io.epochsink.table.catalog.CatalogClient;
 import io.epochsink.table.commit.LoadedTable;
@@ -128,6 +129,14 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
             TableChecks.checkCommittable(request.getTable(), table);
             if (request.hasAcceptedSnapshotId()) {
                 checkAcceptance(request.getTable(), request.getAcceptedSnapshotId());
+            } else if (new TableClient(
+                            catalog, getTableResources(request.getTable()).storage(), request.getTable())
+                    .loadTable()
+                    .findVersion()
+                    .filter(TableVersion::awaitsRollbackRepair)
+                    .isPresent()) {
+                throw new InvalidJobException(
+                        "Table " + request.getTable() + " was rolled back; undo or accept the rollback first");
             }
             return request.toBuilder()
                     .setTableUuid(table.uuid())

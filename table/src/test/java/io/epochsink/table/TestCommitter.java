@@ -25,11 +25,11 @@ record TestCommitter(TableStore store) {
         return loadTable().findWatermark(job.getName()).orElseThrow();
     }
 
-    BuildResult buildResult(CommitIntent batch) {
+    BuildResult buildResult(CommitIntent... batch) {
         return store.buildRequest(loadTable(), List.of(batch)).join();
     }
 
-    CommitRequest buildRequest(CommitIntent batch) {
+    CommitRequest buildRequest(CommitIntent... batch) {
         BuildResult result = buildResult(batch);
         assertThat(result).isInstanceOf(BuildResult.Built.class);
         return ((BuildResult.Built) result).request();
@@ -39,7 +39,7 @@ record TestCommitter(TableStore store) {
         return store.sendRequest(request).join();
     }
 
-    void commitBatch(CommitIntent batch) {
+    void commitBatch(CommitIntent... batch) {
         assertThat(sendRequest(buildRequest(batch))).isEqualTo(new CallOutcome.Acknowledged());
     }
 

@@ -25,10 +25,12 @@ import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CompletedEpoch;
+import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Warehouse;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -84,13 +86,19 @@ final class TestJob {
     }
 
     static TestJob startJob(Warehouse warehouse, ObjectStorage storage, TestCommitter committer, JobSpec spec) {
-        TableSettings settings = warehouse
-                .createOrValidateTable(spec)
-                .join()
-                .orElse(TableRequest.getDefaultInstance())
-                .getSettings();
+        TableRequest request = warehouse.createOrValidateTable(spec).join().orElse(TableRequest.getDefaultInstance());
+        TableSettings settings = request.getSettings();
+        if (settings.getSortByCount() > 0) {
+            committer.commitRequest(request);
+        }
+        // The properties share the fence, so that a job starts with one snapshot.
+        Map<String, String> properties = new HashMap<>(settings.getDefaultPropertiesMap());
+        if (!settings.getDeadLetterLocations().isEmpty()) {
+            properties.put(TableVersion.DEAD_LETTER_PROPERTY, settings.getDeadLetterLocations());
+        }
         String uuid = UUID.randomUUID().toString();
-        committer.commitBatch(new CommitIntent.Fence(Map.of(spec.getName(), uuid), settings));
+        committer.commitBatch(
+                new CommitIntent.Fence(Map.of(spec.getName(), uuid)), new CommitIntent.Properties(properties));
         return new TestJob(
                 warehouse,
                 storage,

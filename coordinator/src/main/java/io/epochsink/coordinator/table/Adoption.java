@@ -9,7 +9,6 @@ import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobUpdate;
 import io.epochsink.protocol.v1.TableRequest;
-import io.epochsink.protocol.v1.TableSettings;
 import io.epochsink.runtime.ExponentialBackoff;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobPosition;
@@ -38,6 +37,8 @@ final class Adoption {
 
     private enum Step {
         VALIDATE_TABLE,
+        /** Only if the submission could queue no request, as during an upgrade. */
+        APPLY_SETTINGS,
         /** A deposed committer also finds the table ahead of its state, and must not disturb its successor. */
         CONFIRM_TERM,
         MOVE_BRANCH,
@@ -57,8 +58,7 @@ final class Adoption {
     /** What the table recorded of the job before the term was confirmed. */
     private Optional<JobSourceTime> confirmedSourceTime = Optional.empty();
 
-    /** What the table lacked at its validation, because the submission could queue no request. */
-    private Optional<TableSettings> missingSettings = Optional.empty();
+    private @Nullable TableRequest settingsRequest;
 
     private @Nullable TableView fencedView;
     private JobUpdate.@Nullable Builder update;
@@ -91,8 +91,8 @@ final class Adoption {
                 || view.findSourceTime(name).filter(JobSourceTime::retired).isPresent();
     }
 
-    Optional<TableSettings> findMissingSettings() {
-        return missingSettings;
+    Optional<TableRequest> findSettingsRequest() {
+        return step == Step.APPLY_SETTINGS ? Optional.ofNullable(settingsRequest) : Optional.empty();
     }
 
     String getError() {
@@ -103,8 +103,17 @@ final class Adoption {
     Optional<JobUpdate.Builder> advanceState(JobState job, TableView view) {
         if (step == Step.VALIDATE_TABLE) {
             startCall(() -> context.environment.warehouse().createOrValidateTable(job.getSpec()), request -> {
-                missingSettings = request.map(TableRequest::getSettings);
-                step = Step.CONFIRM_TERM;
+                settingsRequest = request.orElse(null);
+                step = request.isPresent() ? Step.APPLY_SETTINGS : Step.CONFIRM_TERM;
+            });
+        }
+        if (step == Step.APPLY_SETTINGS) {
+            view.getRequestLog().findOutcome(requireNonNull(settingsRequest)).ifPresent(outcome -> {
+                if (outcome.getError().isEmpty()) {
+                    step = Step.CONFIRM_TERM;
+                } else {
+                    failJob("Cannot apply the job's table settings: " + outcome.getError());
+                }
             });
         }
         Optional<JobSourceTime> sourceTime = view.findSourceTime(job.getSpec().getName());

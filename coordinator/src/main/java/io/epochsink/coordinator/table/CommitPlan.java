@@ -1,7 +1,7 @@
 package io.epochsink.coordinator.table;
 
 import io.epochsink.protocol.v1.JobUpdate;
-import io.epochsink.protocol.v1.TableSettings;
+import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.table.api.CommitIntent;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +17,7 @@ final class CommitPlan {
     private final List<CommitIntent.JobEpochs> epochs = new ArrayList<>();
     private final SortedMap<String, String> newJobUuids = new TreeMap<>();
     private final List<CommitIntent.JobSchema> schemaChanges = new ArrayList<>();
-    private final TableSettings.Builder settings = TableSettings.newBuilder();
+    private final List<TableRequest> localRequests = new ArrayList<>();
     private boolean fenceRequired;
     private String rollback = "";
 
@@ -37,8 +37,13 @@ final class CommitPlan {
         return schemaChanges;
     }
 
-    void addSettings(TableSettings missing) {
-        settings.mergeFrom(missing);
+    /** Adds a request that is not in the replicated queue. */
+    void addLocalRequest(TableRequest request) {
+        localRequests.add(request);
+    }
+
+    List<TableRequest> getLocalRequests() {
+        return localRequests;
     }
 
     void requireFence() {
@@ -66,13 +71,12 @@ final class CommitPlan {
         return updates;
     }
 
-    /** Epochs move the branch as well as an empty snapshot does, but only a fence creates watermarks and applies settings. */
+    /** Epochs move the branch as well as an empty snapshot does, but only a fence creates watermarks. */
     Optional<CommitIntent> findIntent() {
-        TableSettings missing = settings.build();
-        if (!newJobUuids.isEmpty()
-                || !missing.equals(TableSettings.getDefaultInstance())
-                || (fenceRequired && epochs.isEmpty())) {
-            return Optional.of(new CommitIntent.Fence(newJobUuids, missing));
+
+        if (!newJobUuids.isEmpty() || (fenceRequired && epochs.isEmpty())) {
+
+            return Optional.of(new CommitIntent.Fence(newJobUuids));
         }
         return epochs.isEmpty() ? Optional.empty() : Optional.of(new CommitIntent.Epochs(epochs));
     }

@@ -3,6 +3,7 @@ package io.epochsink.coordinator.table;
 import com.google.common.collect.Maps;
 import io.epochsink.coordinator.table.plan.CallSlot;
 import io.epochsink.coordinator.table.plan.RetainedEpochs;
+import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.protocol.v1.TableSettings;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.DeadLetterBacklog;
@@ -40,8 +41,8 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
 
     private String watermarkError = "";
 
-    /** The locations of the dead-letter table that this planner last created or validated. */
-    private String validatedLocations = "";
+    /** For the dead-letter table that this planner last created or validated. */
+    private TableRequest linkRequest = TableRequest.getDefaultInstance();
 
     /** {@code main} and {@code mainPlanner} are those of the main table, which must have been loaded. */
     DeadLetterPlanner(CommitContext main, DataPlanner mainPlanner, CommitContext context) {
@@ -75,8 +76,7 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
         if (backlog.isEmpty() || !context.loader.hasLoaded(loadNumber)) {
             return Optional.empty();
         }
-        if (base.filter(version -> isLinked(version) || version.locations().equals(validatedLocations))
-                .isEmpty()) {
+        if (base.filter(version -> isLinked(version) || isValidated(version)).isEmpty()) {
             createTable();
             return Optional.empty();
         }
@@ -114,15 +114,11 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
                 .orElse("");
     }
 
-    /** Returns the setting that points the main table's writers to a new dead-letter table. A rolled-back table is left as it is. */
-    Optional<TableSettings> findMissingLink() {
+    /** Returns the request that points the main table's writers to a new dead-letter table. */
+    Optional<TableRequest> findMissingLink() {
         return findVersion(context)
-                .filter(version -> version.locations().equals(validatedLocations) && !isLinked(version))
-                .filter(version -> findVersion(main).isPresent()
-                        && getWatermarks(main).values().stream().noneMatch(Watermark::isRolledBack))
-                .map(version -> TableSettings.newBuilder()
-                        .setDeadLetterLocations(validatedLocations)
-                        .build());
+                .filter(version -> isValidated(version) && !isLinked(version))
+                .map(version -> linkRequest);
     }
 
     /** Returns whether, as of the last plan, every dead letter is published. */
@@ -180,6 +176,10 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
         }
     }
 
+    private boolean isValidated(TableVersion deadLetters) {
+        return deadLetters.locations().equals(linkRequest.getSettings().getDeadLetterLocations());
+    }
+
     private boolean isLinked(TableVersion deadLetters) {
         return findVersion(main)
                 .filter(version ->
@@ -191,7 +191,14 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
     private void createTable() {
         if (creation.isFree()) {
             creation.startCall(main.store.createDeadLetterTable(), locations -> {
-                validatedLocations = locations;
+                TableVersion version = findVersion(main).orElseThrow();
+                linkRequest = TableRequest.newBuilder()
+                        .setId("link-%d-%08x".formatted(version.lastSequenceNumber(), locations.hashCode()))
+                        .setTable(main.table)
+                        .setTableUuid(version.uuid())
+                        .setBaseSequenceNumber(version.lastSequenceNumber())
+                        .setSettings(TableSettings.newBuilder().setDeadLetterLocations(locations))
+                        .build();
                 loadNumber = context.loader.requestLoad();
             });
         }

@@ -91,7 +91,8 @@ final class EpochPlanner implements DataPlanner {
                 jobError = "Cannot compare job %s with table %s: %s".formatted(job, context.table, error);
             }
         });
-        List<CommitIntent.Change> waiting = new ArrayList<>(requests.planChanges(view, reconcilers.keySet()));
+        List<CommitIntent.Change> waiting =
+                new ArrayList<>(requests.planChanges(view, reconcilers.keySet(), plan.getLocalRequests()));
         waiting.addAll(schemas.planChanges(view, jobStates, plan));
         if (!plan.getUpdates().isEmpty()) {
             proposer.propose(context.createRecord(plan.getUpdates()));
@@ -164,7 +165,12 @@ final class EpochPlanner implements DataPlanner {
     public String describeDelay() {
         return Stream.concat(
                         reconcilers.values().stream().map(JobReconciler::describeDelay),
-                        Stream.of(jobError, verifier.getError(jobsWithEpochs), changes.describeDelay()))
+                        Stream.of(
+                                jobError,
+                                verifier.getError(jobsWithEpochs),
+                                requests.describeDelay(),
+                                changes.describeDelay(),
+                                schemas.describeDelay()))
                 .filter(delay -> !delay.isEmpty())
                 .findFirst()
                 .orElse("");

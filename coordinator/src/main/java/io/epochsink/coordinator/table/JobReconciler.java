@@ -167,9 +167,10 @@ final class JobReconciler {
             adoption = new Adoption(context, job);
         }
         adoption.advanceState(job, view).ifPresent(update -> addUpdate(plan, update));
+        adoption.findSettingsRequest().ifPresent(plan::addLocalRequest);
         if (adoption.needsFence()) {
             plan.requireFence();
-            adoption.findMissingSettings().ifPresent(plan::addSettings);
+
             if (adoption.needsRegistration(view)) {
                 plan.addNewJob(getName(), job.getUuid());
             }

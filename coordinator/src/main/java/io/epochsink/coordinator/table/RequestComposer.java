@@ -3,9 +3,7 @@ package io.epochsink.coordinator.table;
 import io.epochsink.coordinator.table.plan.TableMaintenance;
 import io.epochsink.runtime.EventLoop;
 import io.epochsink.table.api.CommitIntent;
-import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
-import io.epochsink.table.api.Watermark;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -47,7 +45,7 @@ final class RequestComposer {
                 && (isIdle ? planOwnRequest(base) : planMaintenance(base))
                         .stream()
                                 .anyMatch(intent -> intent instanceof CommitIntent.RestoreReference
-                                        || !awaitsRollbackRepair(base.getVersion()));
+                                        || !base.getVersion().awaitsRollbackRepair());
     }
 
     /** Maintenance shares the request of {@code data}, so it costs no catalog call and never races with an epoch. */
@@ -79,17 +77,6 @@ final class RequestComposer {
                 .orElse(optional.get(0));
         optional.remove(required);
         return composeRequest(base, required, optional);
-    }
-
-    /**
-     * Every request moves {@code main}, and the operator undoes a rollback by the last entries of the table's history.
-     * A table to which an unaffected job has committed since the rollback is maintained as usual.
-     */
-    private static boolean awaitsRollbackRepair(TableVersion version) {
-        return version.watermarks().values().stream().anyMatch(Watermark::isRolledBack)
-                && version.findHead()
-                        .filter(head -> head.isOwnCommit() && head.sequenceNumber() == version.lastSequenceNumber())
-                        .isEmpty();
     }
 
     private List<CommitIntent> planOwnRequest(TableView base) {

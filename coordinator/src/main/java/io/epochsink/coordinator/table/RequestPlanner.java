@@ -31,6 +31,7 @@ final class RequestPlanner {
     private final Map<TableRequest, String> catalogRefusals = new HashMap<>();
     private final Map<TableRequest, UnconfirmedRollback> unconfirmedDrops = new HashMap<>();
     private List<TableRequest> requests = List.of();
+    private String delay = "";
 
     RequestPlanner(CommitContext context, ChangeScheduler changes) {
         this.context = context;
@@ -43,12 +44,12 @@ final class RequestPlanner {
             context.loader.requestLoad();
         }
         requests = pending;
-        catalogRefusals.keySet().retainAll(pending);
+
         unconfirmedDrops.keySet().retainAll(pending);
     }
 
-    /** Records the first known outcome, and returns an intent for each request that has none. {@code jobs} write to the table. */
-    List<CommitIntent.Change> planChanges(TableView view, Set<String> jobs) {
+    /** Records the first known outcome, and returns an intent for each request that has none. {@code jobs} write to the table. The committer itself needs {@code localRequests}, and the log lacks them. */
+    List<CommitIntent.Change> planChanges(TableView view, Set<String> jobs, List<TableRequest> localRequests) {
         List<CommitIntent.Change> intents = new ArrayList<>();
         List<FinishRequest> finished = new ArrayList<>();
         for (TableRequest request : requests) {
@@ -70,7 +71,22 @@ final class RequestPlanner {
                     .setFinishRequest(finished.get(0))
                     .build());
         }
-        return intents;
+        catalogRefusals.keySet().removeIf(request -> !requests.contains(request) && !localRequests.contains(request));
+        for (TableRequest request : localRequests) {
+            if (view.findVersion().isPresent() && readOutcome(view, request).isEmpty()) {
+                intents.add(new CommitIntent.Request(request, findRefusal(view, jobs, request)));
+            }
+        }
+        boolean isHeld = !intents.isEmpty() && view.getVersion().awaitsRollbackRepair();
+        delay = isHeld
+                ? "The %s waits until the rollback of table %s is undone or accepted"
+                        .formatted(intents.get(0).describeChange(), context.table)
+                : "";
+        return isHeld ? List.of() : intents;
+    }
+
+    String describeDelay() {
+        return delay;
     }
 
     private Optional<RequestOutcome> readOutcome(TableView view, TableRequest request) {

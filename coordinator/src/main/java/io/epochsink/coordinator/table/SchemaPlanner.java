@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,8 +27,8 @@ import org.slf4j.LoggerFactory;
 final class SchemaPlanner {
     private static final Logger LOG = LoggerFactory.getLogger(SchemaPlanner.class);
 
-    /** A job that has saved no epoch for this long, and two of its intervals, is not waited for. */
-    private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(15);
+    /** A job that has saved no epoch for this long is not waited for. */
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(10);
 
     /** When a view first showed a job's {@code epoch}, and the schema that the table then had. */
     private record Progress(long epoch, int schemaId, long nanos) {}
@@ -40,6 +41,8 @@ final class SchemaPlanner {
     /** Whether each job's change is sent alone, to find the one for which the catalog refused all. */
     private boolean isSplit;
 
+    private String delay = "";
+
     SchemaPlanner(CommitContext context, ChangeScheduler changes) {
         this.context = context;
         this.changes = changes;
@@ -48,6 +51,7 @@ final class SchemaPlanner {
     /** Adds the refusals to {@code plan}, and returns the changes that may be sent now. */
     List<CommitIntent.Change> planChanges(TableView view, List<JobState> jobs, CommitPlan plan) {
         recordProgress(view, jobs);
+        delay = "";
         refusals.keySet().retainAll(plan.getSchemaChanges());
         List<CommitIntent.JobSchema> waiting = plan.getSchemaChanges().stream()
                 .filter(change -> !refusals.containsKey(change))
@@ -59,12 +63,20 @@ final class SchemaPlanner {
             isSplit = false;
             return List.of();
         }
-        if (jobs.stream().anyMatch(job -> awaitsEpoch(view, job, waiting))) {
+        Optional<JobState> awaited =
+                jobs.stream().filter(job -> awaitsEpoch(view, job, waiting)).findFirst();
+        if (awaited.isPresent()) {
+            delay = "The schema change of job %s waits until job %s has saved an epoch since the last change"
+                    .formatted(waiting.get(0).job(), awaited.get().getSpec().getName());
             return List.of();
         }
         CommitIntent.Change joined = new CommitIntent.SchemaUpdate(waiting);
         isSplit |= changes.findRefusal(joined).isPresent();
         return isSplit ? waiting.stream().map(this::planSingleChange).toList() : List.of(joined);
+    }
+
+    String describeDelay() {
+        return delay;
     }
 
     void refuseChange(CommitIntent.JobSchema change, String reason) {
@@ -103,9 +115,7 @@ final class SchemaPlanner {
                 && progress.schemaId() != view.getSchemaId()
                 && Jobs.isRunnable(job)
                 && waiting.stream().noneMatch(change -> change.job().equals(name))
-                && !context.alarm.checkOrArmTimeout(
-                        progress.nanos(),
-                        PROGRESS_TIMEOUT.plusMillis(2L * job.getSpec().getEpochIntervalMs()));
+                && !context.alarm.checkOrArmTimeout(progress.nanos(), PROGRESS_TIMEOUT);
     }
 
     private void recordProgress(TableView view, List<JobState> jobs) {

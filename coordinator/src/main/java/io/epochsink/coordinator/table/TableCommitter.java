@@ -154,7 +154,7 @@ public final class TableCommitter {
             plan.requireFence();
         }
         if (deadLetters != null) {
-            deadLetters.planner().findMissingLink().ifPresent(plan::addSettings);
+            deadLetters.planner().findMissingLink().ifPresent(plan::addLocalRequest);
         }
     }
 

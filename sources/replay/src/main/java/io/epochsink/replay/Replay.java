@@ -36,7 +36,8 @@ final class Replay {
         /** Also if its schema or its Kafka metadata is gone. */
         INCOMPLETE,
         SUPERSEDED,
-        UNKNOWN_ORIGIN
+        UNKNOWN_ORIGIN,
+        MAYBE_ROLLED_BACK
     }
 
     private final JobSpec spec;
@@ -69,7 +70,7 @@ final class Replay {
             if (origin == DeadLetterClassifier.Origin.SUPERSEDED) {
                 results.add(Result.SUPERSEDED);
             } else if (target.isReplayed(letter)) {
-                results.add(Result.SAVED_EARLIER);
+                results.add(target.isUncertain(letter) ? Result.MAYBE_ROLLED_BACK : Result.SAVED_EARLIER);
             } else if (!letter.getType().hasWholeRecord(letter.value().remaining())) {
                 results.add(Result.INCOMPLETE);
             } else if (origin == DeadLetterClassifier.Origin.UNKNOWN) {

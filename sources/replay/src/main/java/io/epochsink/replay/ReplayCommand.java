@@ -174,6 +174,10 @@ public final class ReplayCommand implements Callable<Integer> {
                     results.count(Replay.Result.SUPERSEDED));
         }
         checkState(
+                !results.contains(Replay.Result.MAYBE_ROLLED_BACK),
+                "%s dead letters were skipped, because they were saved earlier and the table's history does not show whether that was rolled back; use --from-epoch to leave them out",
+                results.count(Replay.Result.MAYBE_ROLLED_BACK));
+        checkState(
                 !results.contains(Replay.Result.UNKNOWN_ORIGIN),
                 "%s dead letters were skipped, because they may be from before the table was recreated or restored, or the job restarted from the beginning; see 'Replaying dead letters' in docs/records.md",
                 results.count(Replay.Result.UNKNOWN_ORIGIN));

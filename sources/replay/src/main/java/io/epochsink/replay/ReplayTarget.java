@@ -49,6 +49,7 @@ final class ReplayTarget {
     private final Watermark watermark;
     private LoadedTable table;
     private ReplayLedger.History history;
+    private ReplayedOffsets uncertainOffsets = new ReplayedOffsets();
 
     /** {@code sequencer} returns once a request is applied, and otherwise throws {@link AdminException}. */
     ReplayTarget(JobSpec spec, TableClient client, ObjectStorage storage, Consumer<TableRequest.Builder> sequencer) {
@@ -89,6 +90,11 @@ final class ReplayTarget {
 
     boolean isReplayed(DeadLetter letter) {
         return history.offsets().containsOffset(letter.slice(), letter.offset());
+    }
+
+    /** Returns whether the batch that saved {@code letter} may be rolled back, and the snapshots that would show it have expired. */
+    boolean isUncertain(DeadLetter letter) {
+        return uncertainOffsets.containsOffset(letter.slice(), letter.offset());
     }
 
     long getNextBatchNumber() {
@@ -180,11 +186,10 @@ final class ReplayTarget {
 
     private ReplayLedger.History readHistory() {
         ReplayLedger.History result = ledger.readHistory(table.getMetadata(), spec.getName(), watermark.jobUuid());
+        uncertainOffsets = new ReplayedOffsets();
         for (ReplayLedger.Batch batch : result.batches()) {
             if (!batch.isRolledBack() && !table.isOnMain(batch.watermark().sequenceNumber())) {
-                throw new InvalidJobException(
-                        "cannot tell whether table %s has replay batch %d of job %s: it may have been rolled back, and the snapshots that would show that have expired"
-                                .formatted(spec.getTable(), batch.entry().getBatch(), spec.getName()));
+                batch.entry().getSlicesList().forEach(uncertainOffsets::addSlice);
             }
         }
         return result;

@@ -5,7 +5,6 @@ import com.google.common.collect.Lists;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.SchemaRequest;
 import io.epochsink.protocol.v1.TableRequest;
-import io.epochsink.protocol.v1.TableSettings;
 import io.epochsink.table.v1.EntryReference;
 import java.util.List;
 import java.util.Map;
@@ -45,13 +44,8 @@ public sealed interface CommitIntent {
      * An empty snapshot. Once {@code main} has moved, no earlier request can be applied.
      *
      * @param newJobUuids by job name, the jobs that have no watermark in the base and get one at epoch 0
-     * @param settings those that the table lacks although no request for them is pending
      */
-    record Fence(Map<String, String> newJobUuids, TableSettings settings) implements CommitIntent {
-        public Fence(Map<String, String> newJobUuids) {
-            this(newJobUuids, TableSettings.getDefaultInstance());
-        }
-    }
+    record Fence(Map<String, String> newJobUuids) implements CommitIntent {}
 
     /** An intent that the table may refuse. It shares its request with no other. */
     sealed interface Change extends CommitIntent {

@@ -49,6 +49,17 @@ public record TableVersion(
         return Optional.ofNullable(snapshots.get(headSnapshotId));
     }
 
+    /**
+     * Every request moves {@code main}, and the operator undoes a rollback by the last entries of the table's history.
+     * A table to which an unaffected job has committed since the rollback is changed as usual.
+     */
+    public boolean awaitsRollbackRepair() {
+        return watermarks().values().stream().anyMatch(Watermark::isRolledBack)
+                && findHead()
+                        .filter(head -> head.isOwnCommit() && head.sequenceNumber() == lastSequenceNumber())
+                        .isEmpty();
+    }
+
     /** Returns the snapshot and its ancestors up to the first that has expired, newest first. */
     public List<SnapshotInfo> listAncestors(long snapshotId) {
         return Stream.iterate(snapshots.get(snapshotId), Objects::nonNull, child -> snapshots.get(child.parentId()))

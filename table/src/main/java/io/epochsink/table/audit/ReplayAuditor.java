@@ -8,10 +8,12 @@ import io.epochsink.table.metadata.JobWatermark;
 
 /** Checks one job's replay ledger against its watermarks. */
 final class ReplayAuditor {
+    /** {@code replayedCount} of the job's dead letters are rows of the table. Rollbacks have removed {@code rolledBackRowCount} rows. */
+    record Result(long replayedCount, long rolledBackRowCount) {}
+
     private ReplayAuditor() {}
 
-    /** Returns how many of the job's dead letters the table has as rows. */
-    static long auditReplays(ObjectStorage storage, LoadedTable table, String job, JobWatermark watermark) {
+    static Result auditReplays(ObjectStorage storage, LoadedTable table, String job, JobWatermark watermark) {
         ReplayLedger.History history =
                 new ReplayLedger(storage).readHistory(table.getMetadata(), job, watermark.jobUuid());
         long totalRowCount = 0;
@@ -46,6 +48,6 @@ final class ReplayAuditor {
                     "job %s: %d dead letters were replayed, but its epochs have only %d; the others are of an earlier job or table, and may be in this one twice"
                             .formatted(job, replayedCount, watermark.deadLetterCount()));
         }
-        return replayedCount;
+        return new Result(replayedCount, totalRowCount - liveRowCount);
     }
 }

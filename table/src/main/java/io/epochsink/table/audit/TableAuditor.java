@@ -82,13 +82,13 @@ public final class TableAuditor {
         }
         SnapshotAuditor snapshots = new SnapshotAuditor(table, storage);
         table.getJobNames().forEach(job -> auditJob(table, job, snapshots, executor));
-        auditFiles(client, table, options, executor);
+        auditFiles(client, table, auditReplays(table), options, executor);
         DeadLetterAuditor.auditDeadLetters(
                 new DeadLetterLedger(storage), table, deadLetters, deadLetterClient, options.publicationTimeout());
         if (deadLetterClient.loadTable() instanceof LoadedTable loaded
                 && !loaded.getWatermarks().isEmpty()) {
             auditMetadataFile(loaded);
-            auditFiles(deadLetterClient, loaded, options, executor);
+            auditFiles(deadLetterClient, loaded, 0, options, executor);
         }
     }
 
@@ -128,10 +128,7 @@ public final class TableAuditor {
                     .formatted(job, position.lastEpochOnMain() + 1, position.epoch()));
         }
         JobWatermark watermark = requireNonNull(table.getWatermarks().get(job));
-        long replayedCount = ReplayAuditor.auditReplays(storage, table, job, watermark);
-        if (replayedCount > 0) {
-            output.accept("job %s: %d dead letters were replayed, each once".formatted(job, replayedCount));
-        }
+
         if (watermark.epoch() == 0) {
             output.accept("job " + job + ": no epoch");
             return;
@@ -152,11 +149,26 @@ public final class TableAuditor {
                                 watermark.deadLetterCount()));
     }
 
-    private void auditFiles(TableClient client, LoadedTable table, AuditOptions options, Executor executor) {
+    /** Returns how many replayed rows were rolled back. They are not lost, because they can be replayed again. */
+    private long auditReplays(LoadedTable table) {
+        long rolledBackRowCount = 0;
+        for (Map.Entry<String, JobWatermark> job : table.getWatermarks().entrySet()) {
+            ReplayAuditor.Result result = ReplayAuditor.auditReplays(storage, table, job.getKey(), job.getValue());
+            rolledBackRowCount += result.rolledBackRowCount();
+            if (result.replayedCount() > 0) {
+                output.accept("job %s: %d dead letters were replayed, each once"
+                        .formatted(job.getKey(), result.replayedCount()));
+            }
+        }
+        return rolledBackRowCount;
+    }
+
+    private void auditFiles(
+            TableClient client, LoadedTable table, long rolledBackRowCount, AuditOptions options, Executor executor) {
         LiveFileAuditor auditor = new LiveFileAuditor(table, storage, executor);
         LiveFileAuditor.Result files = auditor.auditHead();
-        long unexplainedCount =
-                RemovedRowAuditor.auditRemovedRows(table, -files.externalRowCount(), options.deletedRowCount());
+        long unexplainedCount = RemovedRowAuditor.auditRemovedRows(
+                table, -files.externalRowCount() - rolledBackRowCount, options.deletedRowCount());
         auditor.auditRetainedSnapshots(client);
         new DroppedDeleteAuditor(table, storage).auditDroppedDeletes(auditor.getDeleteManifestsBySnapshotId());
         output.accept("table %s: %d rows in %d data files, which all exist; other clients account for %+d rows"

@@ -55,7 +55,7 @@ public final class ReplayedOffsets {
                 .sum();
     }
 
-    void addSlice(ReplayedSlice slice) {
+    public void addSlice(ReplayedSlice slice) {
         for (int index = 0; index < slice.getStartOffsetsCount(); index++) {
             addRange(
                     slice.getName(),

@@ -121,6 +121,11 @@ class ReplayIT {
             cluster.appendRows(JOB, 0, "replayed", 5, ", \"grams\": 5");
             waitForDeadLetters(cluster, 5);
             addGramsColumn(cluster);
+            cluster.pauseJob(JOB);
+            await().atMost(TIMEOUT)
+                    .until(
+                            () -> cluster.getJobStatus(JOB),
+                            status -> status.get("prepared_epoch").equals(status.get("saved_epoch")));
             long snapshotId = cluster.getTables()
                     .loadTable("test." + JOB)
                     .currentSnapshot()
@@ -129,6 +134,7 @@ class ReplayIT {
 
             cluster.changeTable(
                     JOB, table -> table.manageSnapshots().rollbackTo(snapshotId).commit());
+            cluster.auditTable(JOB);
             cluster.changeTable(
                     JOB,
                     table ->

@@ -143,6 +143,10 @@ final class TestCluster implements AutoCloseable {
         runLauncher("job", "delete", job, getCoordinatorsArgument());
     }
 
+    void pauseJob(String job) throws IOException {
+        runLauncher("job", "pause", job, getCoordinatorsArgument());
+    }
+
     void resumeJob(String job) throws IOException {
         runLauncher("job", "resume", job, getCoordinatorsArgument());
     }

@@ -93,7 +93,9 @@ final class World {
 
     /** Stops the sources, and reports a violation unless every job then saves all its records with all its writers, and its dead letters are published. */
     void awaitConvergence() {
-        tableCheckers.forEach(checker -> awaitCompletion(checker.getRequestChecker()::findPendingRequest));
+        tableCheckers.forEach(checker -> awaitCompletion(() -> checker.getRequestChecker()
+                .findPendingRequest()
+                .filter(request -> !checker.getTables().isRolledBack())));
         awaitSavedRecords();
         awaitDeadLetters();
     }

@@ -9,6 +9,9 @@ import io.epochsink.protocol.v1.RequestOutcome;
 import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.simulation.runtime.Network;
 import io.epochsink.simulation.store.CatalogLimitation;
+import io.epochsink.simulation.store.SimulatedTable;
+import io.epochsink.simulation.store.Snapshot;
+import io.epochsink.simulation.store.TableState;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -83,6 +86,23 @@ class TableRequestTest {
                             client.submitRequest(
                                     table, TableRequest.newBuilder().setSchemaJson("1"))))
                     .contains("403");
+        });
+    }
+
+    @Test
+    void requestLeavesARolledBackTableAloneUntilItIsRepaired() {
+        new Scenario.Builder().run(scenario -> {
+            SimulatedTable table = scenario.getTable();
+            Snapshot formerHead = table.getState().findSnapshot(TableState.MAIN).orElseThrow();
+            table.getExternalClient().rollBack();
+            TableState rolledBack = table.getState();
+
+            String id = resetSourceTime(scenario);
+            scenario.runSeconds(20);
+
+            assertThat(table.getState()).isSameAs(rolledBack);
+            table.getExternalClient().setReference(TableState.MAIN, formerHead, false);
+            assertThat(waitForOutcome(scenario, id)).isEmpty();
         });
     }
 

@@ -129,7 +129,7 @@
 
 - mechanism: a rollback blocks maintenance requests
   file: RequestComposer
-  guard: '!awaitsRollbackRepair(base.getVersion())'
+  guard: '!base.getVersion().awaitsRollbackRepair()'
   replacement: 'true'
   test: 'simulation.StoreFailureTest#maintenanceDoesNotMoveMainAfterARollback'
 

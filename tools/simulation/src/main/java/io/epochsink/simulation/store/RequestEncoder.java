@@ -137,7 +137,7 @@ final class RequestEncoder {
                     .keySet()
                     .forEach(job -> editSourceTime(
                             job, stored -> new JobSourceTime(stored.time(), false, stored.generation())));
-            applySettings(fence.settings());
+
             extendMain(List.of(), Set.of());
         } else if (intent instanceof CommitIntent.SchemaUpdate update) {
             return updateSchema(update);

@@ -124,6 +124,9 @@ public final class SimulatedWarehouse implements Warehouse {
 
         @Override
         public CompletableFuture<Optional<String>> findMissingFile(TableView base, CommitIntent.JobEpochs job) {
+            job.epochs().stream()
+                    .flatMap(SimulatedWarehouse.this::streamFileLocations)
+                    .forEach(objects::markRequested);
             return connection.callStore(() -> job.epochs().stream()
                     .flatMap(SimulatedWarehouse.this::streamFileLocations)
                     .filter(location -> !objects.hasObject(location))

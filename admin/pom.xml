@@ -42,5 +42,10 @@
       <artifactId>kafka-clients</artifactId>
       <version>${kafka.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-kafka-broker</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

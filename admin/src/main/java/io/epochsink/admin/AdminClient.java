@@ -31,6 +31,8 @@ import io.epochsink.sources.options.SourceSpecs;
 import io.epochsink.sources.schema.SchemaException;
 import io.epochsink.table.definition.TableDefinition;
 import io.grpc.Status;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -83,6 +85,7 @@ public final class AdminClient implements AutoCloseable {
     /** Submits a job file. An existing generator keeps its default start time, so that a resubmission is equal. */
     @CanIgnoreReturnValue
     public JobDetails submitJob(JobFile file) {
+        BindingCheck.checkSubmission(file.buildSpec(Instant.EPOCH), Map.of(), new PrintWriter(Writer.nullWriter()));
         return submitJob(file, Map.of());
     }
 

@@ -18,7 +18,7 @@ import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
-/** The checks of {@code --dry-run} for what a job needs but a submission does not: its topics and its pool. */
+/** The checks of {@code --dry-run} for what a job needs but a submission does not: its topics, pool, registry and columns. */
 final class DryRun {
     private static final int KAFKA_TIMEOUT_MS = 5_000;
 
@@ -51,6 +51,14 @@ final class DryRun {
         }
         if (SourceSpecs.parseOptions(spec.getSource()) instanceof KafkaOptions kafka) {
             checkTopics(kafka);
+        }
+        BindingCheck binding = new BindingCheck(spec, kafkaProperties, out);
+        binding.checkRegistry();
+        binding.checkMappings();
+        if (cluster.hasLayout()) {
+            binding.printBinding(cluster.getLayout());
+        } else {
+            binding.printBindingOfNewTable(/* isCreated= */ true);
         }
     }
 

@@ -47,6 +47,7 @@ public final class JobCommand {
                                 spec.getName(), check.hasLayout() ? "existing" : "new", spec.getTable());
                 return;
             }
+            BindingCheck.checkSubmission(jobFile.buildSpec(Instant.EPOCH), kafkaProperties, getOut());
             JobStatus job = client.submitJob(jobFile, kafkaProperties).getStatus();
             getOut().printf(
                             "Job %s writes to %s, after epoch %d.%n",
@@ -69,6 +70,9 @@ public final class JobCommand {
         JobFile jobFile = JobFile.read(file);
         String job = jobFile.buildSpec(Instant.EPOCH).getName();
         try (AdminClient client = connection.openForChange()) {
+            if (!isDryRun) {
+                BindingCheck.checkSubmission(jobFile.buildSpec(Instant.EPOCH), kafka.loadProperties(), getOut());
+            }
             List<String> changes = client.updateJob(jobFile, isDryRun);
             if (isDryRun) {
                 new DryRun(kafka.loadProperties(), getOut()).checkUpdate(client, jobFile);
@@ -89,9 +93,13 @@ public final class JobCommand {
         }
     }
 
-    @Command(name = "validate", description = "Check a job file, without a cluster or a catalog.")
-    void validateJob(@Parameters(paramLabel = "FILE") Path file) {
+    @Command(name = "validate", description = "Check a job file and print its binding, without a cluster or a catalog.")
+    void validateJob(@Parameters(paramLabel = "FILE") Path file, @Mixin KafkaPropertiesOption kafka)
+            throws IOException {
         JobSpec spec = JobFile.read(file).buildSpec(Instant.EPOCH);
+        BindingCheck binding = new BindingCheck(spec, kafka.loadProperties(), getOut());
+        binding.checkMappings();
+        binding.printBindingOfNewTable(/* isCreated= */ false);
         getOut().printf(
                         "%s is valid: job %s writes its %s source to %s with %d writers, every %s.%n",
                         file,

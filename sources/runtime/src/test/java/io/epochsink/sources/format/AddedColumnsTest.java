@@ -69,6 +69,14 @@ class AddedColumnsTest extends RegistryTest {
     }
 
     @Test
+    void neverAddsTheNameOfAMetadataColumn() throws IOException {
+        FormatFixture job = createJob("json", Map.of(), "id int");
+        assertThat(job.stageValues(encodeLines("{'$path': 1}\n{'_Pos': 2}\n{'$browser': 3}"))
+                        .reasons())
+                .containsOnlyKeys(0L, 1L);
+    }
+
+    @Test
     void neverAddsTheNameOfAPartitionField() throws IOException {
         FormatFixture job = createJob("json", Map.of(), "at timestamptz");
         job.table.metadata = job.table.metadata.updatePartitionSpec(

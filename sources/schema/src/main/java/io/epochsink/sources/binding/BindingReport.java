@@ -26,7 +26,7 @@ public final class BindingReport {
     private final SourceOptions source;
     private final Map<String, RegisteredSchema> schemasByTopic = new LinkedHashMap<>();
     private final List<String> notes = new ArrayList<>();
-    private Optional<String> registryError = Optional.empty();
+    private Optional<SchemaException> registryError = Optional.empty();
 
     private BindingReport(JobSpec spec) {
         this.spec = spec;
@@ -46,7 +46,7 @@ public final class BindingReport {
     }
 
     /** Returns why the registry gave no usable schema. A subject that does not exist yet is no error. */
-    public Optional<String> findRegistryError() {
+    public Optional<SchemaException> findRegistryError() {
         return registryError;
     }
 
@@ -107,7 +107,7 @@ public final class BindingReport {
             if (e.getReason() == SchemaException.Reason.NOT_FOUND) {
                 notes.add("Topic " + topic + ": " + e.getMessage());
             } else {
-                registryError = Optional.ofNullable(e.getMessage());
+                registryError = Optional.of(e);
             }
         }
     }

@@ -72,6 +72,13 @@ public final class InitialColumns {
             }
         }
         mappings.forEach(mapping -> typesByName.put(mapping.column(), formatMappedType(mapping, recordType)));
+        for (String name : typesByName.keySet()) {
+            if (SiblingNames.isMetadataName(name)) {
+                throw new SchemaException(
+                        SchemaException.Reason.INVALID,
+                        "engines have a metadata column " + name + "; map the field to a column of another name");
+            }
+        }
         return typesByName.entrySet().stream()
                 .map(column -> Column.newBuilder()
                         .setName(column.getKey())

@@ -13,11 +13,9 @@ import io.epochsink.writer.record.Target;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.types.Type;
@@ -63,15 +61,14 @@ final class SchemaEdit {
 
     /** Returns the obstacle, if there is one. */
     private Optional<String> tryAddColumn(Field struct, Member field, List<Struct> enclosing) {
-        String lowerCaseName = field.name().toLowerCase(Locale.ROOT);
+
         if (table.isPartitionName(struct, field.name())) {
             return Optional.of("a partition field has that name");
         }
         if (table.names.findFormerId(struct, field.name()) != null) {
             return Optional.of("the table once had that name");
         }
-        if (!SiblingNames.isPortable(field.name())
-                || (struct.isRoot() && MetadataColumns.isMetadataColumn(lowerCaseName))) {
+        if (!SiblingNames.isPortable(field.name()) || (struct.isRoot() && SiblingNames.isMetadataName(field.name()))) {
             return Optional.of("engines could not read a column of that name");
         }
         try {

@@ -3,6 +3,7 @@ package io.epochsink.coordinator.job;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.epochsink.protocol.v1.AddSlices;
 import io.epochsink.protocol.v1.Checkpoint;
@@ -11,6 +12,7 @@ import io.epochsink.protocol.v1.IdentityChange;
 import io.epochsink.protocol.v1.Refusal;
 import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.Report;
+import io.epochsink.protocol.v1.RoundStatus;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.protocol.v1.WriterMessage;
@@ -40,6 +42,26 @@ class JobCoordinatorTest {
         assertThat(checkpoint.getEndOffsetsList()).containsExactly(15L, 15L, 15L, 15L);
         assertThat(checkpoint.getTotalRowCount()).isEqualTo(40);
         assertThat(checkpoint.getSourceTimeMicros()).isEqualTo(300);
+    }
+
+    @Test
+    void epochIsNotAnnouncedAsSavedIfAnotherWithItsNumberWasAdopted() {
+        assertThat(listSavedEpochsAfterAdoption("digest")).contains(1L);
+        assertThat(listSavedEpochsAfterAdoption("other digest")).containsOnly(0L);
+    }
+
+    private static List<Long> listSavedEpochsAfterAdoption(String digest) {
+        TestJob adopted = new TestJob();
+        adopted.first.sendReport(adopted.first.createReport());
+        adopted.second.sendReport(adopted.second.createReport());
+        adopted.changeJob(state -> state.setCommitted(
+                        state.getPrepared(0).getCheckpoint().toBuilder().setDigest(ByteString.copyFromUtf8(digest)))
+                .clearPrepared()
+                .setRoundStatus(RoundStatus.ROUND_STATUS_ENDED));
+        return adopted.first.received.stream()
+                .filter(CoordinatorMessage::hasProgress)
+                .map(message -> message.getProgress().getSavedEpoch())
+                .toList();
     }
 
     @Test

@@ -122,7 +122,7 @@
 
 - mechanism: a full log refuses records
   file: WriterLog
-  guard: '!capacity.hasSpace(store, appender.logBytes, appenders.size(), length)'
+  guard: '!capacity.hasSpace(store, appender, appenders.size(), length)'
   replacement: 'false'
   violation: 'P7'
 
@@ -131,6 +131,30 @@
   guard: 'sliceBytes <= reservedBytes / sliceCount'
   replacement: 'true'
   test: 'writer.log.WriterLogTest'
+
+- mechanism: the last eighth of a log is for slices that have little in it
+  file: LogCapacity
+  guard: 'sliceBytes + appender.savedLogBytes <= reservedBytes / 2 / sliceCount'
+  replacement: 'true'
+  test: 'writer.log.WriterLogTest'
+
+- mechanism: a cut continues for slices behind the oldest records
+  file: EpochCutter
+  guard: 'while (<<maxPayloadBytes > 0>>'
+  replacement: 'false'
+  test: 'writer.session.GroupCutterTest'
+
+- mechanism: small backlogs are staged first
+  file: InputOrder
+  guard: 'bytes <= largestBytes'
+  replacement: 'largestBytes < 0'
+  test: 'writer.session.GroupCutterTest'
+
+- mechanism: an omitted slice is promoted
+  file: InputOrder
+  guard: 'entry.getValue() >= PROMOTION_EPOCH_COUNT'
+  replacement: 'false'
+  test: 'writer.session.GroupCutterTest'
 
 - mechanism: offsets only increase
   file: SliceAppender

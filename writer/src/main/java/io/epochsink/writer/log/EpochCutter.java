@@ -149,6 +149,10 @@ public final class EpochCutter {
                 idleIndexes.set(index, appenders.get(index).isIdle(idleTimeout));
                 isFull |= appenders.get(index).isWaitingForSpace();
             }
+            if (statistics.bytes() > statistics.maxBytes() / 2) {
+                // Only a sealed segment frees its space when it is saved.
+                store.sealActiveSegment();
+            }
             return new Snapshot(disk, backlog, nextOffsets, idleIndexes, isFull, statistics);
         }
     }

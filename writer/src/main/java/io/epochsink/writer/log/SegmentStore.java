@@ -165,7 +165,7 @@ final class SegmentStore {
     }
 
     /** Deletes the sealed segments that {@code isGarbage} accepts, which is called once for each, oldest first. */
-    boolean deleteSegments(Predicate<Segment> isGarbage) {
+    void deleteSegments(Predicate<Segment> isGarbage) {
         List<Segment> candidates = List.copyOf(segments);
         segments.clear();
         for (Segment segment : candidates) {
@@ -177,7 +177,6 @@ final class SegmentStore {
                 segments.add(segment);
             }
         }
-        return segments.size() < candidates.size();
     }
 
     List<Segment> getSegments() {

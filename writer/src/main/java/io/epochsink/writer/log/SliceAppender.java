@@ -20,7 +20,10 @@ public final class SliceAppender {
     /** The source's fingerprint at {@link #nextOffset}. */
     long fingerprint;
 
+    /** The size of the slice's runs that have unsaved entries. */
     long logBytes;
+    /** The size of its other runs. */
+    long savedLogBytes;
     /** {@link #nextOffset} at the previous call of {@link WriterLog#syncBacklog}. */
     long previousSyncOffset;
 

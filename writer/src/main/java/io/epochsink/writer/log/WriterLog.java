@@ -138,10 +138,8 @@ public final class WriterLog {
                     appender.nextOffset);
             appender.markSaved(savedOffset);
         }
-        if (store.deleteSegments(segment -> segment.runs.stream().noneMatch(end.offsets()::needsRun))
-                || appenders.values().stream().anyMatch(SliceAppender::isWaitingForSpace)) {
-            signalFreedSpace();
-        }
+        store.deleteSegments(segment -> segment.runs.stream().noneMatch(end.offsets()::needsRun));
+        signalFreedSpace();
     }
 
     /** Revokes and returns all appenders. The records stay, for a later rewind. */
@@ -241,7 +239,7 @@ public final class WriterLog {
         checkArgument(fingerprint >= 0, "Cannot append the negative fingerprint %s", fingerprint);
         boolean hasSharedMemory = memory.hasSpace(store.getMemoryBytes() > 0, length);
         isWaitingForSharedMemory |= !hasSharedMemory;
-        if (!hasSharedMemory || !capacity.hasSpace(store, appender.logBytes, appenders.size(), length)) {
+        if (!hasSharedMemory || !capacity.hasSpace(store, appender, appenders.size(), length)) {
             fullCount++;
             return false;
         }
@@ -284,14 +282,17 @@ public final class WriterLog {
         isWaitingForSharedMemory = false;
         for (SliceAppender appender : appenders.values()) {
             appender.logBytes = 0;
+            appender.savedLogBytes = 0;
             appender.signalWritable();
         }
         for (Segment segment : store.getSegments()) {
             for (OffsetRun run : segment.runs) {
                 SliceAppender appender = appenders.get(run.slice);
-                // Saved records stay while their segment holds the backlog of another slice.
+
                 if (appender != null && run.isReplayed && run.endOffset > appender.getSavedOffset()) {
                     appender.logBytes += run.byteCount;
+                } else if (appender != null) {
+                    appender.savedLogBytes += run.byteCount;
                 }
             }
         }

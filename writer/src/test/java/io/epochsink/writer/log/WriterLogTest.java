@@ -163,6 +163,41 @@ class WriterLogTest {
     }
 
     @Test
+    void liveSliceKeepsAppendingWhileTheBacklogOfAnotherFillsTheLog() throws IOException {
+        LogFixture full = new LogFixture(new MemoryLogDisk(), 1 << 20);
+        Rewind rewind = full.rewind(Map.of(0, 0L, 1, 0L));
+        LogFixture.appendUntil(rewind.appenders().get(0), Long.MAX_VALUE);
+
+        // The live slice gets twice the log's size in all.
+        for (long endOffset = 500; endOffset <= 50_000; endOffset += 500) {
+            LogFixture.appendUntil(rewind.appenders().get(1), endOffset);
+            LogEpoch epoch = rewind.cutter().shortenEpoch(cutAll(rewind), Map.of(0, 1L, 1, 500L));
+            assertThat(epoch.getSummary().ranges().get(1).getEndOffset()).isEqualTo(endOffset);
+            assertThat(epoch.getSummary().waitingSlices()).containsExactly(0);
+            full.log.markSaved(epoch);
+        }
+    }
+
+    @Test
+    void savedRecordsThatABacklogRetainsLeaveSpaceForAnotherSlice() throws IOException {
+        LogFixture full = new LogFixture(new MemoryLogDisk(), 1 << 20);
+        Rewind rewind = full.rewind(Map.of(0, 0L, 1, 0L, 2, 0L));
+        SliceAppender live = rewind.appenders().get(1);
+
+        // Every segment has an unsaved record of slice 0.
+        for (int epoch = 1; epoch <= 200; epoch++) {
+            LogFixture.appendUntil(rewind.appenders().get(0), epoch);
+            long startOffset = live.getNextOffset();
+            LogFixture.appendUntil(live, startOffset + 300);
+            full.log.markSaved(
+                    rewind.cutter().shortenEpoch(cutAll(rewind), Map.of(1, live.getNextOffset() - startOffset)));
+        }
+
+        assertThat(full.log.getStatistics().fullCount()).isPositive();
+        assertThat(LogFixture.appendRecord(rewind.appenders().get(2), 59)).isEqualTo(AppendStatus.APPENDED);
+    }
+
+    @Test
     void logsOnAFullDiskShareOneMemoryLimit() throws IOException {
         LogMemory memory = new LogMemory(4 << 20);
         byte[] payload = new byte[100_000];

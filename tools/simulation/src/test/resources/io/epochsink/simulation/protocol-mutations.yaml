@@ -54,6 +54,36 @@
   replacement: 'false'
   violation: 'P7'
 
+- mechanism: the window shrinks if commits are not chained
+  file: EpochWindow
+  guard: 'int chainLength = <<isChainRefused()>>'
+  replacement: 'false'
+  test: 'simulation.FairnessTest'
+
+- mechanism: new slices wait for the open epoch
+  file: RunningRound
+  guard: 'if (<<canAddSlices()>>'
+  replacement: 'true'
+  test: 'coordinator.job.JobCoordinatorTest#newSlicesWaitUntilTheOpenEpochIsPrepared'
+
+- mechanism: only the blocked members of a group are excluded
+  file: MemberGroup
+  guard: 'return <<hasBlockedMembers()>> ?'
+  replacement: 'false'
+  test: 'simulation.FairnessTest#standbyOfTheSameProcessReplacesAWriterWhoseLogRecoveryBlocks'
+
+- mechanism: groups with large demands take turns
+  file: JobBudget
+  guard: '<<moveServedGroupsLast();>> return'
+  replacement: ''
+  test: 'coordinator.job.budget.JobBudgetTest'
+
+- mechanism: a shortened epoch does not end a delay
+  file: DelayMonitor
+  guard: 'if (<<savedLimits.isEmpty()>>)'
+  replacement: 'true'
+  test: 'simulation.FairnessTest#statusNamesAFullLogUntilTheJobHasCaughtUp'
+
 - mechanism: an epoch needs a report from every member
   file: PendingEpoch
   guard: 'reportCount == memberCount'

@@ -69,7 +69,8 @@ public final class DelayMonitor {
                         describeSlowStep(status, "Records have waited for %d s, ".formatted(delay.toSeconds())));
             }
         } else if (status.getBlockersCount() == 0
-                && status.getSourceLagOffsets() > 0
+                && (status.getSourceLagOffsets() > 0
+                        || context.getJob().getSpec().getIdleEpochIntervalMs() == 0)
                 && status.getSourceLagMs() >= maxDelay.toMillis()) {
             Blockers.appendBlocker(
                     status,

@@ -13,6 +13,7 @@ import io.epochsink.simulation.runtime.Network;
 import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.simulation.store.ObjectStore;
 import io.epochsink.simulation.store.SimulatedInlineRows;
+import io.epochsink.writer.staging.DescriptionBudget;
 import io.epochsink.writer.staging.EpochStager;
 import io.epochsink.writer.staging.RecordCursor;
 import io.epochsink.writer.staging.SliceEventTime;
@@ -58,10 +59,6 @@ public record SimulatedStager(
     /** In a job with a dead-letter table, one in this many offsets is a bad record. */
     private static final int BAD_OFFSET_INTERVAL = 5;
 
-    // The bounds by which the production stager admits a file, for columns of type long.
-    private static final int MAX_FIXED_DESCRIPTION_BYTES = 250;
-    private static final int MAX_COLUMN_DESCRIPTION_BYTES = 51;
-
     private static final ColumnStatistics COLUMN_STATISTICS = ColumnStatistics.newBuilder()
             .setFieldId(1)
             .setSizeBytes(1_000)
@@ -88,6 +85,7 @@ public record SimulatedStager(
         private final StagingRequest request;
         private final Consumer<StagedEpoch> onEncoded;
         private final RecordCursor cursor;
+        private final DescriptionBudget descriptions;
         private final Map<Long, List<ObjectStore.Row>> rowsByPartition = new TreeMap<>();
         private final Map<Integer, Long> recordCounts = new TreeMap<>();
         private final List<ObjectStore.Row> deadLetters = new ArrayList<>();
@@ -98,6 +96,7 @@ public record SimulatedStager(
             this.onEncoded = onEncoded;
             this.request = request;
             cursor = request.openCursor();
+            descriptions = new DescriptionBudget(request.limits(), Long.MAX_VALUE);
         }
 
         void readRecords() {
@@ -126,7 +125,7 @@ public record SimulatedStager(
                     !request.align().getLayout().getDeadLetterDataLocation().isEmpty()
                             && row.offset() % BAD_OFFSET_INTERVAL == 1;
             long partition = row.offset() % partitionCount;
-            if (!isDeadLetter && !rowsByPartition.containsKey(partition) && !canAddFile()) {
+            if (!isDeadLetter && !rowsByPartition.containsKey(partition) && !tryAddFile()) {
                 truncatedSlices.set(row.slice());
                 scheduler.countBranch("epoch shortened by its file budget");
             }
@@ -139,13 +138,12 @@ public record SimulatedStager(
             }
         }
 
-        private boolean canAddFile() {
-            long fileCount = rowsByPartition.size() + 1L;
-            long descriptionBytes =
-                    fileCount * (MAX_FIXED_DESCRIPTION_BYTES + (long) MAX_COLUMN_DESCRIPTION_BYTES * columnCount);
-            return fileCount == 1
-                    || (fileCount <= request.limits().maxFileCount()
-                            && descriptionBytes <= request.limits().maxDescriptionBytes());
+        private boolean tryAddFile() {
+            if (!descriptions.hasSpace(List.of())) {
+                return false;
+            }
+            descriptions.addFile(List.of());
+            return true;
         }
 
         private void uploadFiles() {
@@ -161,7 +159,7 @@ public record SimulatedStager(
                     inlineRows.add(encoded);
                     continue;
                 }
-                files.add(addFile(layout.getDataLocation(), rows));
+                files.add(descriptions.trimStatistics(addFile(layout.getDataLocation(), rows)));
             }
             StagedEpoch staged = new StagedEpoch(
                     files,

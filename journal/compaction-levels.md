@@ -12,7 +12,7 @@ All figures below are single runs on a 32-core machine with a load average of 30
 ## Stages instead of levels
 
 The planner still reads only the manifest list. A task now sorts its outputs into manifests by what remains to be done, and
-the manifest's name says which (`ManifestLevels`).
+the manifest's name says which (`CompactionStage`).
 
 | Option | Outcome |
 |---|---|

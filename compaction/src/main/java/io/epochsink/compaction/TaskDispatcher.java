@@ -4,7 +4,7 @@ import io.epochsink.compaction.v1.PollRequest;
 import io.epochsink.compaction.v1.PollResponse;
 import io.epochsink.compaction.v1.TaskOutcome;
 import io.epochsink.protocol.Limits;
-import io.epochsink.table.api.ManifestLevels;
+import io.epochsink.table.api.CompactionStage;
 import io.epochsink.table.api.RewriteExecutor;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
@@ -62,9 +62,9 @@ final class TaskDispatcher implements RewriteExecutor {
 
         /** Half of the threads are for each kind of task. The kinds of other nodes' tasks are unknown. */
         double getLoad(RewriteTask task) {
-            boolean isFirstLevel = task.getLevel() == ManifestLevels.MERGED;
+            boolean isMerge = CompactionStage.isMerge(task);
             long competingCount = assignments.values().stream()
-                    .filter(other -> (other.task().getLevel() == ManifestLevels.MERGED) == isFirstLevel)
+                    .filter(other -> CompactionStage.isMerge(other.task()) == isMerge)
                     .count();
             return (competingCount + otherNodesTaskCount / 2.0 + 1) / capacity;
         }

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.table.api.CompactionStage;
 import io.epochsink.table.api.InvalidJobException;
-import io.epochsink.table.api.ManifestLevels;
 import io.epochsink.table.api.TableStore;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.metadata.TableLocations;
@@ -69,8 +69,9 @@ class CatalogStorageSettingsTest extends RewritableTableTest {
         committer.commitEpochs(startJob(), 2);
         try (TableStore store = warehouse.openTable(TableFixture.TABLE)) {
             TableView view = store.loadTable().join();
-            RewriteTask.Builder task =
-                    RewriteTask.newBuilder().setLevel(ManifestLevels.FINAL).setTargetFileBytes(1 << 20);
+            RewriteTask.Builder task = RewriteTask.newBuilder()
+                    .setLevel(CompactionStage.FINAL.getLevel())
+                    .setTargetFileBytes(1 << 20);
             store.getMaintenanceStore().readManifests(view).join().forEach(manifest -> task.addInputs(manifest.info()));
 
             store.getMaintenanceStore().runRewrite(view, task.build()).join();

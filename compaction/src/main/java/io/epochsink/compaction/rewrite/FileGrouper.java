@@ -1,7 +1,7 @@
 package io.epochsink.compaction.rewrite;
 
 import com.google.common.primitives.Longs;
-import io.epochsink.table.api.ManifestLevels;
+import io.epochsink.table.api.CompactionStage;
 import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.v1.RewriteTask;
 import java.util.LinkedHashMap;
@@ -76,7 +76,7 @@ final class FileGrouper {
 
     private Stream<List<LiveFile>> groupPartition(List<LiveFile> files) {
         List<LiveFile> plain = files.stream().filter(LiveFile::isPlain).toList();
-        if (task.getLevel() == ManifestLevels.MERGED) {
+        if (CompactionStage.isMerge(task)) {
             return groupSmallFiles(plain).filter(group -> group.size() > 1);
         }
         boolean isActive =

@@ -5,7 +5,7 @@ import io.epochsink.compaction.rewrite.rows.OutputFormat;
 import io.epochsink.compaction.rewrite.rows.RowRewriter;
 import io.epochsink.parquet.ParquetMerger;
 import io.epochsink.storage.Prefetcher;
-import io.epochsink.table.api.ManifestLevels;
+import io.epochsink.table.api.CompactionStage;
 import io.epochsink.table.metadata.StagedFiles;
 import io.epochsink.table.rows.DeletedRows;
 import java.util.BitSet;
@@ -101,7 +101,7 @@ final class GroupCompactor implements AutoCloseable {
             partition.withPartition(files.get(0).partition());
         }
         List<DataFile> added;
-        if (purgedRowCount == 0 && context.task().getLevel() == ManifestLevels.MERGED) {
+        if (purgedRowCount == 0 && CompactionStage.isMerge(context.task())) {
             added = writeWithinBudget(
                     context,
                     group,

@@ -1,6 +1,6 @@
 package io.epochsink.compaction.rewrite;
 
-import io.epochsink.table.api.ManifestLevels;
+import io.epochsink.table.api.CompactionStage;
 import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.metadata.VerifiedManifest;
 import io.epochsink.table.v1.ManifestInfo;
@@ -43,12 +43,12 @@ final class InputManifest {
         this.context = context;
         this.info = info;
         content = VerifiedManifest.download(info, context.io());
-        int level = TableLocations.getManifestLevel(info.getLocation());
+        CompactionStage stage = CompactionStage.ofLevel(TableLocations.getManifestLevel(info.getLocation()));
         content.forEachDataFile(
                 context.specs(),
                 PLANNING_COLUMNS,
                 file -> files.add(
-                        new LiveFile(file, detectEncoding(context, file, level), context.computeWeightBytes(file))));
+                        new LiveFile(file, detectEncoding(context, file, stage), context.computeWeightBytes(file))));
     }
 
     /** Returns the files without their column statistics, which take up to a megabyte for each file of a wide table. */
@@ -79,13 +79,12 @@ final class InputManifest {
                                 file.fileSequenceNumber())));
     }
 
-    private static LiveFile.Encoding detectEncoding(TaskContext context, DataFile file, int manifestLevel) {
+    private static LiveFile.Encoding detectEncoding(TaskContext context, DataFile file, CompactionStage stage) {
         if (!context.locations().isOwnFile(file.location())) {
             return LiveFile.Encoding.FOREIGN;
         }
         // The final files of version 0.1 are plain. An upgrade must not rewrite the whole table.
-        boolean isFormerFinalFile = manifestLevel >= ManifestLevels.OPEN
-                && manifestLevel != ManifestLevels.PENDING
+        boolean isFormerFinalFile = (stage == CompactionStage.OPEN || stage == CompactionStage.FINAL)
                 && FileGrouper.isFinalSize(file.fileSizeInBytes(), context.task());
         return isFormerFinalFile || TableLocations.isFinalFileLocation(file.location())
                 ? LiveFile.Encoding.FINAL

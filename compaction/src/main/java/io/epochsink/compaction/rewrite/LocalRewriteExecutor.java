@@ -2,7 +2,7 @@ package io.epochsink.compaction.rewrite;
 
 import io.epochsink.runtime.DaemonThreads;
 import io.epochsink.storage.ObjectStorage;
-import io.epochsink.table.api.ManifestLevels;
+import io.epochsink.table.api.CompactionStage;
 import io.epochsink.table.api.RewriteExecutor;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
@@ -47,7 +47,7 @@ public final class LocalRewriteExecutor implements RewriteExecutor {
     public CompletableFuture<RewriteResult> execute(RewriteTask task) {
         try {
             CompletableFuture<RewriteResult> result = new CompletableFuture<>();
-            Future<?> execution = (task.getLevel() == ManifestLevels.MERGED ? firstLevelThreads : higherLevelThreads)
+            Future<?> execution = (CompactionStage.isMerge(task) ? firstLevelThreads : higherLevelThreads)
                     .submit(() -> {
                         var unused = result.completeAsync(() -> rewriter.rewrite(task), Runnable::run);
                     });

@@ -1,7 +1,7 @@
 package io.epochsink.compaction.rewrite;
 
 import com.google.common.primitives.Ints;
-import io.epochsink.table.api.ManifestLevels;
+import io.epochsink.table.api.CompactionStage;
 import io.epochsink.table.v1.RewriteTask;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Semaphore;
@@ -35,7 +35,7 @@ final class MemoryBudget {
      * @throws CancellationException if the thread is interrupted
      */
     <T> T runReserved(RewriteTask task, long reservedBytes, Supplier<T> step) {
-        Share share = task.getLevel() == ManifestLevels.MERGED ? mergeShare : otherShare;
+        Share share = CompactionStage.isMerge(task) ? mergeShare : otherShare;
         int permitCount = Math.min(share.capacity(), countPermits(reservedBytes));
         try {
             share.permits().acquire(permitCount);

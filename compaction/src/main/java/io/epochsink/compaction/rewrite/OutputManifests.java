@@ -2,7 +2,7 @@ package io.epochsink.compaction.rewrite;
 
 import com.google.common.collect.Iterables;
 import io.epochsink.compaction.rewrite.GroupCompactor.Replacement;
-import io.epochsink.table.api.ManifestLevels;
+import io.epochsink.table.api.CompactionStage;
 import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.v1.ManifestInfo;
@@ -39,7 +39,7 @@ final class OutputManifests {
 
     /** Puts {@code files} into a pending manifest of their own. */
     void deferFiles(List<LiveFile> files) {
-        ManifestWriter<DataFile> writer = createWriter(ManifestLevels.PENDING);
+        ManifestWriter<DataFile> writer = createWriter(CompactionStage.PENDING.getLevel());
         files.forEach(file -> pendingWriters.put(file, writer));
     }
 
@@ -94,7 +94,7 @@ final class OutputManifests {
     }
 
     private int selectLevel(boolean isFinal) {
-        return isFinal || task.getLevel() == ManifestLevels.MERGED ? task.getLevel() : ManifestLevels.OPEN;
+        return isFinal || CompactionStage.isMerge(task) ? task.getLevel() : CompactionStage.OPEN.getLevel();
     }
 
     private ManifestWriter<DataFile> getWriter(int level) {

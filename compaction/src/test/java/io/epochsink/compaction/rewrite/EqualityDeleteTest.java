@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
-import io.epochsink.table.api.ManifestLevels;
+import io.epochsink.table.api.CompactionStage;
 import io.epochsink.table.api.RewriteExecutor;
 import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.metadata.TableLocations;
@@ -115,7 +115,7 @@ class EqualityDeleteTest {
                             ManifestFiles.writeDeleteManifest(2, SPEC, io.newOutputFile(root + "/deletes.avro"), null),
                             deletes.toDeleteFile(),
                             2))
-                    .setLevel(ManifestLevels.FINAL)
+                    .setLevel(CompactionStage.FINAL.getLevel())
                     .setPurgesDeletedRows(true)
                     .setTargetFileBytes(1 << 20)
                     .build());

@@ -2,7 +2,7 @@ package io.epochsink.compaction.rewrite;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochsink.table.api.ManifestLevels;
+import io.epochsink.table.api.CompactionStage;
 import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.metadata.VerifiedManifest;
 import io.epochsink.table.v1.RewriteTask;
@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 class FileGrouperTest {
     private static final RewriteTask TASK = RewriteTask.newBuilder()
-            .setLevel(ManifestLevels.FINAL)
+            .setLevel(CompactionStage.FINAL.getLevel())
             .setTargetFileBytes(512_000)
             .setInactiveSequenceNumber(1)
             .build();

@@ -7,7 +7,7 @@ import io.epochsink.compaction.rewrite.rows.OutputFormat;
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
-import io.epochsink.table.api.ManifestLevels;
+import io.epochsink.table.api.CompactionStage;
 import io.epochsink.table.api.RewriteExecutor;
 import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.metadata.TableLocations;
@@ -50,7 +50,8 @@ class ManifestRewriterTest {
 
         assertThat(result.hasRemovedFiles()).isFalse();
         assertThat(result.getLiveFilesList()).hasSize(3).allSatisfy(manifest -> {
-            assertThat(TableLocations.getManifestLevel(manifest.getLocation())).isEqualTo(ManifestLevels.PENDING);
+            assertThat(TableLocations.getManifestLevel(manifest.getLocation()))
+                    .isEqualTo(CompactionStage.PENDING.getLevel());
             assertThat(manifest.getExistingRowCount()).isEqualTo(10);
         });
     }
@@ -60,7 +61,7 @@ class ManifestRewriterTest {
         RewriteResult result = rewriteThreeFiles(() -> locations.createFinalFileLocation(1), 1_000, 90_000_000, 1);
 
         ManifestInfo manifest = Iterables.getOnlyElement(result.getLiveFilesList());
-        assertThat(TableLocations.getManifestLevel(manifest.getLocation())).isEqualTo(ManifestLevels.FINAL);
+        assertThat(TableLocations.getManifestLevel(manifest.getLocation())).isEqualTo(CompactionStage.FINAL.getLevel());
         assertThat(manifest.getExistingFileCount()).isEqualTo(3);
     }
 
@@ -72,7 +73,7 @@ class ManifestRewriterTest {
 
         assertThat(TableLocations.getManifestLevel(
                         Iterables.getOnlyElement(result.getLiveFilesList()).getLocation()))
-                .isEqualTo(ManifestLevels.FINAL);
+                .isEqualTo(CompactionStage.FINAL.getLevel());
     }
 
     private RewriteResult rewriteThreeFiles(
@@ -82,7 +83,8 @@ class ManifestRewriterTest {
             ManifestWriter<DataFile> writer = Manifests.createWriter(
                     SPEC,
                     new ObjectStorageFileIO(storage)
-                            .newOutputFile(locations.createRewrittenManifestLocation(1, ManifestLevels.MERGED)));
+                            .newOutputFile(
+                                    locations.createRewrittenManifestLocation(1, CompactionStage.MERGED.getLevel())));
             try (writer) {
                 Stream.generate(fileLocations)
                         .limit(3)
@@ -101,7 +103,7 @@ class ManifestRewriterTest {
                     .setSchemaJson(SchemaParser.toJson(DeadLetterTable.SCHEMA))
                     .addPartitionSpecsJson(PartitionSpecParser.toJson(SPEC))
                     .addInputs(Manifests.toInfo(writer.toManifestFile()))
-                    .setLevel(ManifestLevels.FINAL)
+                    .setLevel(CompactionStage.FINAL.getLevel())
                     .setTargetFileBytes(TARGET_BYTES)
                     .build());
         }

@@ -1,7 +1,7 @@
 package io.epochsink.coordinator.table.plan;
 
 import com.google.common.collect.Comparators;
-import io.epochsink.table.api.ManifestLevels;
+import io.epochsink.table.api.CompactionStage;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -40,9 +40,9 @@ record CompactionPolicy(
     record Batch(int level, List<TrackedManifest> inputs) {
         static Batch createSingle(TrackedManifest input) {
             return new Batch(
-                    input.level == ManifestLevels.NEW
-                            ? ManifestLevels.MERGED
-                            : Math.max(input.level, ManifestLevels.FINAL),
+                    input.stage == CompactionStage.NEW
+                            ? CompactionStage.MERGED.getLevel()
+                            : Math.max(input.level, CompactionStage.FINAL.getLevel()),
                     List.of(input));
         }
     }
@@ -53,14 +53,14 @@ record CompactionPolicy(
 
     /** Returns disjoint batches of {@code manifests}, which have one level and one partition spec, and are oldest first. */
     List<Batch> planLevel(int level, List<TrackedManifest> manifests) {
-        return switch (level) {
-            case ManifestLevels.NEW -> createBatches(ManifestLevels.MERGED, splitNew(manifests));
-            case ManifestLevels.MERGED -> createBatches(ManifestLevels.FINAL, splitMerged(manifests));
-            case ManifestLevels.OPEN -> createBatches(ManifestLevels.FINAL, selectOpen(manifests));
+        return switch (CompactionStage.ofLevel(level)) {
+            case NEW -> createBatches(CompactionStage.MERGED.getLevel(), splitNew(manifests));
+            case MERGED -> createBatches(CompactionStage.FINAL.getLevel(), splitMerged(manifests));
+            case OPEN -> createBatches(CompactionStage.FINAL.getLevel(), selectOpen(manifests));
             // The smallest first, so that few manifests are pending at a time.
-            case ManifestLevels.PENDING ->
+            case PENDING ->
                 sortBySize(manifests).stream().map(Batch::createSingle).toList();
-            default -> createBatches(level + 1, FINAL_LIMITS.splitManifests(selectSmall(manifests), rest -> false));
+            case FINAL -> createBatches(level + 1, FINAL_LIMITS.splitManifests(selectSmall(manifests), rest -> false));
         };
     }
 

@@ -1,6 +1,6 @@
 package io.epochsink.coordinator.table.plan;
 
-import io.epochsink.table.api.ManifestLevels;
+import io.epochsink.table.api.CompactionStage;
 import io.epochsink.table.api.Rewrite;
 import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.RewriteTask;
@@ -59,7 +59,8 @@ record DeletePolicy(List<TrackedManifest> data, List<TrackedManifest> deletes) {
     }
 
     private RewriteTask.Builder createDropTask(List<ManifestInfo> unused) {
-        RewriteTask.Builder task = RewriteTask.newBuilder().addAllInputs(unused).setLevel(ManifestLevels.FINAL);
+        RewriteTask.Builder task =
+                RewriteTask.newBuilder().addAllInputs(unused).setLevel(CompactionStage.FINAL.getLevel());
         for (TrackedManifest manifest : data) {
             if (unused.stream().anyMatch(info -> Rewrite.mayDeleteFrom(info, manifest.info))) {
                 task.addUnaffectedManifests(manifest.info);

@@ -5,9 +5,9 @@ import com.google.common.primitives.Longs;
 import io.epochsink.coordinator.table.plan.CompactionPolicy.Batch;
 import io.epochsink.coordinator.table.plan.TrackedManifest.ManifestAnalysis;
 import io.epochsink.protocol.v1.TableStatus;
+import io.epochsink.table.api.CompactionStage;
 import io.epochsink.table.api.MaintenanceSettings.Rewrites;
 import io.epochsink.table.api.MaintenanceStore.LiveManifest;
-import io.epochsink.table.api.ManifestLevels;
 import io.epochsink.table.api.Rewrite;
 import io.epochsink.table.api.SnapshotInfo;
 import io.epochsink.table.api.TableVersion;
@@ -57,7 +57,7 @@ final class RewritePlanner {
     private record Tier(int level, int specId) {
         /** Levels whose tasks are short come first, then new data, and then the work that was split off. */
         static final Comparator<Tier> PRIORITY = Comparator.comparing(
-                        (Tier tier) -> tier.level == ManifestLevels.PENDING)
+                        (Tier tier) -> CompactionStage.ofLevel(tier.level) == CompactionStage.PENDING)
                 .thenComparingInt(tier -> -tier.level)
                 .thenComparingInt(Tier::specId);
     }
@@ -69,23 +69,19 @@ final class RewritePlanner {
         for (LiveManifest live : Lists.reverse(head)) {
             String location = live.info().getLocation();
             TrackedManifest manifest = manifests.get(location);
-            updated.put(
-                    location,
-                    manifest != null
-                            ? manifest
-                            : new TrackedManifest(
-                                    live.info(),
-                                    live.level(),
-                                    outputAnalyses.getOrDefault(location, ManifestAnalysis.NONE),
-                                    nowNanos));
-            if (manifest == null
-                    && (isFirstHead
-                            || (live.level() <= ManifestLevels.MERGED
-                                    && !live.info().getHoldsDeleteFiles()))) {
-                lastDataNanos = nowNanos;
-                lastDataSequenceNumber =
-                        Math.max(lastDataSequenceNumber, live.info().getSequenceNumber());
+            if (manifest == null) {
+                manifest = new TrackedManifest(
+                        live.info(),
+                        live.level(),
+                        outputAnalyses.getOrDefault(location, ManifestAnalysis.NONE),
+                        nowNanos);
+                if (isFirstHead || manifest.hasNewData()) {
+                    lastDataNanos = nowNanos;
+                    lastDataSequenceNumber =
+                            Math.max(lastDataSequenceNumber, live.info().getSequenceNumber());
+                }
             }
+            updated.put(location, manifest);
         }
         manifests = updated;
         writableSpecIds = head.stream()
@@ -104,7 +100,7 @@ final class RewritePlanner {
                 && writableSpecIds.contains(manifest.info.getSpecId());
         DeletePolicy deletes = new DeletePolicy(listManifests(false), listManifests(true));
         boolean isPurgeDue = settings.compactsFiles() && deletes.isPurgeDue(settings.interval(), nowNanos);
-        Predicate<TrackedManifest> needsPurge = manifest -> manifest.level == ManifestLevels.PENDING
+        Predicate<TrackedManifest> needsPurge = manifest -> manifest.stage == CompactionStage.PENDING
                 || (isPurgeDue && !manifest.isTransient() && deletes.hasUnexaminedDeletes(manifest));
         CompactionPolicy policy = advancePolicy(table, settings, nowNanos);
 
@@ -146,7 +142,7 @@ final class RewritePlanner {
                 outputs.stream().mapToLong(ManifestInfo::getAddedRowCount).sum();
         long fileCount =
                 outputs.stream().mapToLong(ManifestInfo::getAddedFileCount).sum();
-        if (rewrite.task().getLevel() != ManifestLevels.MERGED && rowCount > fileCount * MIN_SAMPLE_ROWS_PER_FILE) {
+        if (!CompactionStage.isMerge(rewrite.task()) && rowCount > fileCount * MIN_SAMPLE_ROWS_PER_FILE) {
             finalBytesPerRow = (double) rewrite.result().getAddedBytes() / rowCount;
         }
     }
@@ -183,10 +179,8 @@ final class RewritePlanner {
                 .sum());
         for (TrackedManifest manifest : listManifests(false)) {
             Duration age = manifest.getAge(nowNanos)
-                    .minus(manifest.level == ManifestLevels.NEW ? Duration.ZERO : maxMergedAge);
-            if (manifest.level <= ManifestLevels.MERGED
-                    && !age.isNegative()
-                    && writableSpecIds.contains(manifest.info.getSpecId())) {
+                    .minus(manifest.stage == CompactionStage.NEW ? Duration.ZERO : maxMergedAge);
+            if (manifest.hasNewData() && !age.isNegative() && writableSpecIds.contains(manifest.info.getSpecId())) {
                 status.setBacklogFileCount(status.getBacklogFileCount() + manifest.getFileCount())
                         .setBacklogAgeMs(Math.max(status.getBacklogAgeMs(), age.toMillis()));
             }

@@ -5,9 +5,9 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.CompactionStage;
 import io.epochsink.table.api.MaintenanceSettings.Rewrites;
 import io.epochsink.table.api.MaintenanceStore.LiveManifest;
-import io.epochsink.table.api.ManifestLevels;
 import io.epochsink.table.api.Rewrite;
 import io.epochsink.table.api.Rewrite.ManifestIndex;
 import io.epochsink.table.api.TableVersion;
@@ -191,10 +191,10 @@ final class RewriteScheduler {
         for (RewriteTask.Builder planned : planner.planTasks(
                 current.view().getVersion(), claimed, settings, context.loop().getNanoTime())) {
             // Each kind has a share, so that neither long tasks nor a backlog of short ones starves the other.
-            boolean isFirstLevel = planned.getLevel() == ManifestLevels.MERGED;
+            boolean isMerge = CompactionStage.isMerge(planned);
             int limit = Math.min(capacity, Math.max(1, capacity / 2));
             if (running.stream()
-                            .filter(other -> (other.getLevel() == ManifestLevels.MERGED) == isFirstLevel)
+                            .filter(other -> CompactionStage.isMerge(other) == isMerge)
                             .count()
                     < limit) {
                 startTask(current, planned, settings);

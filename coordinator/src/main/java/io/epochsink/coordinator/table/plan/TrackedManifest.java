@@ -1,8 +1,8 @@
 package io.epochsink.coordinator.table.plan;
 
 import io.epochsink.runtime.ExponentialBackoff;
+import io.epochsink.table.api.CompactionStage;
 import io.epochsink.table.api.ManifestCounts;
-import io.epochsink.table.api.ManifestLevels;
 import io.epochsink.table.api.Rewrite;
 import io.epochsink.table.v1.ManifestInfo;
 import java.time.Duration;
@@ -28,7 +28,10 @@ final class TrackedManifest {
     }
 
     final ManifestInfo info;
+    final CompactionStage stage;
+    /** Distinguishes final manifests by how often they were merged. */
     final int level;
+
     ManifestAnalysis analysis;
 
     private final long firstSeenNanos;
@@ -37,9 +40,10 @@ final class TrackedManifest {
 
     TrackedManifest(ManifestInfo info, int level, ManifestAnalysis analysis, long nowNanos) {
         this.info = info;
-        this.level = level > ManifestLevels.OPEN && level < ManifestLevels.PENDING ? ManifestLevels.OPEN : level;
+        stage = CompactionStage.ofLevel(level);
+        this.level = stage == CompactionStage.FINAL ? level : stage.getLevel();
         // The task that wrote a pending manifest has not examined its files.
-        this.analysis = level == ManifestLevels.PENDING ? ManifestAnalysis.NONE : analysis;
+        this.analysis = stage == CompactionStage.PENDING ? ManifestAnalysis.NONE : analysis;
         firstSeenNanos = nowNanos;
         retryNanos = nowNanos;
     }
@@ -54,7 +58,12 @@ final class TrackedManifest {
 
     /** Returns whether it awaits a rewrite whatever else happens. */
     boolean isTransient() {
-        return !info.getHoldsDeleteFiles() && (level < ManifestLevels.OPEN || level == ManifestLevels.PENDING);
+        return !info.getHoldsDeleteFiles() && (hasNewData() || stage == CompactionStage.PENDING);
+    }
+
+    /** Returns whether it lists staged or merged data files. */
+    boolean hasNewData() {
+        return !info.getHoldsDeleteFiles() && (stage == CompactionStage.NEW || stage == CompactionStage.MERGED);
     }
 
     /** Returns whether {@code deletes} may delete a row of this data manifest; nothing if no task has examined that. */

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import io.epochsink.table.api.CompactionStage;
 import io.epochsink.table.api.MaintenanceSettings;
 import io.epochsink.table.api.MaintenanceSettings.Rewrites;
 import io.epochsink.table.api.MaintenanceStore.LiveManifest;
-import io.epochsink.table.api.ManifestLevels;
 import io.epochsink.table.api.Rewrite;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.v1.ManifestInfo;
@@ -40,12 +40,12 @@ class RewritePlannerTest {
 
     @Test
     void mergedFilesWaitUntilTheyFillAFinalFile() {
-        List<ManifestInfo> merged = Stream.generate(() -> addManifest(ManifestLevels.MERGED, 100))
+        List<ManifestInfo> merged = Stream.generate(() -> addManifest(CompactionStage.MERGED.getLevel(), 100))
                 .limit(9)
                 .toList();
         assertThat(planAfter(Duration.ZERO)).isEmpty();
 
-        addManifest(ManifestLevels.MERGED, 100);
+        addManifest(CompactionStage.MERGED.getLevel(), 100);
         assertThat(planAfter(Duration.ofSeconds(10)))
                 .map(RewriteTask::getInputsList)
                 .containsExactly(merged);
@@ -53,10 +53,11 @@ class RewritePlannerTest {
 
     @Test
     void smallFilesOfOldDataAreGroupedWhileNewDataArrives() {
-        List<ManifestInfo> open = List.of(addManifest(ManifestLevels.OPEN, 1), addManifest(ManifestLevels.OPEN, 1));
+        List<ManifestInfo> open = List.of(
+                addManifest(CompactionStage.OPEN.getLevel(), 1), addManifest(CompactionStage.OPEN.getLevel(), 1));
         assertThat(planAfter(Duration.ZERO)).isEmpty();
 
-        addManifest(ManifestLevels.NEW, 1);
+        addManifest(CompactionStage.NEW.getLevel(), 1);
         RewriteTask task = Iterables.getOnlyElement(planAfter(Duration.ofMinutes(20)));
 
         assertThat(task.getInputsList()).isEqualTo(open);
@@ -65,17 +66,17 @@ class RewritePlannerTest {
 
     @Test
     void deleteManifestIsDroppedOnlyOnceEveryOlderManifestIsPurged() {
-        ManifestInfo original = addManifest(ManifestLevels.FINAL, 10);
+        ManifestInfo original = addManifest(CompactionStage.FINAL.getLevel(), 10);
         ManifestInfo deletes = addDeleteManifest();
         assertThat(planAfter(Duration.ZERO)).isEmpty();
 
         RewriteTask purge = Iterables.getOnlyElement(planAfter(Duration.ofMinutes(1)));
-        ManifestInfo pending = commitRewrite(purge, ManifestLevels.PENDING);
+        ManifestInfo pending = commitRewrite(purge, CompactionStage.PENDING.getLevel());
         RewriteTask remainder = Iterables.getOnlyElement(planAfter(Duration.ZERO));
         assertThat(remainder.getInputsList()).containsExactly(pending);
         assertThat(remainder.getPurgesDeletedRows()).isTrue();
 
-        ManifestInfo purged = commitRewrite(remainder, ManifestLevels.FINAL);
+        ManifestInfo purged = commitRewrite(remainder, CompactionStage.FINAL.getLevel());
         Rewrite drop = createRewrite(Iterables.getOnlyElement(planAfter(Duration.ZERO)), RewriteResult.newBuilder());
         assertThat(drop.task().getInputsList()).containsExactly(deletes);
         assertThat(drop.isValidOn(TABLE, Rewrite.ManifestIndex.create(List.of(purged, deletes))))
@@ -87,7 +88,7 @@ class RewritePlannerTest {
 
     @Test
     void deleteManifestThatIsStillUsedCausesNoFurtherTask() {
-        addManifest(ManifestLevels.FINAL, 10);
+        addManifest(CompactionStage.FINAL.getLevel(), 10);
         ManifestInfo deletes = addDeleteManifest();
         planAfter(Duration.ZERO);
         RewriteTask purge = Iterables.getOnlyElement(planAfter(Duration.ofMinutes(1)));
@@ -101,9 +102,10 @@ class RewritePlannerTest {
     @Test
     void resultMustAccountForEveryRow() {
         RewriteTask task = RewriteTask.newBuilder()
-                .addInputs(addManifest(ManifestLevels.NEW, 5))
+                .addInputs(addManifest(CompactionStage.NEW.getLevel(), 5))
                 .build();
-        RewriteResult.Builder result = RewriteResult.newBuilder().addLiveFiles(addManifest(ManifestLevels.MERGED, 3));
+        RewriteResult.Builder result =
+                RewriteResult.newBuilder().addLiveFiles(addManifest(CompactionStage.MERGED.getLevel(), 3));
         assertThat(createRewrite(task, result.setPurgedRowCount(2)).findValidationError())
                 .isEmpty();
         assertThat(createRewrite(task, result.setPurgedRowCount(1)).findValidationError())
@@ -147,6 +149,7 @@ class RewritePlannerTest {
     }
 
     private ManifestInfo addDeleteManifest() {
-        return addManifest(ManifestLevels.NEW, ManifestInfo.newBuilder().setHoldsDeleteFiles(true));
+        return addManifest(
+                CompactionStage.NEW.getLevel(), ManifestInfo.newBuilder().setHoldsDeleteFiles(true));
     }
 }

@@ -1,6 +1,6 @@
 package io.epochsink.simulation.store;
 
-import io.epochsink.table.api.ManifestLevels;
+import io.epochsink.table.api.CompactionStage;
 import io.epochsink.table.api.Rewrite;
 import io.epochsink.table.api.StoredFile;
 import io.epochsink.table.v1.ManifestInfo;
@@ -54,7 +54,7 @@ record SimulatedRewriter(ObjectStore objects, SimulatedTable table) {
         ManifestInfo first = task.getInputs(0);
         if (task.getInputsCount() == 1
                 && first.getAddedFileCount() == 0
-                && objects.getManifest(first).level() > ManifestLevels.MERGED) {
+                && objects.getManifest(first).level() > CompactionStage.MERGED.getLevel()) {
             return RewriteResult.getDefaultInstance();
         }
         ManifestInfo.Builder output = writeManifest(task, kind, files);
@@ -66,10 +66,9 @@ record SimulatedRewriter(ObjectStore objects, SimulatedTable table) {
     }
 
     private ManifestInfo.Builder writeManifest(RewriteTask task, StoredFile.Kind kind, List<ContentFile> files) {
-        boolean isOpen = task.getLevel() != ManifestLevels.MERGED
-                && files.get(0).rowIds().size() < FINAL_ROW_COUNT;
+        boolean isOpen = !CompactionStage.isMerge(task) && files.get(0).rowIds().size() < FINAL_ROW_COUNT;
         return objects
-                .putManifest(table.getName(), kind, isOpen ? ManifestLevels.OPEN : task.getLevel(), files)
+                .putManifest(table.getName(), kind, isOpen ? CompactionStage.OPEN.getLevel() : task.getLevel(), files)
                 .info()
                 .toBuilder()
                 .setMinSequenceNumber(task.getInputsList().stream()

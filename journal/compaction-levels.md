@@ -66,3 +66,17 @@ pending rewrite has applied. The knowledge is not durable, so a new committer ex
 PyIceberg 0.11 stores an inherited snapshot id in the entry's status. A task cannot know the id of the snapshot that will commit
 it. Assigning ids in advance would cost one snapshot per task, and listing outputs as existing would hide them from other
 clients' cleanup. So a second task copies the manifest after its commit, with explicit ids. It costs one GET and one PUT.
+
+## A delete file is checked before it is dropped
+
+The planner dropped a delete file once it knew of a purge for every older manifest. It read a manifest's stage from its path, so
+after a change of `write.metadata.path` a pending manifest counted as purged, and its deleted rows returned.
+
+| Option | Result |
+|---|---|
+| Parse names without the directories | Done, but any other error of the bookkeeping would have the same effect. |
+| One task applies the delete file to every older file | Independent of the planner. Its duration grew with the table, so it could outlast its lease at every attempt. |
+| The same, continued by a cursor after at most 500 million rows | Chosen. It doubles the scans of key columns for an equality delete. |
+
+Iceberg 1.12's `InternalReader` and `InternalWriter` put a length before a `fixed` value, which Avro does not. Delete files are now
+read with its generic reader. No manifest with such a partition value suits both that library and other readers, so we refuse the partition.

@@ -50,12 +50,13 @@ commits instead of after 24 hours. With 60 jobs, a byte limit on summaries settl
 ## Orphan removal
 
 A durable list of files to delete would hold 2 billion names for the fleet's grace period, and would still miss abandoned files,
-which only a listing finds. A marker of about 20 KB says the same: what was retained then, and which epochs and bases had passed.
+which only a listing finds. A marker says the same: what was retained then, and which epochs and bases had passed.
 The price is four listings a day of our directories, about 0.4% as many requests as the PUTs. The referenced files are held in a
 Bloom filter, whose only error is to keep an orphan for another pass. [table-sequencer.md](table-sequencer.md) has the rate of a pass.
 
 A rewrite's outputs have no epoch, and a deposed committer could commit them at any time. So their names carry a lease in sequence
 numbers, which the request's pinned base enforces. A lease in time would depend on clocks.
+[file-ownership.md](file-ownership.md) has the revocation of leases, and what a marker holds since 0.3.0.
 
 ## Results
 

@@ -10,7 +10,8 @@ The next commit kept 6 of 36 rows, and the audit attributed the loss to other cl
 | The file must end with its sync marker | Chosen. It misses only a cut between two blocks. |
 | A manifest must have the length and counts of its list entry | Chosen. |
 | A list must equal its summary's totals | Rejected. Other engines derive totals from the parent's, so one wrong total would stop ingestion for good. |
-| A list must not have both fewer files and fewer rows than its summary | Chosen. |
+| A list must not have both fewer files and fewer rows than its summary | Chosen for our own snapshots. For other clients' it was wrong too: Iceberg removes both entries of a file that was added twice, and subtracts one from both totals. |
+| On such a shortfall, compare the list with the parent's and with the counts of added and removed files | Chosen. The walk continues through the ancestors with a shortfall, because an append on top would hide a lost file. If the parent has expired, a list that was read whole and is not empty passes. |
 | A checksum field in markers | Rejected: a truncation removes the field too. The name holds the checksum, which earlier releases ignore. |
 
 ## Ancestry with a gap

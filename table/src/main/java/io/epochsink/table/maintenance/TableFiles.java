@@ -32,7 +32,7 @@ public record TableFiles(ObjectStorage storage, TableLocations locations) {
     private static final int PAGE_SIZE = 1_000;
 
     private static final int MAX_LISTED_ATTEMPTS = 10_000;
-    private static final Pattern LEDGER_OBJECT_NAME = Pattern.compile("/((?:[a-z]+-)?[0-9a-f-]{36})/[^/]+");
+    private static final Pattern LEDGER_OBJECT_NAME = Pattern.compile("/([0-9a-f-]{36})/[^/]+");
     private static final Pattern ATTEMPT_NAME = Pattern.compile("(\\d{1,19})-(\\d{1,9})-[^/]+\\.avro");
 
     /** Iceberg's Java library names the manifest list of each attempt {@code snap-SNAPSHOT_ID-ATTEMPT-UUID.avro}. */

@@ -2,7 +2,6 @@ package io.epochsink.table.metadata;
 
 import static io.epochsink.table.metadata.AvroFiles.NULL_BRANCH;
 import static io.epochsink.table.metadata.AvroFiles.writePresence;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -86,11 +85,10 @@ public final class ManifestLists {
         if (snapshot == null) {
             return List.of();
         }
-        String location = requireNonNull(snapshot.manifestListLocation(), "The snapshot has no manifest list");
-        List<ManifestInfo> manifests = cache.getIfPresent(location);
+        List<ManifestInfo> manifests = cache.getIfPresent(getCacheKey(snapshot));
         if (manifests == null) {
             manifests = new SnapshotTotals(storage, table).readHeadList(snapshot);
-            cache.put(location, manifests);
+            cache.put(getCacheKey(snapshot), manifests);
         }
         return manifests;
     }
@@ -138,7 +136,7 @@ public final class ManifestLists {
                 String.valueOf(snapshot.parentId()),
                 "sequence-number",
                 Long.toString(snapshot.sequenceNumber()));
-        cache.put(snapshot.manifestListLocation(), manifests);
+        cache.put(getCacheKey(snapshot), manifests);
         List<byte[]> parts = new ArrayList<>(List.of(encodeFile(metadata, List.of())));
         Map<List<ManifestInfo>, byte[]> previous = blocksByChunk;
         Map<List<ManifestInfo>, byte[]> current = new HashMap<>();
@@ -149,6 +147,11 @@ public final class ManifestLists {
         }
         blocksByChunk = current;
         return Bytes.concat(parts.toArray(byte[][]::new));
+    }
+
+    /** A list is verified against one snapshot, and another may name the same list. */
+    private static String getCacheKey(Snapshot snapshot) {
+        return snapshot.snapshotId() + " " + snapshot.manifestListLocation();
     }
 
     /** Boundaries depend on content, so adding or removing a manifest changes only the chunks next to it. */

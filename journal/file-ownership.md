@@ -1,0 +1,40 @@
+# Which files a table may delete, and when
+
+Directed tests of copies, changed paths and idle tables, and a simulation without its exemptions, found four faults in orphan removal.
+
+## A registered copy
+
+It has the original's UUID, so it took the original's live files for its own orphans.
+
+| Option | Result |
+|---|---|
+| Search the catalog for the UUID | A load of every table, and blind to other catalogs. |
+| An owner record in the ledger | A copy with another location has another ledger. |
+| The owner's name in a table property, which a copy inherits | Chosen. A rename looks the same, so an operator confirms it. |
+| Also compare the catalog's address, or the cluster's UUID | Each changes in ordinary operation. We require that one of them is unchanged. |
+
+A table of 0.2.0 has no such property. Before it claims its files, we load the table whose name its location has, and compare the UUIDs.
+A copy still stores markers, and the owner does not sweep while one is in its window.
+
+## Former directories
+
+A table property would be lost in a restore of the catalog, and would lead a replica in another bucket to the original's
+directories. So the ledger records each prefix. Directories that 0.2.0 left are found through the files that are still referenced there.
+
+## Leases on an idle table
+
+A compacted file stayed for 10,000 commits, with any rows that were erased since. A lease in time would let a paused committer
+add a deleted file. Now a commit raises `epochsink.lease-floor`, which fences the requests in flight. The floor stays below the
+committer's own running tasks, so no work is lost. Snapshots before a deletion expire by time too, since 150 commits may never come.
+
+## The grace period
+
+With its exemptions removed, the simulation failed 15 of 2,500 seeds.
+
+| Cause | Rejected | Chosen |
+|---|---|---|
+| Another engine's expiry deleted the manifests that told what a marker referenced | Void that marker. A daily expiry would void all of them. | The marker holds a Bloom filter of its files, at 2.4 bytes each. That also removed three ordering rules between concurrent sweeps. |
+| A restored table looked like a descendant of a later marker, once its old snapshots had expired | A commit before each marker. An idle table would never rest. | The next commit lists the marker's snapshot in a property, which a restore loses. |
+
+Seeds 80247203, 80526898 and 80030363 at commit 3401ddb had one cause: after a restore, no watermark named the job that had written the file.
+A job that neither the table nor the cluster has, both at the marker and now, can commit nothing, so its files and its ledger go.

@@ -1,0 +1,52 @@
+package io.epochsink.table.maintenance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.storage.ObjectStorage;
+import io.epochsink.table.metadata.MarkerFiles;
+import io.epochsink.table.v1.CollectionMarker;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Later releases must read the checked-in markers and prefix records. */
+class MarkerFixturesTest {
+    private static final String FIXTURES =
+            "file:" + Path.of("src/test/resources/io/epochsink/table/version-1").toAbsolutePath();
+
+    private final ObjectStorage storage = ObjectStorage.create(Map.of());
+
+    @Test
+    void markerOfThePreviousReleaseHasNoFilter() {
+        CollectionMarker marker = readMarker("0.2.0");
+
+        assertThat(marker.getManifestListsList()).isNotEmpty();
+        assertThat(marker.hasReferencedFiles()).isFalse();
+    }
+
+    @Test
+    void filterOfAMarkerHoldsItsFiles() {
+        CollectionMarker marker = readMarker("0.3.0");
+
+        assertThat(marker.getWriter().getTable()).isEqualTo("n.t");
+        assertThat(marker.getManifestListsList()).isNotEmpty();
+        assertThat(ReferencedFiles.decodeFilter(marker.getReferencedFiles()))
+                .acceptsAll(marker.getManifestListsList())
+                .rejects("s3://warehouse/n/t/data/other.parquet");
+    }
+
+    @Test
+    void prefixRecordIsRead() {
+        assertThat(MarkerFiles.recordPrefixes(storage, FIXTURES + "/prefixes/", Set.of()))
+                .contains("s3://warehouse/n/t/data/epochsink/", "s3://warehouse/n/t/metadata/0");
+    }
+
+    private CollectionMarker readMarker(String release) {
+        return MarkerFiles.readMarker(
+                storage,
+                storage.listObjects(FIXTURES + "/marker-" + release + "/")
+                        .next()
+                        .location());
+    }
+}

@@ -283,8 +283,8 @@ class EpochTest {
                 .setEventTimeColumn("time")
                 .setIdleSliceTimeoutMs(5_000)
                 .build();
-        List<SliceWriter> slices = fixture.completeRound(1, 1, Map.of(0, 100L, 1, 50L));
-        appendRecords(slices.get(0), 1, 10);
+        List<SliceWriter> slices = fixture.completeRound(1, 1, Map.of(0, 98L, 1, 48L));
+        appendRecords(slices.get(0), 3, 10);
         fixture.sendProgress(1, 1, 0);
         assertThat(owner.getLastReport().getSourceTimeMicros()).isEqualTo(Long.MIN_VALUE);
 
@@ -292,7 +292,7 @@ class EpochTest {
         fixture.sendProgress(1, 2, 1);
         assertThat(owner.getLastReport().getSourceTimeMicros()).isEqualTo(100);
 
-        appendRecords(slices.get(1), 1, 10);
+        appendRecords(slices.get(1), 3, 10);
         fixture.sendProgress(1, 3, 1);
         assertThat(owner.getLastReport().getSourceTimeMicros()).isEqualTo(50);
 
@@ -311,7 +311,7 @@ class EpochTest {
                 .setEventTimeColumn("time")
                 .setIdleSliceTimeoutMs(5_000)
                 .build();
-        appendRecords(fixture.completeRound(1, 1, Map.of(0, 100L)).get(0), 1, 10);
+        appendRecords(fixture.completeRound(1, 1, Map.of(0, 98L)).get(0), 3, 10);
         fixture.sendProgress(1, 1, 0);
         fixture.sendProgress(1, 1, 1);
 

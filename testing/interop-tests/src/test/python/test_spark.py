@@ -11,7 +11,7 @@ from py4j.protocol import Py4JJavaError
 from pyspark.sql import Row, SparkSession
 
 from cluster import JOB, REPOSITORY, TABLE, Cluster, wait_until
-from feeder import COLUMNS, DEPOT_COUNT, ROWS_PER_HOUR, START_TIME, Feeder, assert_prefixes
+from feeder import COLUMNS, DEPOT_COUNT, ROWS_PER_HOUR, START_TIME, Feeder, assert_prefixes, create_row
 
 EVENTS = f"lake.{TABLE}"
 ROWS_PER_TABLE_HOUR = ROWS_PER_HOUR * DEPOT_COUNT
@@ -25,6 +25,12 @@ class Ingestion:
 
     def run_query(self, query: str) -> list[Row]:
         return self.spark.sql(query).collect()
+
+    def run_documented_script(self, index: int) -> list[Row]:
+        page = (REPOSITORY / "docs/reading-tables.md").read_text().split("## Is this hour complete?")[1]
+        script = re.findall(r"```sql\n(.*?);\n```", page, re.DOTALL)[index]
+        *_, rows = (self.run_query(statement) for statement in script.split(";\n"))
+        return rows
 
     def wait_for_appended_rows(self) -> None:
         self.cluster.wait_for_rows(self.feeder.row_count + 1)
@@ -91,9 +97,7 @@ def test_prunes_files(ingestion: Ingestion, condition: str, expected_row_count: 
 
 
 def test_documented_query_returns_only_complete_hours(ingestion: Ingestion) -> None:
-    page = (REPOSITORY / "docs/reading-tables.md").read_text().split("## Is this hour complete?")[1]
-    script = re.findall(r"```sql\n(.*?);\n```", page, re.DOTALL)[0]
-    *_, hours = (ingestion.run_query(statement) for statement in script.split(";\n"))
+    hours = ingestion.run_documented_script(0)
 
     assert len(hours) >= 3
     assert [row.hour.timestamp() for row in hours] == [
@@ -139,3 +143,14 @@ def test_lands_a_correction_that_conflicts_with_every_epoch_while_the_job_is_pau
     rows = ingestion.run_query(f"SELECT depot, sequence, amount_cents FROM {EVENTS} WHERE depot = 2")
     assert_prefixes((row.depot, row.sequence) for row in rows)
     assert [tuple(row) for row in rows if row.amount_cents != 100] == [(2, 5, 77)]
+
+
+def test_documented_query_returns_the_rows_that_came_after_their_hour_was_billed(ingestion: Ingestion) -> None:
+    ingestion.wait_for_appended_rows()
+    assert ingestion.run_documented_script(0)
+    ingestion.run_documented_script(1)
+    assert ingestion.run_documented_script(2) == []
+
+    ingestion.cluster.append_rows("late.jsonl", [create_row(DEPOT_COUNT, 0) | {"amount_cents": 31}])
+    wait_until(lambda: ingestion.run_query(f"SELECT * FROM {EVENTS} WHERE amount_cents = 31"), "the late row is saved")
+    assert [row.amount_cents for row in ingestion.run_documented_script(2)] == [31]

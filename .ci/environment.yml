@@ -16,3 +16,5 @@ dependencies:
   - mypy
   - ruff
   - biome=2.4
+  - kubernetes-helm
+  - pyyaml

@@ -137,15 +137,24 @@ class MonitoringTest {
     @Test
     void exportsEveryCoordinatorMetricThatAnAlertUses() throws Exception {
         // Writers export the first kind, and nodes with TLS the second.
-        List<String> names = findInRules("epochsink_(?!writer_|certificate_)\\w+");
+        List<String> names = findMatches(RULES_FILE, "epochsink_(?!writer_|certificate_)\\w+");
 
         assertThat(names).isNotEmpty();
         assertThat(fetchBody("/metrics")).contains(names);
     }
 
     @Test
+    void exportsEveryMetricOfTheDashboard() throws Exception {
+        // This cluster has no pool, and its tables are local files.
+        List<String> names =
+                findMatches(Path.of("../deploy/grafana/epochsink.json"), "epochsink_(?!pool_|upload_)\\w+");
+
+        assertThat(fetchBody("/metrics")).contains(names);
+    }
+
+    @Test
     void runbookHasASectionForEveryAlert() throws IOException {
-        List<String> headings = findInRules("(?<=alert: )\\w+").stream()
+        List<String> headings = findMatches(RULES_FILE, "(?<=alert: )\\w+").stream()
                 .map(alert -> "## " + alert)
                 .toList();
 
@@ -195,9 +204,9 @@ class MonitoringTest {
         return TestHttp.fetchPath(servers.getPorts(0).http(), path).body();
     }
 
-    private static List<String> findInRules(String pattern) throws IOException {
+    private static List<String> findMatches(Path file, String pattern) throws IOException {
         return Pattern.compile(pattern)
-                .matcher(Files.readString(RULES_FILE))
+                .matcher(Files.readString(file))
                 .results()
                 .map(MatchResult::group)
                 .toList();

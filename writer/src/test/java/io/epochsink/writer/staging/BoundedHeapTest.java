@@ -10,7 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Runs each {@link HeapWorkload} in a JVM with the heap of deploy/kubernetes/writers.yaml. */
+/** Runs each {@link HeapWorkload} in a JVM with half the heap that the Helm chart gives a writer. */
 class BoundedHeapTest {
     @ParameterizedTest
     @EnumSource

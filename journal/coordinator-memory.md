@@ -24,7 +24,7 @@ histogram left 35 MB. Native memory tracking showed code, metaspace and direct b
 | Compaction allocated whole row groups as single arrays, and the SDK's range read doubles a buffer and then copies it. | 155 to 185 MB of humongous regions in a second-level merge |
 | glibc keeps freed memory. The JIT compiler's arenas peak at 95 MB. | One `System.trim_native_heap` released 72 MB |
 
-`StoreProbe` was a wrong guess. A node that only follows the log and probes allocates 2.5 MB/s, and the job's owner 115 MB/s.
+`StoreAccessMonitor` was a wrong guess. A node that only follows the log and probes allocates 2.5 MB/s, and the job's owner 115 MB/s.
 The probe is unchanged.
 
 ## Options

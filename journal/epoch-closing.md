@@ -40,6 +40,11 @@ window of 1. On a shared table the next call leaves whether or not this job is r
 A chain of snapshots gains nothing over one longer epoch, since both deliver everything that is waiting in one call. It
 stays as an option for users who need one snapshot per interval.
 
+## Empty epochs
+
+An idle job commits 86,400 empty epochs a day, or 1,440 with an `idle_epoch_interval` of a minute. The source time and the saved-through
+time move only with an epoch, and readers wait for them, so the option is off by default.
+
 ## When a lost writer's slices move
 
 At once, to standbys or survivors (`min_writers` defaults to 1). Waiting for a restart would let the writer replay its own

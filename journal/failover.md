@@ -31,6 +31,6 @@ reflection order, which differs between JVMs, so the new committer saw a changed
 
 Raft sees such a node as healthy, so its jobs stalled until an operator drained it. The simple rule, that a node gives up
 its jobs when its store calls fail, was rejected without building it: at the end of a general outage the first node to
-recover would take every job. `StoreProbe` therefore has two steps. A node announces that it is failing, and gives up its
+recover would take every job. `StoreAccessMonitor` therefore has two steps. A node announces that it is failing, and gives up its
 jobs only after most others have stayed healthy for five more seconds. In simulation the job moves within 15 s, and 20
 general outages move nothing. The probe's read every 2 s also keeps an idle node's connections open.

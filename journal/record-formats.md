@@ -46,3 +46,8 @@ single runs on a shared 32-core machine at a load average of 35 to 90, which inf
 The goal is missed on that machine, and no idle one was measured. By async-profiler, Avro decoding with its column writes is 18% of
 the CPU. The rest is common to all formats: Parquet pages and zstd 14%, the Kafka client 12%, appending to the log 10%, reading it back and
 batching rows 10%, garbage collection 8%, and JIT compilation 8%. So a faster decoder alone cannot close the gap.
+
+## Digits below a microsecond
+
+Iceberg's timestamps of format version 2 have microseconds. Dropping further digits by default would save another value than the one sent,
+without a trace, so such a record is a dead letter unless the job sets `truncate_timestamps`.

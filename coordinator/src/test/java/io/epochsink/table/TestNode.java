@@ -143,7 +143,8 @@ final class TestNode implements AutoCloseable {
     }
 
     private CompletableFuture<ApplyResult> appendRecord(LogRecord record) {
-        return changeState(current -> ClusterTransitions.apply(current, record).state())
+        return changeState(current ->
+                        ClusterTransitions.applyRecord(current, record).state())
                 .thenApply(done -> ApplyResult.getDefaultInstance());
     }
 

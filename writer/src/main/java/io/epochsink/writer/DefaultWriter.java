@@ -119,19 +119,19 @@ final class DefaultWriter implements Writer {
                 return closed.copy();
             }
         }
-        return drain(timeout).thenComposeAsync(ignored -> leave(), loop);
+        return drainLog(timeout).thenComposeAsync(ignored -> leaveJob(), loop);
     }
 
     /** Stops appends, and returns a future that completes when they are saved, or after {@code timeout}. */
-    CompletableFuture<Boolean> drain(Duration timeout) {
+    CompletableFuture<Boolean> drainLog(Duration timeout) {
         CompletableFuture<Boolean> saved = log.stopAppends();
         loop.whenComplete(saved, drained::complete, drained::completeExceptionally);
         loop.schedule(timeout, () -> drained.complete(saved.getNow(false)));
         return drained;
     }
 
-    /** Leaves the job and closes the log, once. It runs on the event loop, after {@link #drain}. */
-    synchronized CompletableFuture<Boolean> leave() {
+    /** Leaves the job and closes the log, once. It runs on the event loop, after {@link #drainLog}. */
+    synchronized CompletableFuture<Boolean> leaveJob() {
         if (closed == null) {
             host.removeSession(session);
             closed = session.closeLog()

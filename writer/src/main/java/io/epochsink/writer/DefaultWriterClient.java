@@ -38,7 +38,7 @@ final class DefaultWriterClient implements WriterClient {
     private final LogMemory logMemory = new LogMemory(MemoryBudget.ofProcess().getLogBytes());
     private final SessionHost host;
     private final Map<String, DefaultWriter> writers = new LinkedHashMap<>();
-    private @Nullable PoolMember poolMember;
+    private @Nullable PoolAgent poolAgent;
     private boolean isClosed;
 
     DefaultWriterClient(
@@ -88,9 +88,9 @@ final class DefaultWriterClient implements WriterClient {
     @Override
     public synchronized void joinPool(PoolHost.Identity identity, PoolHost poolHost) {
         checkState(
-                poolMember == null && writers.isEmpty(), "Cannot join pool %s: the client is in use", identity.pool());
-        poolMember = new PoolMember(environment, host.getPoolLink(), identity, poolHost);
-        poolMember.start();
+                poolAgent == null && writers.isEmpty(), "Cannot join pool %s: the client is in use", identity.pool());
+        poolAgent = new PoolAgent(environment, host.getPoolLink(), identity, poolHost);
+        poolAgent.start();
     }
 
     @Override
@@ -105,19 +105,19 @@ final class DefaultWriterClient implements WriterClient {
                 return writers.isEmpty();
             }
             isClosed = true;
-            if (poolMember != null) {
-                poolMember.stop();
+            if (poolAgent != null) {
+                poolAgent.stop();
             }
         }
         List<DefaultWriter> closing = getWriters();
         // All leave together, so that the coordinator opens one round, and assigns no slice to a writer that is
         // closing.
         CompletableFuture<?> drained = CompletableFuture.allOf(
-                closing.stream().map(writer -> writer.drain(timeout)).toArray(CompletableFuture[]::new));
+                closing.stream().map(writer -> writer.drainLog(timeout)).toArray(CompletableFuture[]::new));
         CompletableFuture<List<CompletableFuture<Boolean>>> left = drained.thenApplyAsync(
                 ignored -> {
                     List<CompletableFuture<Boolean>> results =
-                            closing.stream().map(DefaultWriter::leave).toList();
+                            closing.stream().map(DefaultWriter::leaveJob).toList();
                     host.close();
                     return results;
                 },

@@ -60,7 +60,7 @@ final class FailureRequest {
     /** A job keeps its schema after columns were added that its epochs do not need. A new term gets the table's. */
     void refreshSchema() {
         if (isSchemaOutdated) {
-            proposer.propose(ClusterTransitions.newRecord()
+            proposer.proposeRecord(ClusterTransitions.newRecord()
                     .setEndTerm(
                             EndTerm.newBuilder().setTerm(alignedJob.getOwner().getTerm()))
                     .build());

@@ -49,7 +49,7 @@ public final class CoordinatorNode {
     private final String incarnation;
     private final NodeEnvironment environment;
     private final Alarm heartbeatAlarm;
-    private final StoreProbe storeProbe;
+    private final StoreAccessMonitor storeAccessMonitor;
     private final ReportMemory reportMemory;
     private final TermSupervisor<Pools> pools;
     private final CurrentJobs currentJobs = new CurrentJobs();
@@ -68,7 +68,7 @@ public final class CoordinatorNode {
         this.environment = environment;
         heartbeatAlarm = new Alarm(environment.loop(), this::tickStreams);
         reportMemory = new ReportMemory(environment.settings().job().reportMemoryBytes());
-        storeProbe = new StoreProbe(nodeId, incarnation, environment);
+        storeAccessMonitor = new StoreAccessMonitor(nodeId, incarnation, environment);
         pools = new TermSupervisor<>("placement of writers", environment, unused -> {}, () -> {});
         updatePools(unused -> {});
     }
@@ -102,7 +102,7 @@ public final class CoordinatorNode {
             jobs.forEach(job -> updateCoordinator(state, job, jobs.size() > 1));
         });
         updatePools(current -> current.onClusterState(state));
-        storeProbe.onClusterState(state);
+        storeAccessMonitor.onClusterState(state);
         environment.observer().onClusterState(state);
         Routing previous = routing;
         routing = new Routing(state);
@@ -177,7 +177,7 @@ public final class CoordinatorNode {
     public void close() {
         closed = true;
         heartbeatAlarm.close();
-        storeProbe.close();
+        storeAccessMonitor.close();
         pools.close();
         List.copyOf(coordinators.keySet()).forEach(this::closeCoordinator);
         List.copyOf(committers.keySet()).forEach(this::closeCommitter);

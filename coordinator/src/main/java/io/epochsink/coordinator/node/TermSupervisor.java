@@ -159,7 +159,7 @@ final class TermSupervisor<T> {
             return;
         }
         if (current.canEndTerm()) {
-            proposer.propose(ClusterTransitions.newRecord()
+            proposer.proposeRecord(ClusterTransitions.newRecord()
                     .setEndTerm(EndTerm.newBuilder().setTerm(current.term()))
                     .build());
         } else {

@@ -196,7 +196,7 @@ final class Pool {
     private void proposeRescale(PoolJob job) {
         proposersByJob
                 .computeIfAbsent(job.name, key -> new Proposer(log, loop, alarm))
-                .propose(ClusterTransitions.newRecord()
+                .proposeRecord(ClusterTransitions.newRecord()
                         .setAlterJob(
                                 AlterJob.newBuilder().setJob(job.name).setRescaleToWriterCount(job.getWriterCount()))
                         .build());

@@ -48,7 +48,7 @@ final class AppliedState {
         return ClusterTransitions.isLive(state, node.getId(), node.getIncarnation());
     }
 
-    synchronized void update(long newIndex, ClusterState newState) {
+    synchronized void updateState(long newIndex, ClusterState newState) {
         if (newIndex <= index) {
             return;
         }

@@ -85,7 +85,7 @@ final class BatchAppender {
         Duration remaining =
                 timeout.minus(loop.getElapsed(batch.get(batch.size() - 1).startNanos()));
         loop.whenComplete(
-                leaderClient.call(request, remaining),
+                leaderClient.callLeader(request, remaining),
                 reply -> {
                     sendBatch();
                     for (int index = 0; index < batch.size(); index++) {

@@ -101,8 +101,8 @@ final class ClusterStateMachine extends BaseStateMachine {
             reply.addResults(applyRecord(record, entry.getIndex()));
         }
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
-        appliedState.update(entry.getIndex(), state);
-        return CompletableFuture.completedFuture(RatisMember.toMessage(reply.build()));
+        appliedState.updateState(entry.getIndex(), state);
+        return CompletableFuture.completedFuture(RatisServer.toMessage(reply.build()));
     }
 
     @Override
@@ -167,7 +167,7 @@ final class ClusterStateMachine extends BaseStateMachine {
 
     private ApplyResult applyRecord(LogRecord record, long index) {
         try {
-            Transition transition = ClusterTransitions.apply(state, record);
+            Transition transition = ClusterTransitions.applyRecord(state, record);
             state = transition.state();
             return transition.result();
         } catch (RuntimeException error) {
@@ -190,7 +190,7 @@ final class ClusterStateMachine extends BaseStateMachine {
                 throw reportUnreadableData(path.toString(), error);
             }
             setLastAppliedTermIndex(snapshot.getTermIndex());
-            appliedState.update(snapshot.getIndex(), state);
+            appliedState.updateState(snapshot.getIndex(), state);
         }
         getLifeCycle().transition(LifeCycle.State.RUNNING);
     }

@@ -24,5 +24,5 @@ public record ClusterStatus(String nodeId, String leaderId, long appliedIndex, S
      *
      * @param live whether it is registered in the cluster state, and so may own jobs
      */
-    public record Member(String id, String raftAddress, MemberRole role, boolean live) {}
+    public record Member(String id, String raftAddress, RaftRole role, boolean live) {}
 }

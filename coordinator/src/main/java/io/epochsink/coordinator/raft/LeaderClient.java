@@ -31,9 +31,9 @@ final class LeaderClient {
      * Sends {@code request}; call it on the loop. The future completes on the loop, and fails with a
      * {@link RequestRefusedException} or a {@link TimeoutException}.
      */
-    CompletableFuture<LeaderReply> call(LeaderRequest request, Duration timeout) {
+    CompletableFuture<LeaderReply> callLeader(LeaderRequest request, Duration timeout) {
         Call call = new Call(request, timeout);
-        call.poll();
+        call.pollLeader();
         return call.result;
     }
 
@@ -54,7 +54,7 @@ final class LeaderClient {
         }
 
         /** A paused leader never answers, so a new leader gets the request without waiting for the earlier attempt. */
-        void poll() {
+        void pollLeader() {
             Duration remaining = timeout.minus(loop.getElapsed(startNanos));
             if (remaining.compareTo(Duration.ZERO) <= 0) {
                 result.completeExceptionally(new TimeoutException("the Raft leader did not complete %s within %d ms: %s"
@@ -72,7 +72,7 @@ final class LeaderClient {
                     }
                 });
             }
-            timer = loop.schedule(POLL_INTERVAL, this::poll);
+            timer = loop.schedule(POLL_INTERVAL, this::pollLeader);
         }
 
         void handleReply(LeaderReply reply) {

@@ -19,11 +19,11 @@ import org.apache.ratis.protocol.RaftClientReply;
 
 /** Carries out requests on the leader. On any other node they fail, and the sender retries. */
 final class LeaderService {
-    private final LocalMember local;
+    private final LocalReplica local;
     private final PeerConnections connections;
     private final ClusterTimeouts timeouts;
 
-    LeaderService(LocalMember local, PeerConnections connections, ClusterTimeouts timeouts) {
+    LeaderService(LocalReplica local, PeerConnections connections, ClusterTimeouts timeouts) {
         this.local = local;
         this.connections = connections;
         this.timeouts = timeouts;
@@ -31,7 +31,7 @@ final class LeaderService {
 
     CompletableFuture<LeaderReply> handleRequest(LeaderRequest request) {
         try {
-            RatisMember ratis = local.getRatis();
+            RatisServer ratis = local.getRatis();
             if (!ratis.getLeaderId().equals(local.getNode().getId())) {
                 throw new IOException("node " + local.getNode().getId() + " is not the leader");
             }
@@ -49,7 +49,7 @@ final class LeaderService {
         }
     }
 
-    private static CompletableFuture<LeaderReply> append(RatisMember ratis, LogBatch batch) throws IOException {
+    private static CompletableFuture<LeaderReply> append(RatisServer ratis, LogBatch batch) throws IOException {
         try {
             StoredFormats.checkBatch(batch);
         } catch (IOException error) {
@@ -58,7 +58,7 @@ final class LeaderService {
         return ratis.append(batch).thenApply(LeaderService::toLeaderReply);
     }
 
-    private CompletableFuture<LeaderReply> addMember(RatisMember ratis, AddMember member) {
+    private CompletableFuture<LeaderReply> addMember(RatisServer ratis, AddMember member) {
         ClusterConfig.checkNodeId(member.getId());
         Membership current = ratis.getMembership();
         String knownAddress = current.getAddressesOrDefault(member.getId(), member.getAddress());
@@ -74,12 +74,12 @@ final class LeaderService {
         return changeMembership(ratis, current, next.build(), Set.of(member.getId()));
     }
 
-    private CompletableFuture<LeaderReply> removeMember(RatisMember ratis, String nodeId) {
+    private CompletableFuture<LeaderReply> removeMember(RatisServer ratis, String nodeId) {
         Membership current = ratis.getMembership();
         return changeMembership(ratis, current, omitMember(current, nodeId).build(), Set.of());
     }
 
-    private CompletableFuture<LeaderReply> transferLeadership(RatisMember ratis, String nodeId) throws IOException {
+    private CompletableFuture<LeaderReply> transferLeadership(RatisServer ratis, String nodeId) throws IOException {
         checkArgument(ratis.getMembership().getVotersList().contains(nodeId), "no voter has the id '%s'", nodeId);
         // The leader takes no records during an attempt, so a failed one is not repeated.
         return ratis.transferLeadership(nodeId, timeouts.nodeTimeout())
@@ -94,7 +94,7 @@ final class LeaderService {
      * would remember a mistyped address until it restarts.
      */
     private CompletableFuture<LeaderReply> changeMembership(
-            RatisMember ratis, Membership current, Membership next, Set<String> requiredIds) {
+            RatisServer ratis, Membership current, Membership next, Set<String> requiredIds) {
         checkArgument(next.getVotersCount() > 0, "the cluster needs at least one voter");
         Map<String, CompletableFuture<String>> probes = new TreeMap<>();
         next.getAddressesMap().forEach((id, address) -> probes.put(id, findProbeFailure(id, address)));

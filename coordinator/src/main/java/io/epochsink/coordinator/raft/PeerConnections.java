@@ -35,7 +35,7 @@ final class PeerConnections implements AutoCloseable {
         return addresses.getOrDefault(peerId, address);
     }
 
-    CompletableFuture<PeerStatus> probe(String peerId, PeerStatus local, Duration timeout) {
+    CompletableFuture<PeerStatus> probePeer(String peerId, PeerStatus local, Duration timeout) {
         return callMethod(peerId, PeerProtocol.PROBE, local, timeout);
     }
 
@@ -51,7 +51,7 @@ final class PeerConnections implements AutoCloseable {
     }
 
     /** Makes the next call open a new connection, which is subject to neither gRPC's nor TCP's backoff. */
-    synchronized void disconnect(String peerId) {
+    synchronized void disconnectPeer(String peerId) {
         ManagedChannel channel = channels.remove(peerId);
         if (channel != null) {
             channel.shutdownNow();
@@ -61,7 +61,7 @@ final class PeerConnections implements AutoCloseable {
     @Override
     public synchronized void close() {
         closed = true;
-        List.copyOf(channels.keySet()).forEach(this::disconnect);
+        List.copyOf(channels.keySet()).forEach(this::disconnectPeer);
     }
 
     private <Q, R> CompletableFuture<R> callMethod(

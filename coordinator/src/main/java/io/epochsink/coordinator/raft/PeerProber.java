@@ -23,7 +23,7 @@ final class PeerProber {
 
     private final EventLoop loop;
     private final ClusterConfig config;
-    private final LocalMember local;
+    private final LocalReplica local;
     private final PeerConnections connections;
     private final FailureDetector detector;
     private final Executor blockingExecutor;
@@ -41,7 +41,7 @@ final class PeerProber {
     PeerProber(
             EventLoop loop,
             ClusterConfig config,
-            LocalMember local,
+            LocalReplica local,
             PeerConnections connections,
             FailureDetector detector,
             Executor blockingExecutor) {
@@ -103,7 +103,7 @@ final class PeerProber {
             if ((probesAll || outages.containsKey(peerId)) && pendingIds.add(peerId)) {
                 long sentNanos = loop.getNanoTime();
                 loop.whenComplete(
-                        connections.probe(peerId, status, config.timeouts().getLeaderlessTimeout()),
+                        connections.probePeer(peerId, status, config.timeouts().getLeaderlessTimeout()),
                         reply -> handleReply(peerId, reply, isAfterStartDelay(sentNanos)),
                         error -> handleError(peerId, error, isAfterStartDelay(sentNanos)));
             }
@@ -140,15 +140,15 @@ final class PeerProber {
                     loop.getElapsed(outage.startNanos()).toMillis());
             if (loop.getElapsed(outage.startNanos()).compareTo(config.timeouts().nodeTimeout()) > 0) {
                 // Ratis's connections may otherwise wait in gRPC's or TCP's backoff for as long as the outage lasted.
-                RatisMember ratis = local.getRatis();
-                blockingExecutor.execute(() -> ratis.reconnect(peerId));
+                RatisServer ratis = local.getRatis();
+                blockingExecutor.execute(() -> ratis.reconnectPeer(peerId));
             }
         }
     }
 
     private void handleError(String peerId, Throwable error, boolean countsForGate) {
         finishProbe(peerId, countsForGate);
-        connections.disconnect(peerId);
+        connections.disconnectPeer(peerId);
         local.getGate().discardReply(peerId);
         Status.Code code = Status.fromThrowable(error).getCode();
         if (code == Status.Code.UNAVAILABLE) {

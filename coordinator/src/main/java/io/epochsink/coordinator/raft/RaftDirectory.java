@@ -42,7 +42,7 @@ final class RaftDirectory {
     private final Path receivedConfigurationFile;
 
     RaftDirectory(ClusterConfig config) {
-        root = config.getRaftDirectory().resolve(RatisMember.GROUP_ID.getUuid().toString());
+        root = config.getRaftDirectory().resolve(RatisServer.GROUP_ID.getUuid().toString());
         logDirectory = root.resolve("current");
         snapshotDirectory = root.resolve("sm");
         receivedConfigurationFile = logDirectory.resolve("received.conf");

@@ -20,14 +20,14 @@ final class RatisRestarter {
     private static final int MAX_FAILURE_COUNT = 30;
 
     private final EventLoop loop;
-    private final LocalMember local;
+    private final LocalReplica local;
     private final Path dataDirectory;
     private long nextAttemptNanos;
     private long nextProbeNanos;
     private int failureCount;
     private String diskError = "";
 
-    RatisRestarter(EventLoop loop, LocalMember local, Path dataDirectory) {
+    RatisRestarter(EventLoop loop, LocalReplica local, Path dataDirectory) {
         this.loop = loop;
         this.local = local;
         this.dataDirectory = dataDirectory;
@@ -43,7 +43,7 @@ final class RatisRestarter {
         boolean hasFailed = !local.getRatis().isRunning() || local.hasWriteFailed();
         if ((hasFailed || !isReady) && loop.getNanoTime() - nextProbeNanos >= 0) {
             nextProbeNanos = loop.getNanoTime() + DISK_PROBE_INTERVAL.toNanos();
-            diskError = DiskProbe.findWriteError(dataDirectory).orElse("");
+            diskError = DiskCheck.findWriteError(dataDirectory).orElse("");
         }
         return hasFailed || !diskError.isEmpty();
     }

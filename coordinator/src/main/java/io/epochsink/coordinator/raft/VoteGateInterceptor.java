@@ -95,7 +95,7 @@ final class VoteGateInterceptor implements ServerInterceptor {
             return isFromSameCluster(install.getServerRequest()) && gate.allowsAppend(install.getLeaderTerm());
         }
         if (message instanceof RequestVoteRequestProto vote) {
-            LogPosition lastEntry = RatisMember.toPosition(TermIndex.valueOf(vote.getCandidateLastEntry()));
+            LogPosition lastEntry = RatisServer.toPosition(TermIndex.valueOf(vote.getCandidateLastEntry()));
             return isFromSameCluster(vote.getServerRequest())
                     && gate.allowsVote(vote.getPreVote(), vote.getCandidateTerm(), lastEntry);
         }

@@ -3,8 +3,8 @@ package io.epochsink.coordinator.server;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
-import io.epochsink.coordinator.raft.ClusterMember;
-import io.epochsink.coordinator.raft.MemberRole;
+import io.epochsink.coordinator.raft.RaftNode;
+import io.epochsink.coordinator.raft.RaftRole;
 import io.epochsink.coordinator.raft.RequestRefusedException;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.FormatVersions;
@@ -44,7 +44,7 @@ import java.util.function.Supplier;
 
 /** The gRPC service for administration. A change is acknowledged once it is in the replicated log and applied here. */
 final class AdminService extends AdminGrpc.AdminImplBase {
-    private final ClusterMember member;
+    private final RaftNode member;
     private final StatusReader status;
     private final NodeStatusClient nodes;
     private final JobSubmitter submitter;
@@ -52,7 +52,7 @@ final class AdminService extends AdminGrpc.AdminImplBase {
     private final TransportSecurity security;
 
     AdminService(
-            ClusterMember member,
+            RaftNode member,
             StatusReader status,
             NodeStatusClient nodes,
             JobSubmitter submitter,
@@ -128,7 +128,7 @@ final class AdminService extends AdminGrpc.AdminImplBase {
             return member.addMember(
                     request.getNodeId(),
                     request.getRaftAddress(),
-                    request.getListener() ? MemberRole.LISTENER : MemberRole.VOTER);
+                    request.getListener() ? RaftRole.LISTENER : RaftRole.VOTER);
         });
     }
 

@@ -1,7 +1,7 @@
 package io.epochsink.coordinator.server;
 
 import com.google.common.io.Resources;
-import io.epochsink.coordinator.raft.ClusterMember;
+import io.epochsink.coordinator.raft.RaftNode;
 import io.epochsink.monitoring.ErrorMessages;
 import io.epochsink.monitoring.HttpResponse;
 import io.epochsink.monitoring.Monitored;
@@ -36,12 +36,12 @@ final class CoordinatorMonitor implements Monitored {
     private static final Map<String, String> CONTENT_TYPES =
             Map.of("html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
 
-    private final ClusterMember member;
+    private final RaftNode member;
     private final NodeHost host;
     private final StatusReader status;
     private final PrometheusRegistry metrics;
 
-    CoordinatorMonitor(ClusterMember member, NodeHost host, StatusReader status, PrometheusRegistry metrics) {
+    CoordinatorMonitor(RaftNode member, NodeHost host, StatusReader status, PrometheusRegistry metrics) {
         this.member = member;
         this.host = host;
         this.status = status;

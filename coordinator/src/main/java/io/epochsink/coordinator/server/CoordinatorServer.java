@@ -4,7 +4,7 @@ import com.google.common.io.Closer;
 import io.epochsink.compaction.CompactionService;
 import io.epochsink.coordinator.node.CoordinatorNode;
 import io.epochsink.coordinator.node.NodeEnvironment;
-import io.epochsink.coordinator.raft.ClusterMember;
+import io.epochsink.coordinator.raft.RaftNode;
 import io.epochsink.monitoring.MonitoringServer;
 import io.epochsink.protocol.security.TransportSecurity;
 import io.epochsink.protocol.v1.NodeState;
@@ -23,11 +23,11 @@ final class CoordinatorServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorServer.class);
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(10);
 
-    private final ClusterMember member;
+    private final RaftNode member;
     private final NodeHost host;
     private final Closer resources;
 
-    private CoordinatorServer(ClusterMember member, NodeHost host, Closer resources) {
+    private CoordinatorServer(RaftNode member, NodeHost host, Closer resources) {
         this.member = member;
         this.host = host;
         this.resources = resources;
@@ -39,7 +39,7 @@ final class CoordinatorServer implements AutoCloseable {
         Closer resources = Closer.create();
         NodeHost host = new NodeHost();
         try {
-            ClusterMember member = ClusterMember.start(config.cluster(), host::offerClusterState);
+            RaftNode member = RaftNode.start(config.cluster(), host::offerClusterState);
             resources.register(member::close);
             CoordinatorServer server = new CoordinatorServer(member, host, resources);
             server.startServices(config, warehouse, compaction);
@@ -59,7 +59,7 @@ final class CoordinatorServer implements AutoCloseable {
     /** Moves this node's jobs, committers and Raft leadership to other nodes, so that closing it costs no timeout. */
     void handOver() {
         long startNanos = System.nanoTime();
-        if (Futures.awaitSuccess(member.drain(), HANDOVER_TIMEOUT)) {
+        if (Futures.awaitSuccess(member.drainNode(), HANDOVER_TIMEOUT)) {
             LOG.info(
                     "Drained in {} ms",
                     Duration.ofNanos(System.nanoTime() - startNanos).toMillis());

@@ -148,8 +148,8 @@ final class JobSubmitter {
 
     private static void checkAcceptance(ClusterState state, LogRecord record) {
         String rejection = FormatVersions.findValidationError(state, record)
-                .orElseGet(
-                        () -> ClusterTransitions.apply(state, record).result().getRejection());
+                .orElseGet(() ->
+                        ClusterTransitions.applyRecord(state, record).result().getRejection());
         checkArgument(rejection.isEmpty(), "%s", rejection);
     }
 

@@ -2,7 +2,7 @@ package io.epochsink.coordinator.server;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.epochsink.coordinator.raft.ClusterMember;
+import io.epochsink.coordinator.raft.RaftNode;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.FormatVersions;
 import io.epochsink.coordinator.state.TableRequests;
@@ -31,11 +31,11 @@ final class RequestSubmitter {
             CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS, Runnable::run);
     private static final int MAX_REQUEST_BYTES = 1 << 20;
 
-    private final ClusterMember member;
+    private final RaftNode member;
     private final StatusReader status;
     private final IcebergWarehouse warehouse;
 
-    RequestSubmitter(ClusterMember member, StatusReader status, IcebergWarehouse warehouse) {
+    RequestSubmitter(RaftNode member, StatusReader status, IcebergWarehouse warehouse) {
         this.member = member;
         this.status = status;
         this.warehouse = warehouse;

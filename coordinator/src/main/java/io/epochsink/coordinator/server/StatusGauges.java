@@ -3,7 +3,7 @@ package io.epochsink.coordinator.server;
 import com.google.common.collect.Iterables;
 import io.epochsink.coordinator.node.CoordinatorNode;
 import io.epochsink.coordinator.pool.PoolStatus;
-import io.epochsink.coordinator.raft.ClusterMember;
+import io.epochsink.coordinator.raft.RaftNode;
 import io.epochsink.protocol.v1.Blocker;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobStatus;
@@ -85,11 +85,11 @@ final class StatusGauges implements MultiCollector {
                     "Writers of the pool's jobs that no process runs.",
                     PoolStatus::missingWriterCount));
 
-    private final ClusterMember member;
+    private final RaftNode member;
     private final NodeHost host;
     private final NodeStatusClient nodes;
 
-    StatusGauges(ClusterMember member, NodeHost host, NodeStatusClient nodes) {
+    StatusGauges(RaftNode member, NodeHost host, NodeStatusClient nodes) {
         this.member = member;
         this.host = host;
         this.nodes = nodes;

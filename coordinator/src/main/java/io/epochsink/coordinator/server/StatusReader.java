@@ -1,8 +1,8 @@
 package io.epochsink.coordinator.server;
 
 import com.google.common.base.Ascii;
-import io.epochsink.coordinator.raft.ClusterMember;
 import io.epochsink.coordinator.raft.ClusterStatus.Member;
+import io.epochsink.coordinator.raft.RaftNode;
 import io.epochsink.coordinator.state.DeadLetterDrains;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.v1.ClusterState;
@@ -29,10 +29,10 @@ import java.util.function.Function;
 
 /** Answers status queries for the whole cluster, from any node. Futures fail with a {@link StatusRuntimeException}. */
 final class StatusReader {
-    private final ClusterMember member;
+    private final RaftNode member;
     private final NodeStatusClient nodes;
 
-    StatusReader(ClusterMember member, NodeStatusClient nodes) {
+    StatusReader(RaftNode member, NodeStatusClient nodes) {
         this.member = member;
         this.nodes = nodes;
     }

@@ -169,7 +169,7 @@ final class WarmUp implements WriterConnection {
     }
 
     private ApplyResult applyRecord(LogRecord record) {
-        Transition transition = ClusterTransitions.apply(state, record);
+        Transition transition = ClusterTransitions.applyRecord(state, record);
         state = transition.state();
         loop.execute(() -> {
             node.onClusterState(state);

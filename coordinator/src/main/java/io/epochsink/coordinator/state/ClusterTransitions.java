@@ -39,7 +39,7 @@ public final class ClusterTransitions {
      * @throws IllegalArgumentException if the record has a later format, because skipping it would make this node's
      *     state differ from that of the nodes that understand it
      */
-    public static Transition apply(ClusterState state, LogRecord record) {
+    public static Transition applyRecord(ClusterState state, LogRecord record) {
         if (Integer.compareUnsigned(record.getFormatVersion(), FormatVersions.LATEST) > 0) {
             throw new IllegalArgumentException(
                     "Cannot apply a log record with format_version %s: the highest known is %d"
@@ -63,7 +63,7 @@ public final class ClusterTransitions {
 
     /** Returns whether a {@code Rebalance} record would move a job. */
     public static boolean isRebalanceUseful(ClusterState state) {
-        return Placement.rebalance(state).getLastTerm() != state.getLastTerm();
+        return Placement.rebalanceJobs(state).getLastTerm() != state.getLastTerm();
     }
 
     private static ClusterState applyBody(ClusterState state, LogRecord record) throws RejectedRecordException {
@@ -75,7 +75,7 @@ public final class ClusterTransitions {
             case DRAIN_NODE -> Placement.assignOwners(drainNode(state, record.getDrainNode()));
             case SET_STORE_ACCESS -> Placement.assignOwners(setStoreAccess(state, record.getSetStoreAccess()));
             case END_TERM -> Placement.endTerm(state, record.getEndTerm().getTerm());
-            case REBALANCE -> Placement.rebalance(state);
+            case REBALANCE -> Placement.rebalanceJobs(state);
             case SUBMIT_JOB -> Placement.assignOwners(submitJob(state, record.getSubmitJob()));
             case ALTER_JOB -> Placement.assignOwners(alterJob(state, record.getAlterJob()));
             case COORDINATOR_RECORD -> applyCoordinatorRecord(state, record.getCoordinatorRecord());
@@ -149,8 +149,9 @@ public final class ClusterTransitions {
         JobState job = getJob(state, record.getJob());
         return switch (record.getActionCase()) {
             case RESCALE_TO_WRITER_COUNT ->
-                putJob(state, JobTransitions.rescale(job, record.getRescaleToWriterCount()));
-            case PAUSED -> putJob(state, record.getPaused() ? JobTransitions.pause(job) : JobTransitions.resume(job));
+                putJob(state, JobTransitions.rescaleJob(job, record.getRescaleToWriterCount()));
+            case PAUSED ->
+                putJob(state, record.getPaused() ? JobTransitions.pauseJob(job) : JobTransitions.resumeJob(job));
             case REPLACE_SPEC -> replaceSpec(state, job, record.getReplaceSpec());
             case DELETE -> {
                 require(job.getUuid().equals(record.getDelete()), "The job's UUID is not " + record.getDelete());

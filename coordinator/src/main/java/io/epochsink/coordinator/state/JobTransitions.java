@@ -36,7 +36,7 @@ final class JobTransitions {
         return endRound(job).setOwner(owner).build();
     }
 
-    static JobState rescale(JobState job, int writerCount) throws RejectedRecordException {
+    static JobState rescaleJob(JobState job, int writerCount) throws RejectedRecordException {
         JobSpec spec = job.getSpec().toBuilder()
                 .setWriterCount(writerCount)
                 .setMinWriterCount(Math.min(job.getSpec().getMinWriterCount(), writerCount))
@@ -45,11 +45,11 @@ final class JobTransitions {
         return spec.equals(job.getSpec()) ? job : endRound(job).setSpec(spec).build();
     }
 
-    static JobState pause(JobState job) {
+    static JobState pauseJob(JobState job) {
         return endRound(job).setPaused(true).build();
     }
 
-    static JobState resume(JobState job) {
+    static JobState resumeJob(JobState job) {
         return job.toBuilder().setPaused(false).clearFailure().build();
     }
 
@@ -66,7 +66,7 @@ final class JobTransitions {
             case FAIL_JOB -> {
                 // A repeated record must not stop a job that was resumed in the meantime.
                 require(record.getRound().getNumber() >= job.getRound().getNumber(), "The round has ended");
-                yield fail(job, record.getFailJob());
+                yield failJob(job, record.getFailJob());
             }
             case ACTION_NOT_SET -> throw new RejectedRecordException("The record has no action");
         };
@@ -78,7 +78,7 @@ final class JobTransitions {
             case COMMIT_EPOCH -> commitEpoch(job, update.getCommitEpoch());
             case ADOPT_WATERMARK -> adoptWatermark(job, update.getAdoptWatermark());
             case CHANGE_LAYOUT -> changeLayout(job, update.getChangeLayout());
-            case FAIL_JOB -> fail(job, update.getFailJob());
+            case FAIL_JOB -> failJob(job, update.getFailJob());
             case REFUSE_SCHEMA -> refuseSchema(job, update.getRefuseSchema());
             case VERIFY_TERM ->
                 job.toBuilder()
@@ -151,7 +151,7 @@ final class JobTransitions {
                 slices.stream().filter(slice -> names.add(slice.getName())).toList();
         Optional<String> exceededLimit = SliceLists.findExceededLimit(Iterables.concat(job.getSlicesList(), newSlices));
         if (exceededLimit.isPresent()) {
-            return fail(job, exceededLimit.get());
+            return failJob(job, exceededLimit.get());
         }
         return newSlices.isEmpty() ? job : endRound(job).addAllSlices(newSlices).build();
     }
@@ -225,7 +225,7 @@ final class JobTransitions {
                 : job;
     }
 
-    private static JobState fail(JobState job, String reason) {
+    private static JobState failJob(JobState job, String reason) {
         return Jobs.isFailed(job)
                 ? job
                 : endRound(job)

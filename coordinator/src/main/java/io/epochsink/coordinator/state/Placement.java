@@ -64,7 +64,7 @@ final class Placement {
     }
 
     /** Moves at most one job, and only if the difference between the highest and the lowest load shrinks. */
-    static ClusterState rebalance(ClusterState state) {
+    static ClusterState rebalanceJobs(ClusterState state) {
         Placement placement = new Placement(state);
         if (placement.loadByNode.isEmpty()) {
             return state;

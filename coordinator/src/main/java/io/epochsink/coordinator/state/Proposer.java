@@ -25,7 +25,7 @@ public final class Proposer {
     private @Nullable LogRecord lastRecord;
     private long lastAppendNanos;
 
-    /** {@code alarm} runs the code that calls {@link #propose}. */
+    /** {@code alarm} runs the code that calls {@link #proposeRecord}. */
     public Proposer(ReplicatedLog log, EventLoop loop, Alarm alarm) {
         this.log = log;
         this.loop = loop;
@@ -33,7 +33,7 @@ public final class Proposer {
     }
 
     /** Appends {@code record}, unless the previous call appended the same record a moment ago. */
-    public void propose(LogRecord record) {
+    public void proposeRecord(LogRecord record) {
         if (Objects.equals(record, lastRecord) && !alarm.checkOrArmTimeout(lastAppendNanos, RETRY_DELAY)) {
             return;
         }

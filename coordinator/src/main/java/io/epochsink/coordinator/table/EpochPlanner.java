@@ -95,7 +95,7 @@ final class EpochPlanner implements DataPlanner {
                 new ArrayList<>(requests.planChanges(view, reconcilers.keySet(), plan.getLocalRequests()));
         waiting.addAll(schemas.planChanges(view, jobStates, plan));
         if (!plan.getUpdates().isEmpty()) {
-            proposer.propose(context.createRecord(plan.getUpdates()));
+            proposer.proposeRecord(context.createRecord(plan.getUpdates()));
         }
         planFence.accept(view, plan);
         deletionBlocker = jobError.isEmpty() ? plan.getRollback() : jobError;

@@ -67,7 +67,7 @@ final class RequestPlanner {
             }
         }
         if (!finished.isEmpty()) {
-            proposer.propose(ClusterTransitions.newRecord()
+            proposer.proposeRecord(ClusterTransitions.newRecord()
                     .setFinishRequest(finished.get(0))
                     .build());
         }

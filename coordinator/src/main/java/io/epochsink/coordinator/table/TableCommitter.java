@@ -175,7 +175,7 @@ public final class TableCommitter {
                 && view != null
                 && !needsFenceForDrain(view)
                 && (deadLetters == null || deadLetters.planner().isComplete())) {
-            drainProposer.propose(ClusterTransitions.newRecord()
+            drainProposer.proposeRecord(ClusterTransitions.newRecord()
                     .setFinishDrain(
                             FinishDrain.newBuilder().setTable(context.table).setDrainId(drain.id()))
                     .build());

@@ -238,7 +238,7 @@ public final class TestJob implements Warehouse {
         if (record.getSerializedSize() > MAX_RECORD_BYTES) {
             return CompletableFuture.failedFuture(new IllegalArgumentException("The record is too large"));
         }
-        Transition transition = ClusterTransitions.apply(state, record);
+        Transition transition = ClusterTransitions.applyRecord(state, record);
         state = transition.state();
         loop.execute(() -> coordinator.onJobState(getJob(), false));
         return CompletableFuture.completedFuture(transition.result());

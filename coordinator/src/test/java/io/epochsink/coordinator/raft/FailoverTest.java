@@ -41,9 +41,9 @@ class FailoverTest {
     void drainMovesJobsAndLeadership() throws Exception {
         try (TestCluster cluster = startWithJobs()) {
             String leaderId = cluster.waitForLeader();
-            ClusterMember member = cluster.getMember(leaderId);
+            RaftNode member = cluster.getMember(leaderId);
 
-            cluster.retry("the leader has drained", () -> member.drain().get());
+            cluster.retry("the leader has drained", () -> member.drainNode().get());
 
             cluster.waitUntil("another node leads", () -> !member.getStatus().isLeader());
             assertThat(getOwnerIds(member.getState())).isNotEmpty().doesNotContain(leaderId);
@@ -61,8 +61,8 @@ class FailoverTest {
 
     private static void checkFailover(TestCluster cluster, String failingNodeId, Fault fault) throws Exception {
         List<String> survivorIds = cluster.getOtherIds(failingNodeId);
-        ClusterMember failingNode = cluster.getMember(failingNodeId);
-        ClusterMember survivor = cluster.getMember(survivorIds.get(0));
+        RaftNode failingNode = cluster.getMember(failingNodeId);
+        RaftNode survivor = cluster.getMember(survivorIds.get(0));
         cluster.waitUntil(
                 "the failing node owns a job",
                 () -> getOwnerIds(survivor.getState()).contains(failingNodeId));

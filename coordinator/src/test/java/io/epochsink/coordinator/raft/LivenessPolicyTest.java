@@ -285,6 +285,6 @@ class LivenessPolicyTest {
     }
 
     private void applyRecord(LogRecord record) {
-        state = ClusterTransitions.apply(state, record).state();
+        state = ClusterTransitions.applyRecord(state, record).state();
     }
 }

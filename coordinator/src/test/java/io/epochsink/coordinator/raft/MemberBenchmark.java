@@ -154,7 +154,7 @@ public final class MemberBenchmark {
                 true,
                 ClusterTimeouts.DEFAULT,
                 TransportSecurity.LOOPBACK_PLAINTEXT);
-        ClusterMember member = ClusterMember.start(config, state -> {});
+        RaftNode member = RaftNode.start(config, state -> {});
         LogRecord record = ClusterTransitions.newRecord()
                 .setExpireNode(ExpireNode.newBuilder().setNodeId("x".repeat(10_000)))
                 .build();

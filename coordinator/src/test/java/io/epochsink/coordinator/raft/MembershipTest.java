@@ -47,11 +47,11 @@ class MembershipTest {
             cluster.stop("c0");
             cluster.submitJob("c1", "vehicles");
 
-            ClusterMember removed = cluster.start("c0");
+            RaftNode removed = cluster.start("c0");
 
             cluster.waitUntil("c0 waits", () -> removed.getStatus().blockedBy().contains("waiting to be added"));
             cluster.getMember("c1")
-                    .addMember("c0", cluster.getAddress("c0"), MemberRole.VOTER)
+                    .addMember("c0", cluster.getAddress("c0"), RaftRole.VOTER)
                     .get();
             cluster.waitUntilReady();
             cluster.retry(
@@ -80,7 +80,7 @@ class MembershipTest {
             cluster.startAll();
             cluster.submitJob("c0", "foreign");
 
-            ClusterMember former = cluster.start("c1");
+            RaftNode former = cluster.start("c1");
             cluster.start("c2");
 
             assertThatThrownBy(() -> former.readState().get()).hasCauseInstanceOf(TimeoutException.class);
@@ -93,7 +93,7 @@ class MembershipTest {
     void listenerRunsJobsRestartsAndIsPromoted() throws Exception {
         try (TestCluster cluster = new TestCluster(directory, 3)) {
             cluster.startAll();
-            addNode(cluster, "c3", MemberRole.LISTENER);
+            addNode(cluster, "c3", RaftRole.LISTENER);
             for (int index = 0; index < 4; index++) {
                 cluster.submitJob("c3", "job" + index);
             }
@@ -102,13 +102,13 @@ class MembershipTest {
                     () -> cluster.getMember("c3").getState().getJobsMap().values().stream()
                             .anyMatch(job -> job.getOwner().getNodeId().equals("c3")));
             assertThat(cluster.getMember("c3").getStatus().members().get(3).role())
-                    .isEqualTo(MemberRole.LISTENER);
+                    .isEqualTo(RaftRole.LISTENER);
 
             cluster.stop("c3");
             cluster.start("c3");
             cluster.waitUntilReady();
             cluster.getMember("c3")
-                    .addMember("c3", cluster.getAddress("c3"), MemberRole.VOTER)
+                    .addMember("c3", cluster.getAddress("c3"), RaftRole.VOTER)
                     .get();
             cluster.retry(
                     "c3 leads",
@@ -122,15 +122,15 @@ class MembershipTest {
     void changesThatCannotWorkAreRefused() throws Exception {
         try (TestCluster cluster = new TestCluster(directory, 3)) {
             cluster.startAll();
-            ClusterMember member = cluster.getMember("c0");
+            RaftNode member = cluster.getMember("c0");
             cluster.stop("c2");
             cluster.readState("c0");
 
-            assertRefused(member.addMember("c3", cluster.getAddress("c3"), MemberRole.VOTER), "start the node");
-            assertRefused(member.addMember("c3", cluster.getAddress("c1"), MemberRole.VOTER), "node 'c1' answers at");
-            assertRefused(member.addMember("c1", cluster.getAddress("c3"), MemberRole.VOTER), "already a member");
-            assertRefused(member.addMember("c 3", cluster.getAddress("c3"), MemberRole.VOTER), "does not match");
-            assertRefused(member.addMember("c3", "no-port", MemberRole.VOTER), "not HOST:PORT");
+            assertRefused(member.addMember("c3", cluster.getAddress("c3"), RaftRole.VOTER), "start the node");
+            assertRefused(member.addMember("c3", cluster.getAddress("c1"), RaftRole.VOTER), "node 'c1' answers at");
+            assertRefused(member.addMember("c1", cluster.getAddress("c3"), RaftRole.VOTER), "already a member");
+            assertRefused(member.addMember("c 3", cluster.getAddress("c3"), RaftRole.VOTER), "does not match");
+            assertRefused(member.addMember("c3", "no-port", RaftRole.VOTER), "not HOST:PORT");
             assertRefused(member.removeMember("c9"), "no member has the id 'c9'");
             assertRefused(member.removeMember("c1"), "no reachable majority");
             assertRefused(member.transferLeadership("c9"), "no voter has the id 'c9'");
@@ -144,13 +144,13 @@ class MembershipTest {
         TestCluster cluster = new TestCluster(directory, 1);
         cluster.startAll();
         cluster.submitJob("c0", "parcels");
-        addNode(cluster, "c1", MemberRole.VOTER);
-        addNode(cluster, "c2", MemberRole.VOTER);
+        addNode(cluster, "c1", RaftRole.VOTER);
+        addNode(cluster, "c2", RaftRole.VOTER);
         return cluster;
     }
 
-    private static void addNode(TestCluster cluster, String id, MemberRole role) throws Exception {
-        ClusterMember member = cluster.start(id);
+    private static void addNode(TestCluster cluster, String id, RaftRole role) throws Exception {
+        RaftNode member = cluster.start(id);
         cluster.waitUntil(id + " waits", () -> member.getStatus().blockedBy().contains("waiting to be added"));
         cluster.getMember("c0").addMember(id, cluster.getAddress(id), role).get();
         cluster.waitUntilReady();

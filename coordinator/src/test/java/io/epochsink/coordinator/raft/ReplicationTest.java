@@ -141,7 +141,7 @@ class ReplicationTest {
     void recordOfALaterFormatIsRefusedAndOneInTheLogStopsTheNode() throws Exception {
         try (TestCluster cluster = new TestCluster(directory, 1)) {
             cluster.startAll();
-            ClusterMember member = cluster.getMember("c0");
+            RaftNode member = cluster.getMember("c0");
             LogRecord record = TestCluster.createSubmission("parcels").toBuilder()
                     .setFormatVersion(99)
                     .build();
@@ -150,7 +150,7 @@ class ReplicationTest {
                     .hasMessageContaining("format_version 99");
 
             // As a leader of a later release would append it.
-            var unused = cluster.getLocalMember("c0").getRatis().append(StoredFormats.createBatch(List.of(record)));
+            var unused = cluster.getLocalReplica("c0").getRatis().append(StoredFormats.createBatch(List.of(record)));
 
             assertThat(member.getFailure().get(90, TimeUnit.SECONDS)).hasMessageContaining("format_version 99");
             assertThat(member.getState().getJobsMap()).isEmpty();
@@ -177,7 +177,7 @@ class ReplicationTest {
             String leaderId = cluster.waitForLeader();
             cluster.submitJob(leaderId, "before");
 
-            cluster.getLocalMember(leaderId).getRatis().close();
+            cluster.getLocalReplica(leaderId).getRatis().close();
 
             cluster.submitJob(leaderId, "after");
             cluster.waitUntilReady();
@@ -212,7 +212,7 @@ class ReplicationTest {
     @Test
     void closeFailsPendingAndLaterAppends() throws Exception {
         try (TestCluster cluster = new TestCluster(directory, 3)) {
-            ClusterMember member = cluster.start("c0");
+            RaftNode member = cluster.start("c0");
             CompletableFuture<ClusterState> pending = member.readState();
 
             cluster.stop("c0");

@@ -44,7 +44,7 @@ class RestartTest {
         try (TestCluster cluster = new TestCluster(directory, 3)) {
             leaveOnlyC0WithTheRecord(cluster);
 
-            ClusterMember restored = cluster.start("c1");
+            RaftNode restored = cluster.start("c1");
             // The lagging node stands for one that was only cut off, so it is a candidate.
             cluster.startWithoutGate("c2");
 
@@ -106,7 +106,7 @@ class RestartTest {
             }
             cluster.startAll();
             cluster.submitJob("c0", "parcels");
-            long term = cluster.getLocalMember("c0")
+            long term = cluster.getLocalReplica("c0")
                     .getRatis()
                     .readStatus()
                     .getLastEntry()
@@ -120,7 +120,7 @@ class RestartTest {
 
             cluster.submitJob("c0", "vehicles");
             assertThat(cluster.readState("c0").getJobsMap()).containsOnlyKeys("parcels", "vehicles");
-            assertThat(cluster.getLocalMember("c0").getRatis().readStatus().getTerm())
+            assertThat(cluster.getLocalReplica("c0").getRatis().readStatus().getTerm())
                     .isGreaterThan(term);
         }
     }
@@ -153,9 +153,9 @@ class RestartTest {
     void nodeIsUnhealthyAndNotReadyWhileItsLoopIsBlocked() throws Exception {
         try (TestCluster cluster = new TestCluster(directory, 1)) {
             cluster.startAll();
-            ClusterMember member = cluster.getMember("c0");
+            RaftNode member = cluster.getMember("c0");
 
-            synchronized (cluster.getLocalMember("c0").getRatis()) {
+            synchronized (cluster.getLocalReplica("c0").getRatis()) {
                 cluster.waitUntil("c0 is unhealthy", () -> !member.isHealthy());
                 assertThat(member.isReady()).isFalse();
             }

@@ -42,7 +42,7 @@ class StoredFormatFixturesTest {
         ClusterState state = FormatVersions.EMPTY_LOG_STATE;
         for (LogRecord record : LogBatch.parseFrom(readFixture("log-entry-v" + version + ".bin"))
                 .getRecordsList()) {
-            Transition transition = ClusterTransitions.apply(state, record);
+            Transition transition = ClusterTransitions.applyRecord(state, record);
             assertThat(transition.result().getRejection()).as("%s", record).isEmpty();
             state = transition.state();
         }

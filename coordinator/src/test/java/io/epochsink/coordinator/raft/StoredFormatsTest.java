@@ -11,7 +11,7 @@ import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 class StoredFormatsTest {
-    private static final ClusterState STATE = ClusterTransitions.apply(
+    private static final ClusterState STATE = ClusterTransitions.applyRecord(
                     ClusterTransitions.INITIAL_STATE, TestCluster.createSubmission("parcels"))
             .state();
 

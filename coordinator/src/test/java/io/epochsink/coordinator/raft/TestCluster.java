@@ -40,8 +40,8 @@ final class TestCluster implements AutoCloseable {
     private final List<String> initialIds;
     private final PortAllocator ports;
     private final Map<List<String>, LinkProxy> links = new HashMap<>();
-    private final Map<String, ClusterMember> members = new TreeMap<>();
-    private final Map<String, LocalMember> localMembers = new TreeMap<>();
+    private final Map<String, RaftNode> members = new TreeMap<>();
+    private final Map<String, LocalReplica> localReplicas = new TreeMap<>();
     private final Map<String, List<ClusterState>> deliveredStates = new TreeMap<>();
     private int snapshotInterval = RatisSettings.SNAPSHOT_INTERVAL;
     private TransportSecurity security = TransportSecurity.LOOPBACK_PLAINTEXT;
@@ -89,12 +89,12 @@ final class TestCluster implements AutoCloseable {
         waitUntilReady();
     }
 
-    ClusterMember start(String id) throws IOException {
+    RaftNode start(String id) throws IOException {
         return start(id, new VoteGate(bootstrap));
     }
 
     /** Starts a node as plain Ratis would, with a gate that has been opened on the lowest possible floor. */
-    ClusterMember startWithoutGate(String id) throws IOException {
+    RaftNode startWithoutGate(String id) throws IOException {
         VoteGate gate = new VoteGate(true);
         gate.updatePhase(PeerStatus.getDefaultInstance());
         assertThat(gate.isOpen()).isTrue();
@@ -109,12 +109,12 @@ final class TestCluster implements AutoCloseable {
         List.copyOf(members.keySet()).forEach(this::stop);
     }
 
-    ClusterMember getMember(String id) {
+    RaftNode getMember(String id) {
         return members.get(id);
     }
 
-    LocalMember getLocalMember(String id) {
-        return localMembers.get(id);
+    LocalReplica getLocalReplica(String id) {
+        return localReplicas.get(id);
     }
 
     /** Returns what the listener of the node's latest start has received. */
@@ -219,9 +219,8 @@ final class TestCluster implements AutoCloseable {
                 return action.call();
             } catch (ExecutionException | NoSuchElementException error) {
                 if (System.nanoTime() - startNanos > WAIT_TIMEOUT.toNanos()) {
-                    List<ClusterStatus> statuses = members.values().stream()
-                            .map(ClusterMember::getStatus)
-                            .toList();
+                    List<ClusterStatus> statuses =
+                            members.values().stream().map(RaftNode::getStatus).toList();
                     throw new AssertionError("Timed out waiting until " + description + ": " + statuses, error);
                 }
                 Thread.sleep(5);
@@ -251,7 +250,7 @@ final class TestCluster implements AutoCloseable {
                 .build();
     }
 
-    private ClusterMember start(String id, VoteGate gate) throws IOException {
+    private RaftNode start(String id, VoteGate gate) throws IOException {
         Map<String, String> peers = new TreeMap<>(Map.of(id, getAddress(id)));
         for (String peerId : initialIds) {
             LinkProxy link = links.get(List.of(id, peerId));
@@ -270,10 +269,10 @@ final class TestCluster implements AutoCloseable {
                         Duration.ofSeconds(1)),
                 security);
         deliveredStates.put(id, new CopyOnWriteArrayList<>());
-        localMembers.put(
+        localReplicas.put(
                 id,
-                new LocalMember(config, gate, snapshotInterval, stateListener.andThen(deliveredStates.get(id)::add)));
-        members.put(id, ClusterMember.start(config, localMembers.get(id)));
+                new LocalReplica(config, gate, snapshotInterval, stateListener.andThen(deliveredStates.get(id)::add)));
+        members.put(id, RaftNode.start(config, localReplicas.get(id)));
         return members.get(id);
     }
 }

@@ -155,7 +155,7 @@ class WriteFaultTest {
 
         private void addVoter(String id) throws Exception {
             String address = cluster.getAddress(id);
-            callUntilSuccess(() -> cluster.getMember("c0").addMember(id, address, MemberRole.VOTER));
+            callUntilSuccess(() -> cluster.getMember("c0").addMember(id, address, RaftRole.VOTER));
         }
 
         /** The large records are rejected. They fill a log segment, which a snapshot then purges. */

@@ -129,7 +129,7 @@ class ClusterTransitionsTest {
     }
 
     private String applyRecord(LogRecord.Builder record) {
-        Transition transition = ClusterTransitions.apply(state, record.build());
+        Transition transition = ClusterTransitions.applyRecord(state, record.build());
         state = transition.state();
         return transition.result().getRejection();
     }

@@ -99,7 +99,7 @@ class FormatVersionsTest {
 
     @CanIgnoreReturnValue
     private String applyRecord(LogRecord record) {
-        Transition transition = ClusterTransitions.apply(state, record);
+        Transition transition = ClusterTransitions.applyRecord(state, record);
         state = transition.state();
         return transition.result().getRejection();
     }

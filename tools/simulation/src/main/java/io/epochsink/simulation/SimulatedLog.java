@@ -85,7 +85,7 @@ final class SimulatedLog {
     }
 
     Transition applyRecord(LogRecord record) {
-        Transition transition = ClusterTransitions.apply(state, record);
+        Transition transition = ClusterTransitions.applyRecord(state, record);
         if (destroyed) {
             return transition;
         }

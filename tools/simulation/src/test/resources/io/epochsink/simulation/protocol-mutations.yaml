@@ -40,7 +40,7 @@
   file: epoch/EpochPipeline
   guard: 'noneMatch(epoch -> <<epoch.endsAt(committed)>>)'
   replacement: 'epoch.number == committed.getEpoch()'
-  violation: 'P1|P2'
+  test: 'coordinator.job.JobCoordinatorTest#epochIsNotAnnouncedAsSavedIfAnotherWithItsNumberWasAdopted'
 
 - mechanism: a round id names its owner's process
   file: JobCoordinator

@@ -76,7 +76,7 @@ final class JobRouter {
 
     void removeSession(WriterSession session) {
         if (sessions.remove(session.getWriterId(), session)) {
-            session.leave();
+            session.leaveJob();
             removedSessionRevocations =
                     CompletableFuture.allOf(removedSessionRevocations, session.revokeSlicesUnlessMember());
         }

@@ -33,7 +33,7 @@ final class LogWorker {
         return log.isDiskFailing();
     }
 
-    void recover(Runnable onRecovered) {
+    void recoverLog(Runnable onRecovered) {
         executor.execute(() -> {
             log.recover();
             onRecovered.run();
@@ -41,7 +41,7 @@ final class LogWorker {
     }
 
     /** Rewinds the log. The future completes after the listener was told of the appenders that this revokes. */
-    CompletableFuture<Rewind> rewind(Align align, WriterAssignment assignment) {
+    CompletableFuture<Rewind> rewindLog(Align align, WriterAssignment assignment) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     Rewind rewind = log.rewind(align, assignment);

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Exchanges a process's offers and placements with the nodes. Every method runs on the event loop. */
 public final class PoolLink {
     /** The process's side of a pool. */
-    public interface Member {
+    public interface Agent {
         PoolOffer createOffer();
 
         /** Takes the writers that the process should run, by job name. */
@@ -28,7 +28,7 @@ public final class PoolLink {
     private final Map<NodeConnection, Long> ranks = new LinkedHashMap<>();
 
     private final Function<String, Optional<String>> errorsByJob;
-    private @Nullable Member member;
+    private @Nullable Agent agent;
 
     PoolLink(Function<String, Optional<String>> errorsByJob) {
         this.errorsByJob = errorsByJob;
@@ -39,16 +39,15 @@ public final class PoolLink {
         return Ascii.truncate(errorsByJob.apply(jobName).orElse(""), MAX_ERROR_LENGTH, "...");
     }
 
-    public void setMember(Member member) {
-        this.member = member;
+    public void setAgent(Agent agent) {
+        this.agent = agent;
         sendOffer();
     }
 
     public void sendOffer() {
-        if (member != null) {
-            WriterMessage message = WriterMessage.newBuilder()
-                    .setPoolOffer(member.createOffer())
-                    .build();
+        if (agent != null) {
+            WriterMessage message =
+                    WriterMessage.newBuilder().setPoolOffer(agent.createOffer()).build();
             ranks.keySet().forEach(connection -> connection.send(message));
         }
     }
@@ -62,8 +61,8 @@ public final class PoolLink {
     /** A node that is cut off from the log may still place, but with a lower rank than its successor. */
     void onPlacement(NodeConnection connection, PoolPlacement placement) {
         ranks.put(connection, placement.getRank());
-        if (member != null && placement.getRank() == Collections.max(ranks.values())) {
-            member.onPlacement(placement.getWriterCountsMap());
+        if (agent != null && placement.getRank() == Collections.max(ranks.values())) {
+            agent.onPlacement(placement.getWriterCountsMap());
         }
     }
 

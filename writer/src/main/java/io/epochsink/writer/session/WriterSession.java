@@ -93,7 +93,7 @@ public final class WriterSession {
     /** Sends AddSlices, if the writer is a member. */
     public void addSlices(AddSlices.Builder message) {
         if (isMember()) {
-            send(WriterMessage.newBuilder()
+            sendToOwner(WriterMessage.newBuilder()
                     .setAddSlices(message.setJobUuid(Objects.requireNonNull(membership).jobUuid)));
         }
     }
@@ -147,12 +147,12 @@ public final class WriterSession {
 
     void start(long firstSequence) {
         sequence = firstSequence;
-        logWorker.recover(context.workCount()::incrementAndGet);
+        logWorker.recoverLog(context.workCount()::incrementAndGet);
     }
 
     /** Leaves the job permanently. */
-    void leave() {
-        send(WriterMessage.newBuilder()
+    void leaveJob() {
+        sendToOwner(WriterMessage.newBuilder()
                 .setLeave(Leave.newBuilder().setWriterId(writerId).setJoinSequence(sequence)));
         onOwnerLost();
     }
@@ -342,14 +342,14 @@ public final class WriterSession {
         if (!listener.isQueueFull()) {
             counters.joinCount.incrementAndGet();
             listener.onJoin(sequence);
-            send(WriterMessage.newBuilder().setJoin(join));
+            sendToOwner(WriterMessage.newBuilder().setJoin(join));
         }
     }
 
     private void sendFailJob(String reason) {
         if (isMember()) {
             LOG.error("Writer {} fails job {}: {}", writerId, jobName, reason);
-            send(WriterMessage.newBuilder()
+            sendToOwner(WriterMessage.newBuilder()
                     .setFailJob(FailJob.newBuilder()
                             .setWriterId(writerId)
                             .setRound(Objects.requireNonNull(membership).round)
@@ -357,7 +357,7 @@ public final class WriterSession {
         }
     }
 
-    private void send(WriterMessage.Builder message) {
+    private void sendToOwner(WriterMessage.Builder message) {
         if (state instanceof Connected connected) {
             connected.owner().send(message.setJob(jobName).build());
         }
@@ -408,7 +408,7 @@ public final class WriterSession {
                 SourceTimes earlier = previous.member.getSavedTimes();
                 savedTimes = previous.sourceTimeGeneration == sourceTimeGeneration ? earlier : earlier.createReset();
             }
-            member = new GroupMember(align, assignment, logWorker.rewind(align, assignment), savedTimes, this);
+            member = new GroupMember(align, assignment, logWorker.rewindLog(align, assignment), savedTimes, this);
             setSavedEpoch(align.getResumeEpoch() - 1);
         }
 
@@ -479,7 +479,7 @@ public final class WriterSession {
                 failJobOnBadRecord(badRecord);
             } else if (error instanceof SchemaChangeException change) {
                 // The log is kept, and the round that follows the request stages it again.
-                send(WriterMessage.newBuilder()
+                sendToOwner(WriterMessage.newBuilder()
                         .setRequestSchema(RequestSchema.newBuilder()
                                 .setWriterId(writerId)
                                 .setRound(round)

@@ -21,7 +21,7 @@ final class DeadLetterWriter {
     private final PartitionedBatch batch;
     private final StagingRequest request;
 
-    DeadLetterWriter(StagingRequest request, EpochDraft draft) {
+    DeadLetterWriter(StagingRequest request, EpochBuilder draft) {
         this.request = request;
         batch = new PartitionedBatch(
                 LAYOUT, SIZE_BOUNDS, draft, (partition, byteCount) -> draft.tryReserveDeadLetterFile(byteCount));

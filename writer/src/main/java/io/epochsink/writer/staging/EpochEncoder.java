@@ -39,7 +39,7 @@ final class EpochEncoder {
 
     private final StagingPlan plan;
     private final StagingRequest request;
-    private final EpochDraft draft;
+    private final EpochBuilder draft;
     private final EncoderPool pool;
     private final Queue<StagingInput> remainingInputs;
     private final Map<Integer, SliceEventTime> eventTimes = new HashMap<>();
@@ -49,9 +49,9 @@ final class EpochEncoder {
     private CompletableFuture<Void> otherDecoders = CompletableFuture.completedFuture(null);
     private boolean hasFirstRecord;
     private StagedEpoch summary = StagedEpoch.EMPTY;
-    private Iterator<List<FileDraft>> batches = Collections.emptyIterator();
+    private Iterator<List<FileBuilder>> batches = Collections.emptyIterator();
 
-    EpochEncoder(StagingPlan plan, StagingRequest request, EpochDraft draft, EncoderPool pool) {
+    EpochEncoder(StagingPlan plan, StagingRequest request, EpochBuilder draft, EncoderPool pool) {
         this.plan = plan;
         this.request = request;
         this.draft = draft;
@@ -119,7 +119,7 @@ final class EpochEncoder {
 
     /** Is called on a thread of the pool, once the previous batch is stored. The last batch has the dead-letter file. */
     CompletableFuture<EncodedEpoch> encodeNextBatch() {
-        List<FileDraft> drafts = new ArrayList<>(batches.next());
+        List<FileBuilder> drafts = new ArrayList<>(batches.next());
         int dataFileCount = drafts.size();
         boolean isLastBatch = !batches.hasNext();
         if (isLastBatch) {
@@ -151,7 +151,7 @@ final class EpochEncoder {
         return unmatchedKeys.stream().allMatch(Optional::isPresent) ? Optional.of(merged) : Optional.empty();
     }
 
-    private EncodedFile encodeFile(FileDraft file) {
+    private EncodedFile encodeFile(FileBuilder file) {
         if (file.getMaxBlockBytes() <= LARGE_BLOCK_BYTES) {
             return file.encodeFile();
         }

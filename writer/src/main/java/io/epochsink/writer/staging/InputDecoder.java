@@ -52,7 +52,7 @@ final class InputDecoder {
     private @Nullable SchemaChangeException schemaChange;
     private int schemaChangeRecordCount;
 
-    InputDecoder(StagingPlan plan, StagingRequest request, EpochDraft draft, Lock largeRecordLock) {
+    InputDecoder(StagingPlan plan, StagingRequest request, EpochBuilder draft, Lock largeRecordLock) {
         this.plan = plan;
         this.request = request;
         this.largeRecordLock = largeRecordLock;

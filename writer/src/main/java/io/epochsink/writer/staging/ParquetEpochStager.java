@@ -106,6 +106,6 @@ public final class ParquetEpochStager implements EpochStager, AutoCloseable {
                 .uploader()
                 .warmUp(storage.withProperties(layout.getStoragePropertiesList()), layout.getDataLocation() + "/");
         // Any file loads the encoder's classes.
-        new FileDraft(resources.plans().getPlan(align).parquetLayout(), List.of()).encodeFile();
+        new FileBuilder(resources.plans().getPlan(align).parquetLayout(), List.of()).encodeFile();
     }
 }

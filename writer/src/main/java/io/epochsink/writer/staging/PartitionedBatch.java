@@ -21,15 +21,15 @@ final class PartitionedBatch {
 
     interface FileAllocator {
         @Nullable
-        FileDraft tryReserveFile(List<@Nullable Object> partition, long byteCount);
+        FileBuilder tryReserveFile(List<@Nullable Object> partition, long byteCount);
     }
 
     private static final class OpenBlock {
         final int index;
-        final FileDraft file;
+        final FileBuilder file;
         long sizeBytes;
 
-        OpenBlock(int index, FileDraft file) {
+        OpenBlock(int index, FileBuilder file) {
             this.index = index;
             this.file = file;
         }
@@ -37,7 +37,7 @@ final class PartitionedBatch {
 
     private final ParquetLayout layout;
     private final FileSizeBounds bounds;
-    private final EpochDraft draft;
+    private final EpochBuilder draft;
     private final FileAllocator allocator;
     private final ColumnBatch columns;
     private final List<OpenBlock> blocks = new ArrayList<>();
@@ -48,7 +48,7 @@ final class PartitionedBatch {
     private long sizeBytes;
     private long unusedReservedBytes;
 
-    PartitionedBatch(ParquetLayout layout, FileSizeBounds bounds, EpochDraft draft, FileAllocator allocator) {
+    PartitionedBatch(ParquetLayout layout, FileSizeBounds bounds, EpochBuilder draft, FileAllocator allocator) {
         this.layout = layout;
         this.bounds = bounds;
         this.draft = draft;
@@ -102,7 +102,8 @@ final class PartitionedBatch {
     }
 
     private @Nullable OpenBlock tryOpenBlock(List<@Nullable Object> partition, long byteCount) {
-        FileDraft file = allocator.tryReserveFile(partition, byteCount + bounds.blockIndexBytes() + BLOCK_OBJECT_BYTES);
+        FileBuilder file =
+                allocator.tryReserveFile(partition, byteCount + bounds.blockIndexBytes() + BLOCK_OBJECT_BYTES);
         if (file == null) {
             return null;
         }

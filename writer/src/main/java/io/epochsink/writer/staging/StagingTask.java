@@ -96,7 +96,7 @@ final class StagingTask {
         }
         StagingPlan plan = resources.plans().getPlan(request.align());
         long maxBytes = isProbe ? Math.max(memory.getProbeBytes(), firstRecordBytes) : Long.MAX_VALUE;
-        EpochDraft draft = new EpochDraft(plan, request.limits(), lease, maxBytes);
+        EpochBuilder draft = new EpochBuilder(plan, request.limits(), lease, maxBytes);
         EpochEncoder encoder = new EpochEncoder(plan, request, draft, resources.pool());
         return encoder.encodeEpoch().thenCompose(new Uploads(encoder, draft, lease)::uploadBatch);
     }
@@ -108,12 +108,12 @@ final class StagingTask {
         private final List<CompletableFuture<Void>> futures = new ArrayList<>();
         private final List<StagedFile> dataFiles = new ArrayList<>();
         private final EpochEncoder encoder;
-        private final EpochDraft draft;
+        private final EpochBuilder draft;
         private final StagingMemory.Lease lease;
         private volatile boolean isEvictable;
         private volatile boolean isAbandoned;
 
-        Uploads(EpochEncoder encoder, EpochDraft draft, StagingMemory.Lease lease) {
+        Uploads(EpochEncoder encoder, EpochBuilder draft, StagingMemory.Lease lease) {
             this.encoder = encoder;
             this.draft = draft;
             this.lease = lease;

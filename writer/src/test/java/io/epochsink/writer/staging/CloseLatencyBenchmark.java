@@ -51,7 +51,7 @@ public final class CloseLatencyBenchmark {
     private static long runEpoch(StagingPlan plan, StagingRequest request, EncoderPool pool, boolean decodesOnArrival)
             throws InterruptedException {
         StagingMemory.Lease lease = new StagingMemory(1 << 30).requestLease(0, 0, granted -> {});
-        EpochDraft draft = new EpochDraft(plan, request.limits(), lease, Long.MAX_VALUE);
+        EpochBuilder draft = new EpochBuilder(plan, request.limits(), lease, Long.MAX_VALUE);
         if (!decodesOnArrival) {
             Thread.sleep(1_000);
             long closeNanos = System.nanoTime();
@@ -72,7 +72,7 @@ public final class CloseLatencyBenchmark {
             }
         }
         decoder.finishDecoding();
-        draft.listDataFileBatches().stream().flatMap(List::stream).forEach(FileDraft::encodeFile);
+        draft.listDataFileBatches().stream().flatMap(List::stream).forEach(FileBuilder::encodeFile);
         return System.nanoTime() - closeNanos;
     }
 }

@@ -44,7 +44,7 @@ public final class JobContext {
     }
 
     public void proposeRecord(RoundId round, CoordinatorRecord.Builder record) {
-        proposer.propose(ClusterTransitions.newRecord()
+        proposer.proposeRecord(ClusterTransitions.newRecord()
                 .setCoordinatorRecord(record.setJob(name).setRound(round))
                 .build());
     }

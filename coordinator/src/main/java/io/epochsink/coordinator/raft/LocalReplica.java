@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * This process's Raft member: its identity, its applied state, and the Ratis server behind the vote gate. The getters
  * are thread-safe.
  */
-final class LocalMember implements AutoCloseable {
+final class LocalReplica implements AutoCloseable {
     private final ClusterConfig config;
     private final NodeState node;
     private final VoteGate gate;
@@ -31,13 +31,13 @@ final class LocalMember implements AutoCloseable {
     /** The nodes whose latest probe came from this cluster. */
     private final Set<String> verifiedIds = ConcurrentHashMap.newKeySet();
 
-    private volatile @Nullable RatisMember ratis;
+    private volatile @Nullable RatisServer ratis;
     private volatile @Nullable ClusterStateMachine stateMachine;
     private volatile PeerStatus lastStatus = PeerStatus.getDefaultInstance();
     private Parameters parameters = new Parameters();
     private boolean closed;
 
-    LocalMember(ClusterConfig config, VoteGate gate, int snapshotInterval, Consumer<ClusterState> listener) {
+    LocalReplica(ClusterConfig config, VoteGate gate, int snapshotInterval, Consumer<ClusterState> listener) {
         this.config = config;
         this.gate = gate;
         node = NodeState.newBuilder()
@@ -75,8 +75,8 @@ final class LocalMember implements AutoCloseable {
         return failure;
     }
 
-    RatisMember getRatis() {
-        RatisMember current = ratis;
+    RatisServer getRatis() {
+        RatisServer current = ratis;
         if (current == null) {
             throw new IllegalStateException("node " + node.getId() + " is starting");
         }
@@ -151,7 +151,7 @@ final class LocalMember implements AutoCloseable {
     synchronized void startRatis() throws IOException {
         if (!isStopped()) {
             ClusterStateMachine started = new ClusterStateMachine(appliedState, failure::complete);
-            ratis = RatisMember.start(config, properties, parameters, started);
+            ratis = RatisServer.start(config, properties, parameters, started);
             stateMachine = started;
         }
     }
@@ -159,7 +159,7 @@ final class LocalMember implements AutoCloseable {
     @Override
     public synchronized void close() throws IOException {
         closed = true;
-        RatisMember current = ratis;
+        RatisServer current = ratis;
         if (current != null) {
             current.close();
         }

@@ -16,12 +16,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The member's periodic work: it drives the gate, the probes and the liveness policy, and appends what they decide. */
-final class MemberController {
-    private static final Logger LOG = LoggerFactory.getLogger(MemberController.class);
+final class RaftNodeController {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftNodeController.class);
 
     private final EventLoop loop;
     private final ClusterTimeouts timeouts;
-    private final LocalMember local;
+    private final LocalReplica local;
     private final BatchAppender appender;
     private final FailureDetector detector;
     private final LivenessPolicy policy;
@@ -35,10 +35,10 @@ final class MemberController {
     private volatile boolean inContact;
     private volatile String blockedBy = "starting";
 
-    MemberController(
+    RaftNodeController(
             EventLoop loop,
             ClusterConfig config,
-            LocalMember local,
+            LocalReplica local,
             PeerConnections connections,
             BatchAppender appender,
             Executor blockingExecutor) {
@@ -134,7 +134,7 @@ final class MemberController {
 
     private void controlElections(PeerStatus status) {
         VoteGate gate = local.getGate();
-        RatisMember ratis = local.getRatis();
+        RatisServer ratis = local.getRatis();
         long floorTerm = gate.getFloor().map(VoteGate.Floor::term).orElse(0L);
         long requiredTerm = Math.max(floorTerm, policy.decideRequiredTerm(status));
         try {

@@ -11,14 +11,14 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The decoded rows of one file that is not encoded yet. It is thread-safe. */
-final class FileDraft {
+final class FileBuilder {
     private final ParquetLayout layout;
     private final List<PartitionValue> partition;
     private final List<RowBlock> blocks = new ArrayList<>();
     private long decodedBytes;
     private int maxBlockBytes;
 
-    FileDraft(ParquetLayout layout, List<PartitionValue> partition) {
+    FileBuilder(ParquetLayout layout, List<PartitionValue> partition) {
         this.layout = layout;
         this.partition = partition;
     }

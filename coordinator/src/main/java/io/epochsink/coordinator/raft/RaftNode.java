@@ -31,22 +31,22 @@ import java.util.function.Consumer;
  * <p>Futures complete on the member's own threads, so their callbacks must not block. They fail with a
  * {@link RequestRefusedException} if the request cannot succeed, and otherwise with its outcome unknown.
  */
-public final class ClusterMember implements ReplicatedLog, AutoCloseable {
+public final class RaftNode implements ReplicatedLog, AutoCloseable {
     private static final Duration MEMBERSHIP_CHANGE_TIMEOUT = Duration.ofSeconds(30);
 
     private final ClusterTimeouts timeouts;
     private final ThreadEventLoop loop;
     private final ThreadEventLoop blockingLoop;
-    private final LocalMember local;
+    private final LocalReplica local;
     private final PeerConnections connections;
     private final LeaderService leaderService;
     private final LeaderClient leaderClient;
     private final BatchAppender appender;
-    private final MemberController controller;
+    private final RaftNodeController controller;
     private final Set<CompletableFuture<?>> pendingFutures = ConcurrentHashMap.newKeySet();
     private volatile boolean closed;
 
-    private ClusterMember(ClusterConfig config, LocalMember local) {
+    private RaftNode(ClusterConfig config, LocalReplica local) {
         this.local = local;
         timeouts = config.timeouts();
         loop = new ThreadEventLoop(
@@ -58,7 +58,7 @@ public final class ClusterMember implements ReplicatedLog, AutoCloseable {
         leaderService = new LeaderService(local, connections, timeouts);
         leaderClient = new LeaderClient(loop, new LeaderTransport());
         appender = new BatchAppender(loop, leaderClient, timeouts.getAppendTimeout());
-        controller = new MemberController(loop, config, local, connections, appender, blockingLoop);
+        controller = new RaftNodeController(loop, config, local, connections, appender, blockingLoop);
     }
 
     /**
@@ -67,13 +67,13 @@ public final class ClusterMember implements ReplicatedLog, AutoCloseable {
      * @param listener receives changed states in log order, starting with the one that registers this incarnation. It
      *     runs on the thread that applies the log and must not block. Intermediate states may be skipped.
      */
-    public static ClusterMember start(ClusterConfig config, Consumer<ClusterState> listener) throws IOException {
+    public static RaftNode start(ClusterConfig config, Consumer<ClusterState> listener) throws IOException {
         VoteGate gate = new VoteGate(config.bootstrap());
-        return start(config, new LocalMember(config, gate, RatisSettings.SNAPSHOT_INTERVAL, listener));
+        return start(config, new LocalReplica(config, gate, RatisSettings.SNAPSHOT_INTERVAL, listener));
     }
 
-    static ClusterMember start(ClusterConfig config, LocalMember local) throws IOException {
-        ClusterMember member = new ClusterMember(config, local);
+    static RaftNode start(ClusterConfig config, LocalReplica local) throws IOException {
+        RaftNode member = new RaftNode(config, local);
         try {
             local.start(
                     PeerProtocol.createService(member.controller::handleProbe, member.leaderService::handleRequest));
@@ -124,8 +124,7 @@ public final class ClusterMember implements ReplicatedLog, AutoCloseable {
         ClusterState state = getState();
         List<ClusterStatus.Member> members = new ArrayList<>();
         new TreeMap<>(status.getMembership().getAddressesMap()).forEach((id, address) -> {
-            MemberRole role =
-                    status.getMembership().getVotersList().contains(id) ? MemberRole.VOTER : MemberRole.LISTENER;
+            RaftRole role = status.getMembership().getVotersList().contains(id) ? RaftRole.VOTER : RaftRole.LISTENER;
             members.add(new ClusterStatus.Member(id, address, role, state.containsNodes(id)));
         });
         return new ClusterStatus(
@@ -148,11 +147,11 @@ public final class ClusterMember implements ReplicatedLog, AutoCloseable {
     }
 
     /** Adds a running node to the group once it has caught up, or changes the role of a member. */
-    public CompletableFuture<Void> addMember(String nodeId, String raftAddress, MemberRole role) {
+    public CompletableFuture<Void> addMember(String nodeId, String raftAddress, RaftRole role) {
         AddMember member = AddMember.newBuilder()
                 .setId(nodeId)
                 .setAddress(raftAddress)
-                .setVoter(role == MemberRole.VOTER)
+                .setVoter(role == RaftRole.VOTER)
                 .build();
         return callLeader(LeaderRequest.newBuilder().setAddMember(member), MEMBERSHIP_CHANGE_TIMEOUT);
     }
@@ -173,7 +172,7 @@ public final class ClusterMember implements ReplicatedLog, AutoCloseable {
     }
 
     /** Prepares a graceful stop: moves this node's jobs and the leadership to other nodes, if any can take them. */
-    public CompletableFuture<Void> drain() {
+    public CompletableFuture<Void> drainNode() {
         controller.markDraining();
         if (!isReady()) {
             return CompletableFuture.completedFuture(null);
@@ -201,7 +200,7 @@ public final class ClusterMember implements ReplicatedLog, AutoCloseable {
             loop.close();
             blockingLoop.close();
             connections.close();
-            pendingFutures.forEach(ClusterMember::failAsClosed);
+            pendingFutures.forEach(RaftNode::failAsClosed);
         }
     }
 
@@ -222,7 +221,7 @@ public final class ClusterMember implements ReplicatedLog, AutoCloseable {
 
     private CompletableFuture<Void> callLeader(LeaderRequest.Builder request, Duration timeout) {
         return trackFuture(CompletableFuture.completedFuture(request.build())
-                .thenComposeAsync(built -> leaderClient.call(built, timeout), loop)
+                .thenComposeAsync(built -> leaderClient.callLeader(built, timeout), loop)
                 .thenAccept(reply -> {}));
     }
 

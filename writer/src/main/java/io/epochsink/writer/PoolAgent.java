@@ -26,8 +26,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Starts and stops the writers that a pool places on this process, and measures their load. It runs on the event loop. */
-final class PoolMember implements PoolLink.Member {
-    private static final Logger LOG = LoggerFactory.getLogger(PoolMember.class);
+final class PoolAgent implements PoolLink.Agent {
+    private static final Logger LOG = LoggerFactory.getLogger(PoolAgent.class);
     private static final Duration OFFER_INTERVAL = Duration.ofSeconds(1);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -84,7 +84,7 @@ final class PoolMember implements PoolLink.Member {
     private Duration measuredCpuTime = Duration.ZERO;
     private volatile boolean stopped;
 
-    PoolMember(WriterEnvironment environment, PoolLink link, PoolHost.Identity identity, PoolHost host) {
+    PoolAgent(WriterEnvironment environment, PoolLink link, PoolHost.Identity identity, PoolHost host) {
         this.environment = environment;
         this.link = link;
         this.identity = identity;
@@ -96,7 +96,7 @@ final class PoolMember implements PoolLink.Member {
 
     void start() {
         loop.execute(() -> {
-            link.setMember(this);
+            link.setAgent(this);
             measuredCpuTime = host.getCpuTime();
             measuredNanos = loop.getNanoTime();
             advanceState();

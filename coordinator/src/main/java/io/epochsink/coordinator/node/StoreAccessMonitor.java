@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
  * <p>A node first only announces that it is failing. It counts as isolated once the others have had time to announce
  * the same and have not, so that neither the start nor the end of a general outage moves any job.
  */
-final class StoreProbe {
-    private static final Logger LOG = LoggerFactory.getLogger(StoreProbe.class);
+final class StoreAccessMonitor {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreAccessMonitor.class);
     private static final Duration PROBE_INTERVAL = Duration.ofSeconds(2);
     /** How long a probe may go without a success. */
     private static final Duration FAILURE_TIMEOUT = Duration.ofSeconds(3);
@@ -43,7 +43,7 @@ final class StoreProbe {
     private boolean failingAlone;
     private long failingAloneSinceNanos;
 
-    StoreProbe(String nodeId, String incarnation, NodeEnvironment environment) {
+    StoreAccessMonitor(String nodeId, String incarnation, NodeEnvironment environment) {
         this.nodeId = nodeId;
         this.incarnation = incarnation;
         this.environment = environment;
@@ -81,7 +81,7 @@ final class StoreProbe {
         StoreAccess access = decideAccess(recorded);
         if (access != recorded) {
             LOG.info("Node {} records {}", nodeId, access);
-            proposer.propose(ClusterTransitions.newRecord()
+            proposer.proposeRecord(ClusterTransitions.newRecord()
                     .setSetStoreAccess(SetStoreAccess.newBuilder()
                             .setNodeId(nodeId)
                             .setIncarnation(incarnation)

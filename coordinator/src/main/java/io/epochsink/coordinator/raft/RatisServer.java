@@ -47,7 +47,7 @@ import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 
 /** One run of the Ratis server, and every call into it. It starts with elections paused. */
-final class RatisMember implements AutoCloseable {
+final class RatisServer implements AutoCloseable {
     /** The same in every cluster, so that a node with an empty disk knows it. Probes compare the cluster UUID. */
     static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(UUID.fromString("65706f63-6873-696e-6b00-000000000001"));
 
@@ -64,7 +64,7 @@ final class RatisMember implements AutoCloseable {
     private boolean electionsEnabled;
     private boolean electionTimerStale;
 
-    private RatisMember(RaftServer server) throws IOException {
+    private RatisServer(RaftServer server) throws IOException {
         this.server = server;
         division = server.getDivision(GROUP_ID);
     }
@@ -73,7 +73,7 @@ final class RatisMember implements AutoCloseable {
      * Starts the server. Ratis uses {@code config.peers()} as the configuration only while its log has none, but
      * connects to a peer at the first address that it learns, which is the one given here.
      */
-    static RatisMember start(
+    static RatisServer start(
             ClusterConfig config, RaftProperties properties, Parameters parameters, ClusterStateMachine stateMachine)
             throws IOException {
         // A failed bind would otherwise exit the JVM. The first call also replaces the process's exception handler.
@@ -89,7 +89,7 @@ final class RatisMember implements AutoCloseable {
                 .setStateMachine(stateMachine)
                 .build();
         try {
-            RatisMember member = new RatisMember(server);
+            RatisServer member = new RatisServer(server);
             RatisInternals.setElectionsPaused(member.division, true);
             new RaftDirectory(config).repairFiles();
             server.start();
@@ -202,7 +202,7 @@ final class RatisMember implements AutoCloseable {
     }
 
     /** Replaces the connections to {@code peerId}. It blocks for up to some seconds while the old ones close. */
-    void reconnect(String peerId) {
+    void reconnectPeer(String peerId) {
         ((RaftServerRpcWithProxy<?, ?>) server.getServerRpc()).getProxies().resetProxy(RaftPeerId.valueOf(peerId));
     }
 

@@ -1,7 +1,7 @@
 package io.epochsink.coordinator.raft;
 
 /** A member's part in the Raft group. Members of both roles run jobs. */
-public enum MemberRole {
+public enum RaftRole {
     /** Elects the leader and counts toward a quorum. */
     VOTER,
     /** Only receives the log. */

@@ -13,8 +13,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Admits the files and the memory of one request, within its limits and its lease. It is thread-safe. */
-final class EpochDraft {
-    /** A {@link FileDraft}, and its description without statistics. */
+final class EpochBuilder {
+    /** A {@link FileBuilder}, and its description without statistics. */
     private static final int FILE_OBJECT_BYTES = 1_024;
 
     /** The serialized descriptions are at most a quarter of this, so a report fits one message. */
@@ -27,9 +27,9 @@ final class EpochDraft {
     private final StagingLimits limits;
     private final StagingMemory.Lease lease;
     private final long maxBytes;
-    private final Map<List<@Nullable Object>, FileDraft> lastFileByPartition = new HashMap<>();
-    private final List<FileDraft> dataFiles = new ArrayList<>();
-    private @Nullable FileDraft deadLetterFile;
+    private final Map<List<@Nullable Object>, FileBuilder> lastFileByPartition = new HashMap<>();
+    private final List<FileBuilder> dataFiles = new ArrayList<>();
+    private @Nullable FileBuilder deadLetterFile;
     private final DescriptionBudget descriptions;
     /** Limits the memory of footers, and that of statistics, so that many files leave half of the lease to their rows. */
     private final long maxOverheadBytes;
@@ -41,7 +41,7 @@ final class EpochDraft {
     private long refusedBytes;
 
     /** {@code maxBytes} limits the growth of {@code lease}. */
-    EpochDraft(StagingPlan plan, StagingLimits limits, StagingMemory.Lease lease, long maxBytes) {
+    EpochBuilder(StagingPlan plan, StagingLimits limits, StagingMemory.Lease lease, long maxBytes) {
         this.plan = plan;
         this.limits = limits;
         this.lease = lease;
@@ -70,8 +70,8 @@ final class EpochDraft {
     }
 
     /** Reserves {@code byteCount} and returns the partition's file, or does nothing and returns null at a limit. */
-    synchronized @Nullable FileDraft tryReserveDataFile(List<@Nullable Object> partition, long byteCount) {
-        FileDraft file = lastFileByPartition.get(partition);
+    synchronized @Nullable FileBuilder tryReserveDataFile(List<@Nullable Object> partition, long byteCount) {
+        FileBuilder file = lastFileByPartition.get(partition);
         if (file != null && file.getDecodedBytes() < plan.maxDecodedFileBytes()) {
             return tryReserveBytes(byteCount) ? file : null;
         }
@@ -89,19 +89,19 @@ final class EpochDraft {
         batchFileCount += extendsBatch ? 1 : 0;
         statisticsBytes += addedStatisticsBytes;
         descriptions.addFile(values);
-        file = new FileDraft(plan.parquetLayout(), values);
+        file = new FileBuilder(plan.parquetLayout(), values);
         lastFileByPartition.put(partition, file);
         dataFiles.add(file);
         return file;
     }
 
     /** Like {@link #tryReserveDataFile}, for the request's only dead-letter file. */
-    synchronized @Nullable FileDraft tryReserveDeadLetterFile(long byteCount) {
+    synchronized @Nullable FileBuilder tryReserveDeadLetterFile(long byteCount) {
         if (deadLetterFile != null) {
             return tryReserveBytes(byteCount) ? deadLetterFile : null;
         }
         if (tryReserveBytes(DeadLetterWriter.SIZE_BOUNDS.getFileOverheadBytes() + byteCount)) {
-            deadLetterFile = new FileDraft(DeadLetterWriter.LAYOUT, List.of());
+            deadLetterFile = new FileBuilder(DeadLetterWriter.LAYOUT, List.of());
         }
         return deadLetterFile;
     }
@@ -112,9 +112,9 @@ final class EpochDraft {
         if (dataFiles.size() > MAX_INLINE_PARTITION_COUNT) {
             return inlineRows;
         }
-        dataFiles.sort(Comparator.comparingLong(FileDraft::getDecodedBytes));
+        dataFiles.sort(Comparator.comparingLong(FileBuilder::getDecodedBytes));
         long remainingBytes = limits.maxInlineBytes();
-        for (FileDraft file : dataFiles) {
+        for (FileBuilder file : dataFiles) {
             if (file.computeInlineBytes() > Math.min(limits.maxInlinePartitionBytes(), remainingBytes)) {
                 break;
             }
@@ -131,11 +131,11 @@ final class EpochDraft {
     }
 
     /** Returns the data files, in at least one batch. A batch must be stored before the next is encoded. */
-    synchronized List<List<FileDraft>> listDataFileBatches() {
+    synchronized List<List<FileBuilder>> listDataFileBatches() {
         return dataFiles.isEmpty() ? List.of(List.of()) : Lists.partition(dataFiles, batchFileCount);
     }
 
-    synchronized Optional<FileDraft> findDeadLetterFile() {
+    synchronized Optional<FileBuilder> findDeadLetterFile() {
         return Optional.ofNullable(deadLetterFile);
     }
 

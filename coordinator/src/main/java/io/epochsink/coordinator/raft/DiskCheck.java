@@ -7,13 +7,13 @@ import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 
 /** Tests whether the Raft directory accepts writes. */
-final class DiskProbe {
+final class DiskCheck {
     private static final String FILE_NAME = "disk-probe";
 
     /** A log segment and a snapshot, so that a server that is restarted does not fail again at once. */
     private static final int REQUIRED_BYTES = 8 << 20;
 
-    private DiskProbe() {}
+    private DiskCheck() {}
 
     /** Returns why {@code directory} is not writable, if it is not. It blocks. */
     static Optional<String> findWriteError(Path directory) {

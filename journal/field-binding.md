@@ -47,3 +47,20 @@ would hide a tombstone from the replay command of 0.2.0, which matches the start
 
 It also showed a limit. Without a history, an alias is known only from a version that gave a row. If all records of that version were bad, a
 later version without the alias fills the column of its own name.
+
+## What a review found
+
+- A message that was renamed together with a field lost its identities, since they are kept by message name. Keeping them by position alone would
+  mix the event types of one topic. A message that replaces another now makes such a field ambiguous.
+- `Time` that became `MicroTime` put two units into one integer column. The unit is now part of an Avro field's identity.
+- A check per record for a misspelled mapping made dead letters of good records, because a cached history lacked a version that had just been registered. Only commands check it now.
+
+## Speed
+
+Nanoseconds of CPU to decode one record of 10 columns into column buffers, with the C1 compiler. Each is the best of 300 batches of 10,000, in the best of two
+runs, on a loaded shared machine.
+
+| | JSON | JSON with a mapping | Avro | Protobuf |
+|---|---|---|---|---|
+| 0.2.0 | 650 | 4,646 | 345 | 610 |
+| With the binder | 670 | 694 | 346 | 593 |

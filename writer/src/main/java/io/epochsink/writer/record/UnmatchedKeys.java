@@ -24,6 +24,10 @@ public final class UnmatchedKeys {
         isUnknown = true;
     }
 
+    public boolean isEmpty() {
+        return !isUnknown && names.isEmpty();
+    }
+
     public Optional<Set<String>> getKeys() {
         return isUnknown ? Optional.empty() : Optional.of(Set.copyOf(names));
     }

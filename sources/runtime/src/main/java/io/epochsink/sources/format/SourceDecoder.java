@@ -2,6 +2,8 @@ package io.epochsink.sources.format;
 
 import io.epochsink.sources.binding.RecordBinding;
 import io.epochsink.storage.DeadLetterReason;
+import io.epochsink.writer.record.Field;
+import io.epochsink.writer.record.FieldKind;
 import io.epochsink.writer.record.InvalidValueException;
 import io.epochsink.writer.record.RecordDecoder;
 import io.epochsink.writer.record.RowBuilder;
@@ -13,6 +15,8 @@ import java.util.Set;
 
 /** Decodes the payloads of {@link PayloadEncoder}, and requests the changes of the table that they need. */
 final class SourceDecoder implements RecordDecoder {
+    private static final Set<FieldKind> WIDENABLE_KINDS = Set.of(FieldKind.INT, FieldKind.FLOAT, FieldKind.DECIMAL);
+
     private final JobFormat format;
     private final String schemaRefusal;
     private final int metadataCount;
@@ -41,7 +45,7 @@ final class SourceDecoder implements RecordDecoder {
         try {
             binding = reader.readPayload(bytes, offset, length);
         } catch (InvalidValueException failure) {
-            if (!planner.isRemediable(failure)) {
+            if (!planner.isRemediable(failure) || isWrongValue(failure)) {
                 throw failure;
             }
             SchemaChangeException request = planner.planChange(topic, bytes, offset, length);
@@ -55,6 +59,15 @@ final class SourceDecoder implements RecordDecoder {
         if (binding != null && binding.findNextLayout().isPresent() && schemaRefusal.isEmpty()) {
             throw planner.planChange(topic, bytes, offset, length);
         }
+    }
+
+    /** Spares most bad records the planner. A JSON key in another letter case may still get a column of its own. */
+    private boolean isWrongValue(InvalidValueException failure) {
+        Field column = failure.getField();
+        return failure.getType() == DeadLetterReason.INVALID_VALUE
+                && column != null
+                && !WIDENABLE_KINDS.contains(column.kind)
+                && (!format.isJson() || reader.getUnmatchedKeys().isEmpty());
     }
 
     @Override

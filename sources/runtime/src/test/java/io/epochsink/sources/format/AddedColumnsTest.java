@@ -45,6 +45,8 @@ class AddedColumnsTest extends RegistryTest {
         assertThat(job.stageValues(encodeLines("{'t': 1, 'T': 2, 'k': {'v': 3, 'V': 4}}\n{'T': 5}"))
                         .rows())
                 .containsExactly(Map.of("t", 1L, "T_2", 2L, "k", Map.of("v", 3L, "V_2", 4L)), Map.of("T_2", 5L));
+        assertThat(job.stageValues(encodeLines("{'K': 6, 'k': {'v': 7}}")).rows())
+                .containsExactly(Map.of("K_2", 6L, "k", Map.of("v", 7L)));
     }
 
     @Test

@@ -319,6 +319,15 @@ class FieldIdentityTest extends RegistryTest {
         assertThat(job.getReason(producer.encodeRecord("address: 'a'"))).endsWith("[unknown_field]");
     }
 
+    @Test
+    void topicThatChangesFromAvroToProtobufKeepsItsColumns() throws IOException {
+        FormatFixture job = createJob("avro", Map.of(), "id int");
+        job.stageValues(registerAvro("{'name': 'id', 'type': 'int'}").encodeRecord("{'id': 1}"));
+        byte[] value = registerProtobuf("message Parcel { int32 id = 1; }").encodeRecord("id: 2");
+        assertThat(job.replaceSource(createSource("protobuf", Map.of())).listRows(value))
+                .containsExactly(Map.of("id", 2));
+    }
+
     private void setHistoryAvailable(boolean hasHistory) {
         if (!hasHistory) {
             registry.forbidSubjects();

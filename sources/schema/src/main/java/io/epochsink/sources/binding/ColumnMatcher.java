@@ -131,7 +131,8 @@ final class ColumnMatcher {
         if (named != null
                 && numbered.isEmpty()
                 && Stream.concat(claims.stream(), replacedClaims.stream())
-                        .anyMatch(claim -> claim.column.equals(named) && claim.number != field.number())) {
+                        .anyMatch(claim ->
+                                claim.column.equals(named) && claim.number != 0 && claim.number != field.number())) {
             throw createFailure(
                     "field %s has number %d, but column %s belongs to another number; decide with source.mapping: %s, or NEW_COLUMN: %s#%d"
                             .formatted(

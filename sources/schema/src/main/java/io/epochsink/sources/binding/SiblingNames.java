@@ -15,6 +15,9 @@ import org.apache.iceberg.avro.AvroSchemaUtil;
  */
 final class SiblingNames {
     private static final int MAX_NAME_LENGTH = 255;
+    /** Bounds the time for a record with many spellings of one key. */
+    private static final int MAX_SUFFIX = 9;
+
     private static final Set<String> TRINO_METADATA_NAMES =
             Set.of("$path", "$file_modified_time", "$partition", "$row_id", "$last_updated_sequence_number");
 
@@ -44,6 +47,9 @@ final class SiblingNames {
     Optional<String> allocateName(String fieldName) {
         String name = fieldName;
         for (int suffix = 2; lowerCaseNames.contains(name.toLowerCase(Locale.ROOT)); suffix++) {
+            if (suffix > MAX_SUFFIX) {
+                return Optional.empty();
+            }
             name = fieldName + "_" + suffix;
         }
         if (fieldName.isEmpty() || exactNames.contains(fieldName) || escapedNames.contains(escapeName(name))) {

@@ -69,12 +69,13 @@ final class SourceSchemas {
         return latest;
     }
 
-    /** Returns nothing if the keys of {@code topic} have no subject that the client may read. */
+    /** Returns nothing if a schema file defines the table, or the keys of {@code topic} have no subject that the client may read. */
     Optional<SourceType> fetchKeyType(String topic) {
         try {
-            return registry.map(client -> client.fetchLatestSchema(source.getKeySubject(topic))
-                    .schema()
-                    .deriveRecordType(Optional.empty()));
+            return registry.filter(client -> source.format().schemaTexts().isEmpty())
+                    .map(client -> client.fetchLatestSchema(source.getKeySubject(topic))
+                            .schema()
+                            .deriveRecordType(Optional.empty()));
         } catch (SchemaException e) {
             if (e.getReason() == SchemaException.Reason.NOT_FOUND
                     || e.getReason() == SchemaException.Reason.UNAUTHORIZED) {

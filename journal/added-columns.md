@@ -37,3 +37,24 @@ epoch has the schema of the job's layout, and no stored format needs a schema id
 fence per change, and the load for dead letters is gone. The load before a job stops on a bad record remains.
 
 The simulation compares each saved record's schema with the one at its arrival. `SchemaChangeTest` failed before the change.
+
+## Third design: other jobs keep their round
+
+With 300 records that each had a new key, the table gained one column a second. Each change discarded every job's prepared epoch,
+so the other jobs saved nothing for over 2 minutes.
+
+| Measure | Effect |
+|---|---|
+| One request holds an epoch's new fields, and one change those of all waiting jobs | The 300 keys take one change. |
+| The next change waits until each job that was saving epochs has saved another | In `SchemaChangeTest`, another job saves an epoch for each change. A first version waited for two of that job's intervals, so a job with epochs of 10 minutes held every change; the wait is now at most 10 s. |
+| Reports list the keys that matched no column, and an epoch without an added name is committed as it is | A job keeps its round through 60 added columns in 30 s. |
+
+An epoch with a dead letter counts as having every key, because decoding stops at a record's first error. A job that has a dead letter
+in most epochs therefore still pays one round for each change.
+
+## The interoperability test under load
+
+`test_follows_an_added_column_and_a_changed_partition_spec` failed on a loaded machine. The first guess was that compaction had
+replaced the files of the old partition spec, but the test passed with a pause of 45 s, and with three copies on one core. Six copies on
+one core all failed, because `job status` did not finish within its default timeout of 5 s. The test called it to wait for a
+round, which no user needs to do. It now sends its record as soon as the schema change has returned.

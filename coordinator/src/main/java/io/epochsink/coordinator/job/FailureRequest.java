@@ -21,6 +21,9 @@ final class FailureRequest {
     /** Bounds the wait for the catalog, and then for the committer, which loads an idle table every few seconds. */
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
+    /** The committer has by then recorded a new layout, unless it lets the job keep its schema. */
+    private static final Duration LAYOUT_TIMEOUT = Duration.ofSeconds(3);
+
     final String reason;
     private final JobContext context;
     private final JobState alignedJob;
@@ -59,7 +62,7 @@ final class FailureRequest {
 
     /** A job keeps its schema after columns were added that its epochs do not need. A new term gets the table's. */
     void refreshSchema() {
-        if (isSchemaOutdated) {
+        if (isSchemaOutdated && context.alarm.checkOrArmTimeout(receivedNanos, LAYOUT_TIMEOUT)) {
             proposer.proposeRecord(ClusterTransitions.newRecord()
                     .setEndTerm(
                             EndTerm.newBuilder().setTerm(alignedJob.getOwner().getTerm()))

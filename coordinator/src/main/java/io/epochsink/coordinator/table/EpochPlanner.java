@@ -91,13 +91,14 @@ final class EpochPlanner implements DataPlanner {
                 jobError = "Cannot compare job %s with table %s: %s".formatted(job, context.table, error);
             }
         });
+        planFence.accept(view, plan);
         List<CommitIntent.Change> waiting =
                 new ArrayList<>(requests.planChanges(view, reconcilers.keySet(), plan.getLocalRequests()));
         waiting.addAll(schemas.planChanges(view, jobStates, plan));
         if (!plan.getUpdates().isEmpty()) {
             proposer.proposeRecord(context.createRecord(plan.getUpdates()));
         }
-        planFence.accept(view, plan);
+
         deletionBlocker = jobError.isEmpty() ? plan.getRollback() : jobError;
         jobsWithEpochs = plan.getJobsWithEpochs();
         batcher.setReadyJobs(jobsWithEpochs);

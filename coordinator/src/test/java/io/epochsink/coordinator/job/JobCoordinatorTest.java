@@ -214,6 +214,18 @@ class JobCoordinatorTest {
     }
 
     @Test
+    void failureUnderASchemaThatTheCommitterKeepsEndsTheTerm() {
+        long term = job.getJob().getOwner().getTerm();
+        job.schemaCheck.complete(true);
+
+        job.first.sendFailJob("bad record");
+        job.loop.advance(Duration.ofMinutes(1));
+
+        assertThat(job.getJob().getFailure()).isEmpty();
+        assertThat(job.getJob().getOwner().getTerm()).isGreaterThan(term);
+    }
+
+    @Test
     void failureStopsTheJobIfTheCatalogDoesNotAnswer() {
         job.first.sendFailJob("bad record");
 

@@ -25,6 +25,9 @@ public final class RequestChecker implements TableListener {
     /** By request id, and by job UUID and replay batch, the number of the version that applied it. */
     private final Map<String, Long> appliedVersions = new HashMap<>();
 
+    /** By request id, the number of the version that applied or refused it. */
+    private final Map<String, Long> settledVersions = new HashMap<>();
+
     private final Set<String> submittedIds = new HashSet<>();
     private final Set<String> finishedIds = new HashSet<>();
 
@@ -69,9 +72,11 @@ public final class RequestChecker implements TableListener {
                 .filter(epochs -> retiredJobs.contains(epochs.job()))
                 .forEach(epochs -> scheduler.reportViolation("The retired job " + epochs.job() + " gains an epoch"));
         for (CommitIntent intent : request.intents()) {
-            if (intent instanceof CommitIntent.Request queued
-                    && queued.refusal().isEmpty()) {
-                recordApplication(queued.request());
+            if (intent instanceof CommitIntent.Request queued) {
+                settledVersions.put(queued.request().getId(), table.getState().getVersionNumber() + 1);
+                if (queued.refusal().isEmpty()) {
+                    recordApplication(queued.request());
+                }
             }
         }
     }
@@ -81,6 +86,11 @@ public final class RequestChecker implements TableListener {
         if (current.getVersionNumber() < previous.getVersionNumber()) {
             appliedVersions.values().removeIf(version -> version > current.getVersionNumber());
             retiredJobs.clear();
+            // If the coordinators' state was restored too, neither it nor the table has the outcome any more.
+            clusterState.get().getPendingRequestsList().stream()
+                    .map(TableRequest::getId)
+                    .filter(id -> settledVersions.getOrDefault(id, Long.MAX_VALUE) > current.getVersionNumber())
+                    .forEach(finishedIds::remove);
         }
         retiredJobs.stream()
                 .filter(job -> !current.findSourceTime(job).orElseThrow().retired())

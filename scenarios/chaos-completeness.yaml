@@ -5,7 +5,7 @@ description: >-
 start_delay: 12s
 jobs:
   slices: 20
-  options: {event_time_column: event_time, idle_slice_timeout: 15s}
+  options: {event_time_column: event_time, idle_slice_timeout: 15s, advance_when_idle: true}
 load:
   source: kafka
   events_per_second: 3000

@@ -26,6 +26,7 @@ coordinators:
     requests: {cpu: "2", memory: 2560Mi}
     limits: {memory: 2560Mi}
 
+# The pods have no volume with source files, so they serve no jsonl job.
 writers:
   pool: main
   # Values of the nodes' label topology.kubernetes.io/zone. Each gets `replicas` processes that know their zone.

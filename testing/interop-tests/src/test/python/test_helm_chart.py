@@ -3,8 +3,10 @@
 import json
 import os
 import re
+import ssl
 import subprocess
 from contextlib import ExitStack
+from http.client import HTTPSConnection
 from pathlib import Path
 
 import yaml
@@ -54,6 +56,18 @@ def start_container(resources: dict, key: tuple[str, str], directory: Path, port
     return subprocess.Popen([localize_text(word) for word in command], env=environment)
 
 
+def fetch_readiness(port: int) -> int | None:
+    """Like Kubernetes, do not verify the certificate. Return None while nothing listens."""
+    connection = HTTPSConnection("127.0.0.1", port, timeout=5, context=ssl._create_unverified_context())
+    try:
+        connection.request("GET", "/readyz")
+        return connection.getresponse().status
+    except OSError:
+        return None
+    finally:
+        connection.close()
+
+
 def test_containers_submit_run_and_update_a_job(tmp_path: Path, reserve_port) -> None:
     def run_launcher(*arguments: str) -> bytes:
         return subprocess.check_output([LAUNCHER, *arguments], cwd=tmp_path)
@@ -84,9 +98,13 @@ def test_containers_submit_run_and_update_a_job(tmp_path: Path, reserve_port) ->
         processes = [subprocess.Popen([*simulator, f"--properties-file={catalog_file}"], cwd=tmp_path)]
         cleanup.callback(lambda: [(process.kill(), process.wait()) for process in processes])
         wait_until(catalog_file.exists, "the simulator is ready")
-        for key in resources:
-            if key[0] in ("StatefulSet", "Deployment"):
-                processes.append(start_container(resources, key, tmp_path, [*ports, reserve_port()]))
+        http_ports = {name: reserve_port() for name in ["writer-a", "writer-b", "compactor"]}
+        for name, port in http_ports.items():
+            processes.append(start_container(resources, ("Deployment", name), tmp_path, [*ports, port]))
+        wait_until(lambda: fetch_readiness(http_ports["writer-a"]) == 503, "a writer without coordinators is not ready")
+        key = ("StatefulSet", "coordinator")
+        processes.append(start_container(resources, key, tmp_path, [*ports, reserve_port()]))
+        wait_until(lambda: fetch_readiness(http_ports["writer-a"]) == 200, "a writer without jobs is ready")
 
         submit_jobs(JOB_TEXT)
         wait_until(lambda: get_status()["saved_row_count"] > 0, "the job has saved rows")

@@ -132,6 +132,7 @@ final class PoolAgent implements PoolLink.Agent {
 
     @Override
     public void onPlacement(Map<String, Integer> writerCounts) {
+        loop.runGuarded(host::onPlacement);
         if (!writerCounts.equals(placedCounts)) {
             LOG.info("Pool {} places the writers {} on this process", identity.pool(), writerCounts);
             placedCounts = writerCounts;

@@ -34,6 +34,9 @@ public interface PoolHost {
         }
     }
 
+    /** Called for each placement that a coordinator sends, even one without writers. */
+    default void onPlacement() {}
+
     /** Starts a writer on the client, and connects it to its job's source. */
     Writer startWriter(String jobName, String writerId);
 

@@ -156,7 +156,7 @@ public final class WriterCommand implements Callable<Integer> {
         Optional<String> httpAddress = monitoring.getListenAddress();
         try (MonitoringServer unused = httpAddress.isEmpty()
                 ? null
-                : MonitoringServer.start(httpAddress.get(), transportSecurity, new WriterMonitor(host.getWriters()))) {
+                : MonitoringServer.start(httpAddress.get(), transportSecurity, new WriterMonitor(host))) {
             Thread.sleep(WARM_UP_DELAY.toMillis());
             host.warmUpIfUnassigned();
             new CountDownLatch(1).await();

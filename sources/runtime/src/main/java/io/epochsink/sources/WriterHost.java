@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ final class WriterHost implements PoolHost {
     private final Map<String, HostedJob> jobs = new ConcurrentHashMap<>();
     private final ThreadCpuClock cpuClock = new ThreadCpuClock();
     private final List<Writer> writers = new CopyOnWriteArrayList<>();
+    private volatile boolean awaitsPlacement;
 
     WriterHost(WriterClient client, SourceFactory factory, @Nullable HistoryFile history) {
         this.client = client;
@@ -44,7 +46,27 @@ final class WriterHost implements PoolHost {
     }
 
     void joinPool(Identity identity) {
+        awaitsPlacement = true;
         client.joinPool(identity, this);
+    }
+
+    @Override
+    public void onPlacement() {
+        awaitsPlacement = false;
+    }
+
+    /** A standby has been refused, and counts as ready, so that a rolling restart continues past it. */
+    Optional<String> findUnreadyReason() {
+        if (awaitsPlacement) {
+            return Optional.of("no coordinator has accepted this process into its pool");
+        }
+        long waitingCount = writers.stream()
+                .map(Writer::getStatistics)
+                .filter(writer -> writer.roundCount() == 0 && writer.refusalCount() == 0)
+                .count();
+        return waitingCount == 0
+                ? Optional.empty()
+                : Optional.of(waitingCount + " writers have had no answer from the coordinator of their job");
     }
 
     @Override

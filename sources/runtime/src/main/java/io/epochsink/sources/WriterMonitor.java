@@ -8,7 +8,6 @@ import io.epochsink.writer.WriterStatistics;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -20,10 +19,10 @@ final class WriterMonitor implements Monitored {
     private static final String PREFIX = "epochsink_writer_";
     private static final String JOB_LABEL = "job_name";
 
-    private final List<Writer> writers;
+    private final WriterHost host;
 
-    WriterMonitor(List<Writer> writers) {
-        this.writers = writers;
+    WriterMonitor(WriterHost host) {
+        this.host = host;
     }
 
     @Override
@@ -56,22 +55,15 @@ final class WriterMonitor implements Monitored {
         return true;
     }
 
-    /** A standby has been refused, and counts as ready, so that a rolling restart continues past it. */
     @Override
     public Optional<String> findUnreadyReason() {
-        long waitingCount = writers.stream()
-                .map(Writer::getStatistics)
-                .filter(writer -> writer.roundCount() == 0 && writer.refusalCount() == 0)
-                .count();
-        return waitingCount == 0
-                ? Optional.empty()
-                : Optional.of(waitingCount + " writers have had no answer from the coordinator of their job");
+        return host.findUnreadyReason();
     }
 
     private Map<String, Double> aggregateByJob(
             BinaryOperator<Double> merger, ToDoubleFunction<WriterStatistics> getter) {
         Map<String, Double> valuesByJob = new TreeMap<>();
-        for (Writer writer : writers) {
+        for (Writer writer : host.getWriters()) {
             valuesByJob.merge(writer.getJobName(), getter.applyAsDouble(writer.getStatistics()), merger);
         }
         return valuesByJob;

@@ -5,6 +5,7 @@ import io.epochsink.parquet.EncodedFile;
 import io.epochsink.protocol.v1.InlineRows;
 import io.epochsink.protocol.v1.PartitionValue;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -114,6 +115,14 @@ final class EpochBuilder {
         }
         dataFiles.sort(Comparator.comparingLong(FileBuilder::getDecodedBytes));
         long remainingBytes = limits.maxInlineBytes();
+        long[] smallFileBytes = dataFiles.stream()
+                .mapToLong(FileBuilder::computeInlineBytes)
+                .takeWhile(bytes -> bytes <= limits.maxInlinePartitionBytes())
+                .toArray();
+        // Inline rows delay the epoch by their encoding, which is not worth saving less than half of the small files.
+        if (Arrays.stream(smallFileBytes, 0, smallFileBytes.length / 2).sum() > remainingBytes) {
+            return inlineRows;
+        }
         for (FileBuilder file : dataFiles) {
             if (file.computeInlineBytes() > Math.min(limits.maxInlinePartitionBytes(), remainingBytes)) {
                 break;

@@ -60,6 +60,14 @@ class InlineRowsTest {
         assertThat(epoch.files()).extracting(StagedFile::getRowCount).containsExactly(101L, 102L);
     }
 
+    @Test
+    void noPartitionIsInlineIfLessThanHalfOfTheSmallOnesFitTheBudget() {
+        assertThat(stagePartitions(3_000, 1 << 20, 100, 101, 102, 103).inlineRows())
+                .isEmpty();
+        assertThat(stagePartitions(3_000, 3_000, 100, 1_000, 1_000, 1_000).inlineRows())
+                .hasSize(1);
+    }
+
     /** Writers and coordinators of different releases exchange these bytes. */
     @Test
     void contentHasTheDocumentedFormat() {

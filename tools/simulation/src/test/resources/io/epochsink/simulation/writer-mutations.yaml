@@ -169,7 +169,7 @@
   test: 'simulation.PoolTest#sourceErrorThatBlocksNoSliceMovesNoWriter'
 
 - mechanism: a rewind below a saved offset replaces the appender
-  file: log/WriterLog
+  file: WriterLog
   guard: 'appender.getSavedOffset() > resumeOffsets.getOffset(index)'
   replacement: 'false'
   test: 'writer.MembershipTest'

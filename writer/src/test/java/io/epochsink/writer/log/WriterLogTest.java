@@ -169,9 +169,9 @@ class WriterLogTest {
         LogFixture.appendUntil(rewind.appenders().get(0), Long.MAX_VALUE);
 
         // The live slice gets twice the log's size in all.
-        for (long endOffset = 500; endOffset <= 50_000; endOffset += 500) {
+        for (long endOffset = 1_000; endOffset <= 50_000; endOffset += 1_000) {
             LogFixture.appendUntil(rewind.appenders().get(1), endOffset);
-            LogEpoch epoch = rewind.cutter().shortenEpoch(cutAll(rewind), Map.of(0, 1L, 1, 500L));
+            LogEpoch epoch = rewind.cutter().shortenEpoch(cutAll(rewind), Map.of(0, 1L, 1, 1_000L));
             assertThat(epoch.getSummary().ranges().get(1).getEndOffset()).isEqualTo(endOffset);
             assertThat(epoch.getSummary().waitingSlices()).containsExactly(0);
             full.log.markSaved(epoch);

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Names the cause when records wait although no single step is overdue (P10). A job is caught up only by a saved epoch that
@@ -24,6 +25,7 @@ public final class DelayMonitor {
     private final JobContext context;
     private long caughtUpNanos;
     private EpochLimits savedLimits = new EpochLimits();
+    private boolean isIdle;
     private int roundCount;
     private String roundReason = "";
 
@@ -40,6 +42,7 @@ public final class DelayMonitor {
     void recordSavedEpoch(PendingEpoch epoch) {
         savedLimits = epoch.limits;
         roundCount = 0;
+        isIdle = false;
         if (savedLimits.isEmpty()) {
             caughtUpNanos = epoch.closedNanos;
         }
@@ -47,6 +50,7 @@ public final class DelayMonitor {
 
     void recordIdleUntil(long nanos) {
         caughtUpNanos = nanos;
+        isIdle = true;
     }
 
     /** {@code status} has its recent epochs, its source lag, and the blockers of the present phase. */
@@ -68,18 +72,24 @@ public final class DelayMonitor {
                         status,
                         describeSlowStep(status, "Records have waited for %d s, ".formatted(delay.toSeconds())));
             }
-        } else if (status.getBlockersCount() == 0
-                && (status.getSourceLagOffsets() > 0
-                        || context.getJob().getSpec().getIdleEpochIntervalMs() == 0)
-                && status.getSourceLagMs() >= maxDelay.toMillis()) {
-            Blockers.appendBlocker(
-                    status,
-                    BlockerCause.SOURCE.createBlocker(
-                            "The writers are %d s behind the source".formatted(status.getSourceLagMs() / 1_000)
-                                    + (status.getSlowestSlice().isEmpty()
-                                            ? ""
-                                            : ", most in slice " + status.getSlowestSlice())));
+        } else if (status.getBlockersCount() == 0 && !isIdle) {
+            findSourceDelay(status, maxDelay)
+                    .map(text -> status.getSlowestSlice().isEmpty()
+                            ? text
+                            : text + "; the slowest slice is " + status.getSlowestSlice())
+                    .ifPresent(text -> Blockers.appendBlocker(status, BlockerCause.SOURCE.createBlocker(text)));
         }
+    }
+
+    /** The source lag is replicated, so it also covers the time before this term. */
+    private static Optional<String> findSourceDelay(JobStatus.Builder status, Duration maxDelay) {
+        if (status.getSourceLagMs() >= maxDelay.toMillis()) {
+            return Optional.of("The job is %d s behind its source".formatted(status.getSourceLagMs() / 1_000));
+        }
+        // The age of the records that an input had when it was added is unknown.
+        return !status.hasSavedThroughUnixMs() && status.getSourceLagOffsets() > 0
+                ? Optional.of("The job has not caught up with its source yet")
+                : Optional.empty();
     }
 
     private Blocker describeSlowStep(JobStatus.Builder status, String prefix) {

@@ -27,7 +27,7 @@ public final class MissingReports {
                 .map(MemberGroup::getStep)
                 .max(Comparator.naturalOrder())
                 .map(MissingReports::getCause)
-                .orElseThrow();
+                .orElse(BlockerCause.MISSING_REPORTS);
         return cause.createBlocker("Epoch " + epoch + " lacks reports from " + joinWriterIds(groups)
                 + (steps.isEmpty() ? "" : " (" + steps + ")"));
     }

@@ -13,6 +13,8 @@
 | A share that is fixed in the Align | Rejected. The first jobs on a node would keep large shares: their sum grows with the logarithm of the job count. |
 | Half in equal shares and half lent, reserved at each close; groups' fractions fixed at alignment | Chosen |
 
+[fair-shares.md](fair-shares.md) has replaced that division.
+
 An epoch may borrow at most what then remains, as in a switch's shared buffer, so there is always some left for small needs.
 The heap cost of a description is an estimate from object sizes; it was not measured.
 

@@ -51,7 +51,7 @@ the older ones of their own log. The threshold leaves a backfill's logs time to 
 `FileBudgetTest` are unchanged in all 12 runs (1,614 to 1,805). No other threshold was measured.
 
 **Wrong guess:** that this explained the simulation's slices that waited for up to 141 epochs. Those runs are the same with the fix. Their
-slices were behind a busy slice's backlog in the same log.
+slices were behind a busy slice's backlog in the same log. [fair-shares.md](fair-shares.md) orders slices instead of logs.
 
 ## A broken writer during a catch-up
 

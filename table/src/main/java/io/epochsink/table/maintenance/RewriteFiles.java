@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkState;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
+import io.epochsink.storage.Prefetcher;
+import io.epochsink.storage.ThreadPools;
 import io.epochsink.table.api.MaintenanceStore.LiveManifest;
 import io.epochsink.table.api.Rewrite;
 import io.epochsink.table.api.RewriteExecutor;
@@ -28,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.ExecutorService;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.apache.iceberg.DataOperations;
@@ -41,6 +44,9 @@ import org.apache.iceberg.io.FileIO;
 
 /** The Iceberg side of a rewrite: its task, the check of its files, and its snapshot. */
 public final class RewriteFiles {
+    /** A rewrite can have thousands of outputs, one for each partition, and its check must end within one call's timeout. */
+    private static final Prefetcher.Window SIZE_CHECK_WINDOW = new Prefetcher.Window(64, Long.MAX_VALUE);
+
     private RewriteFiles() {}
 
     /** Partition values whose source column was dropped have no type, and so cannot be written again. */
@@ -121,14 +127,24 @@ public final class RewriteFiles {
     /** Returns whether every output is intact, and none of {@code deleteManifests} conflicts with the rewrite. It blocks. */
     public static boolean verifyRewrite(
             ObjectStorage storage, LoadedTable table, Rewrite rewrite, List<ManifestInfo> deleteManifests) {
+        ExecutorService threads = ThreadPools.createElasticPool("verify-rewrite", SIZE_CHECK_WINDOW.maxCount());
         FileIO io = new ObjectStorageFileIO(storage);
         try {
             return !hasConflict(io, table, rewrite, deleteManifests)
-                    && readOutputSizes(io, table, rewrite).entrySet().stream()
-                            .allMatch(output ->
-                                    storage.getObjectSize(output.getKey()).equals(OptionalLong.of(output.getValue())));
+                    && !new Prefetcher<>(
+                                    List.copyOf(
+                                            readOutputSizes(io, table, rewrite).entrySet()),
+                                    output -> 0,
+                                    output -> storage.getObjectSize(output.getKey())
+                                            .equals(OptionalLong.of(output.getValue())),
+                                    SIZE_CHECK_WINDOW,
+                                    threads)
+                            .takeAll()
+                            .contains(false);
         } catch (NotFoundException | DamagedFileException e) {
             return false;
+        } finally {
+            threads.shutdown();
         }
     }
 

@@ -108,8 +108,8 @@ final class IcebergMaintenanceStore implements MaintenanceStore {
         LoadedTable table = (LoadedTable) view;
         return CompletableFuture.supplyAsync(
                 () -> {
-                    ReferencedFiles files =
-                            ReferencedFiles.readSnapshots(storage, table.getMetadata(), calls, this::throwIfCancelled);
+                    ReferencedFiles files = ReferencedFiles.readSnapshots(
+                            storage, table.getName(), table.getMetadata(), calls, this::throwIfCancelled);
                     return new StoredMarker(
                             MarkerFiles.writeMarker(
                                     storage,

@@ -120,7 +120,9 @@ public final class CommitPathBenchmark {
                 epoch,
                 metadata.snapshots().size(),
                 TableMetadataParser.toJson(metadata).length(),
-                new ManifestLists(fixture.storage).readHead(metadata).size());
+                new ManifestLists(fixture.storage)
+                        .readHead(TableFixture.TABLE, metadata)
+                        .size());
         nanosByStep.forEach((name, nanos) -> {
             Collections.sort(nanos);
             System.out.printf(" %s %.1f", name, nanos.get(nanos.size() / 2) / 1e6);

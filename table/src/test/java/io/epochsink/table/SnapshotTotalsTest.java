@@ -64,7 +64,7 @@ class SnapshotTotalsTest extends SimulatedTableTest {
                         "trino 434",
                         "lacks 1 " + content + " files",
                         "snapshot " + parentId,
-                        "accept-snapshot TABLE " + snapshotId);
+                        "accept-snapshot analytics.events " + snapshotId);
         assertThat(fixture.auditTable()).get().asString().contains("trino 434");
 
         fixture.loadTable().manageSnapshots().rollbackTo(parentId).commit();
@@ -85,7 +85,7 @@ class SnapshotTotalsTest extends SimulatedTableTest {
                 .hasMessageContaining("no snapshot 7");
         assertThatThrownBy(() -> bindAcceptance(firstId))
                 .hasCauseInstanceOf(InvalidJobException.class)
-                .hasMessageContaining("TABLE " + secondId);
+                .hasMessageContaining("events " + secondId);
 
         committer.commitBatch(new CommitIntent.Request(bindAcceptance(secondId), ""));
 
@@ -93,6 +93,26 @@ class SnapshotTotalsTest extends SimulatedTableTest {
         committer.commitEpoch(job);
         assertMarkerCanBeStored();
         assertTableHolds(job, 3L);
+    }
+
+    @Test
+    void rollbackOfASnapshotThatLacksInheritedFilesRepairsTheTable() {
+        TestJob job = startJob();
+        committer.commitEpoch(job);
+        byte[] shorterList =
+                fixture.storage.getObject(fixture.loadTable().currentSnapshot().manifestListLocation());
+        committer.commitEpoch(job);
+        long parentId = committer.loadTable().getHeadSnapshotId();
+        fixture.loadTable().newFastAppend().commit();
+        fixture.storage.putObject(fixture.loadTable().currentSnapshot().manifestListLocation(), shorterList);
+        assertThatThrownBy(committer::commitFence).hasMessageContaining("lacks 2 data files with 6 rows");
+        assertThatThrownBy(this::assertMarkerCanBeStored).hasMessageContaining("lacks 2 data files");
+
+        fixture.loadTable().manageSnapshots().rollbackTo(parentId).commit();
+
+        committer.commitEpoch(job);
+        assertMarkerCanBeStored();
+        assertTableHolds(job);
     }
 
     private TableRequest bindAcceptance(long snapshotId) {

@@ -30,7 +30,7 @@ record DroppedDeleteAuditor(LoadedTable table, ObjectStorage storage) {
     /** {@code deleteManifestsBySnapshotId} may lack snapshots that have expired during the audit. */
     void auditDroppedDeletes(Map<Long, List<ManifestInfo>> deleteManifestsBySnapshotId) {
         Rewrite.ManifestIndex head =
-                Rewrite.ManifestIndex.create(new ManifestLists(storage).readHead(table.getMetadata()));
+                Rewrite.ManifestIndex.create(new ManifestLists(storage).readHead(table.getName(), table.getMetadata()));
         Map<String, ManifestInfo> dropped = new TreeMap<>();
         findAncestorIds()
                 .forEach(id -> deleteManifestsBySnapshotId

@@ -54,7 +54,7 @@ final class LiveFileAuditor {
     }
 
     Result auditHead() {
-        List<ManifestInfo> manifests = new ManifestLists(storage).readHead(table.getMetadata());
+        List<ManifestInfo> manifests = new ManifestLists(storage).readHead(table.getName(), table.getMetadata());
         for (ManifestInfo manifest : Rewrite.ManifestIndex.create(manifests).dataManifests()) {
             TableChecks.findUnportableField(table.getMetadata().spec(manifest.getSpecId()))
                     .ifPresent(reason -> {
@@ -110,7 +110,8 @@ final class LiveFileAuditor {
     }
 
     private List<ManifestInfo> readList(Snapshot snapshot) {
-        List<ManifestInfo> manifests = new SnapshotTotals(storage, table.getMetadata()).readRetainedList(snapshot);
+        List<ManifestInfo> manifests =
+                new SnapshotTotals(storage, table.getName(), table.getMetadata()).readRetainedList(snapshot);
         deleteManifestsBySnapshotId.put(
                 snapshot.snapshotId(), Rewrite.ManifestIndex.create(manifests).deleteManifests());
         return manifests;

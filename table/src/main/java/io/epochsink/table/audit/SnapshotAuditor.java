@@ -91,7 +91,7 @@ final class SnapshotAuditor {
     private List<ManifestInfo> readAddedManifests(Snapshot snapshot) {
         return addedManifests.computeIfAbsent(
                 snapshot.snapshotId(),
-                id -> new SnapshotTotals(storage, table.getMetadata())
+                id -> new SnapshotTotals(storage, table.getName(), table.getMetadata())
                         .readRetainedList(snapshot).stream()
                                 .filter(manifest -> manifest.getSnapshotId() == id)
                                 .toList());

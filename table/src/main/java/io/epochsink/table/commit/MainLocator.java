@@ -20,10 +20,12 @@ import org.apache.iceberg.TableMetadata;
 /** Finds epochsink's latest snapshot from which {@code main} descends. It differs from the latest after a rollback. */
 final class MainLocator {
     private final ObjectStorage storage;
+    private final String tableName;
     private final ManifestLists manifestLists;
 
-    MainLocator(ObjectStorage storage, ManifestLists manifestLists) {
+    MainLocator(ObjectStorage storage, String tableName, ManifestLists manifestLists) {
         this.storage = storage;
+        this.tableName = tableName;
         this.manifestLists = manifestLists;
     }
 
@@ -65,7 +67,7 @@ final class MainLocator {
      */
     private long locateByFiles(Snapshot oldest, TableMetadata metadata, Lineage lineage) {
         TableLocations locations = TableLocations.readFrom(metadata);
-        List<ManifestInfo> manifests = new SnapshotTotals(storage, metadata)
+        List<ManifestInfo> manifests = new SnapshotTotals(storage, tableName, metadata)
                 .readRetainedList(oldest).stream()
                         .filter(manifest -> !manifest.getHoldsDeleteFiles())
                         .sorted(Comparator.comparingLong(ManifestInfo::getSequenceNumber)

@@ -47,7 +47,7 @@ public final class TableClient {
         this.catalog = catalog;
         identifier = TableDefinition.parseIdentifier(table);
         manifestLists = new ManifestLists(storage);
-        mainLocator = new MainLocator(storage, manifestLists);
+        mainLocator = new MainLocator(storage, table, manifestLists);
     }
 
     public String getName() {
@@ -106,7 +106,7 @@ public final class TableClient {
 
     /** Returns the manifests of the head of {@code main}. */
     public List<ManifestInfo> readManifests(LoadedTable view) {
-        return manifestLists.readHead(view.getMetadata());
+        return manifestLists.readHead(getName(), view.getMetadata());
     }
 
     /** Throws {@link InvalidJobException} if no snapshot can be added to the table. */
@@ -121,7 +121,7 @@ public final class TableClient {
         Set<Long> ids = AcceptedSnapshots.addId(base.getMetadata(), snapshotId);
         RequestBuilder request = new RequestBuilder(
                 base,
-                manifestLists.readAcceptedHead(base.getMetadata(), ids),
+                manifestLists.readAcceptedHead(getName(), base.getMetadata(), ids),
                 manifestLists,
                 catalog.getCurrentTimeMillis());
         request.setProperty(AcceptedSnapshots.PROPERTY, AcceptedSnapshots.formatIds(ids));

@@ -30,7 +30,7 @@ public final class MetadataFiles {
                         "The metadata file %s is missing or lacks the reference", intent.metadataLocation()));
         SnapshotRef reference = version.ref(intent.name());
         Snapshot snapshot = version.snapshot(reference.snapshotId());
-        List<ManifestInfo> manifests = new SnapshotTotals(storage, version).readRetainedList(snapshot);
+        List<ManifestInfo> manifests = new SnapshotTotals(storage, base.getName(), version).readRetainedList(snapshot);
         for (ManifestInfo manifest : manifests) {
             // Another client's expiry deletes the manifests that this snapshot shared with the ones that it removes.
             if (!storage.getObjectSize(manifest.getLocation()).equals(OptionalLong.of(manifest.getSizeBytes()))) {

@@ -58,12 +58,16 @@ public final class ReferencedFiles {
      * client's expiry can have deleted it during the restoration.
      */
     public static ReferencedFiles readSnapshots(
-            ObjectStorage storage, TableMetadata table, Executor threads, Runnable checkCancellation) {
+            ObjectStorage storage,
+            String tableName,
+            TableMetadata table,
+            Executor threads,
+            Runnable checkCancellation) {
         Map<String, ManifestInfo> manifests = new ConcurrentHashMap<>();
         Set<String> restoredManifests = ConcurrentHashMap.newKeySet();
         Set<String> headManifests = ConcurrentHashMap.newKeySet();
         readInParallel(threads, table.snapshots(), snapshot -> {
-            List<ManifestInfo> listed = new SnapshotTotals(storage, table).readRetainedList(snapshot);
+            List<ManifestInfo> listed = new SnapshotTotals(storage, tableName, table).readRetainedList(snapshot);
             listed.forEach(manifest -> manifests.putIfAbsent(manifest.getLocation(), manifest));
             if (snapshot.equals(table.currentSnapshot())) {
                 headManifests.addAll(Rewrite.getLocations(listed));

@@ -80,14 +80,14 @@ public final class ManifestLists {
     }
 
     /** Returns the manifests of the head of {@code main}, if it has one. See {@link SnapshotTotals} for the checks. */
-    public List<ManifestInfo> readHead(TableMetadata table) {
+    public List<ManifestInfo> readHead(String tableName, TableMetadata table) {
         Snapshot snapshot = table.currentSnapshot();
         if (snapshot == null) {
             return List.of();
         }
         List<ManifestInfo> manifests = cache.getIfPresent(getCacheKey(snapshot));
         if (manifests == null) {
-            manifests = new SnapshotTotals(storage, table).readHeadList(snapshot);
+            manifests = new SnapshotTotals(storage, tableName, table).readHeadList(snapshot);
             cache.put(getCacheKey(snapshot), manifests);
         }
         return manifests;
@@ -104,10 +104,10 @@ public final class ManifestLists {
     }
 
     /** As {@link #readHead}, if the table had accepted {@code acceptedIds}. */
-    public List<ManifestInfo> readAcceptedHead(TableMetadata table, Set<Long> acceptedIds) {
+    public List<ManifestInfo> readAcceptedHead(String tableName, TableMetadata table, Set<Long> acceptedIds) {
         return table.currentSnapshot() == null
                 ? List.of()
-                : new SnapshotTotals(storage, table, acceptedIds).readHeadList(table.currentSnapshot());
+                : new SnapshotTotals(storage, tableName, table, acceptedIds).readHeadList(table.currentSnapshot());
     }
 
     /** Throws {@link DamagedFileException} if {@code content} is malformed. It cannot tell whether whole blocks are missing. */

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.util.SnapshotUtil;
 
 /**
  * Reads the manifest lists of a table's snapshots and compares them with their summaries, because Iceberg records no length
@@ -23,7 +24,7 @@ import org.apache.iceberg.TableMetadata;
  * <p>Other clients derive their totals from the parent's, so one miscount stays in all later summaries. A total that is too
  * high therefore only causes a comparison with the parent's list.
  */
-public record SnapshotTotals(ObjectStorage storage, TableMetadata table, Set<Long> acceptedIds) {
+public record SnapshotTotals(ObjectStorage storage, String tableName, TableMetadata table, Set<Long> acceptedIds) {
     private static final List<String> CLIENT_KEYS =
             List.of("engine-name", "engine-version", "trino_query_id", "app-id", "iceberg-version");
 
@@ -67,14 +68,14 @@ public record SnapshotTotals(ObjectStorage storage, TableMetadata table, Set<Lon
         }
     }
 
-    public SnapshotTotals(ObjectStorage storage, TableMetadata table) {
-        this(storage, table, AcceptedSnapshots.readIds(table));
+    public SnapshotTotals(ObjectStorage storage, String tableName, TableMetadata table) {
+        this(storage, tableName, table, AcceptedSnapshots.readIds(table));
     }
 
-    /** Verifies that {@code snapshot} has the files that it inherited, which a truncated list would lack. */
+    /** Verifies that {@code snapshot} has the files that it inherited, which a truncated list would lack, unless a rollback has abandoned it. */
     public List<ManifestInfo> readRetainedList(Snapshot snapshot) {
         List<ManifestInfo> manifests = readWholeList(snapshot);
-        if (isSuspect(snapshot, manifests)) {
+        if (isSuspect(snapshot, manifests) && isReferenced(snapshot)) {
             findParent(snapshot).ifPresent(parent -> checkInheritedFiles(snapshot, manifests, readWholeList(parent)));
         }
         return manifests;
@@ -135,6 +136,12 @@ public record SnapshotTotals(ObjectStorage storage, TableMetadata table, Set<Lon
                         .isPresent();
     }
 
+    private boolean isReferenced(Snapshot snapshot) {
+        return table.refs().values().stream()
+                .anyMatch(reference ->
+                        SnapshotUtil.isAncestorOf(reference.snapshotId(), snapshot.snapshotId(), table::snapshot));
+    }
+
     private Optional<Snapshot> findParent(Snapshot snapshot) {
         return Optional.ofNullable(snapshot.parentId())
                 .map(table::snapshot)
@@ -142,7 +149,7 @@ public record SnapshotTotals(ObjectStorage storage, TableMetadata table, Set<Lon
     }
 
     /** A summary counts a file once that was listed twice, and a client need not write entries for the files that it removes. */
-    private static void checkInheritedFiles(
+    private void checkInheritedFiles(
             Snapshot snapshot, List<ManifestInfo> manifests, List<ManifestInfo> parentManifests) {
         Counts removed = Counts.sumManifests(
                         selectNewManifests(snapshot, manifests),
@@ -161,7 +168,7 @@ public record SnapshotTotals(ObjectStorage storage, TableMetadata table, Set<Lon
                 Counts.countLive(parentManifests).combineWith(countAdded(snapshot, manifests), Long::sum));
     }
 
-    private static void checkCounts(Snapshot snapshot, Counts actual, Counts expected) {
+    private void checkCounts(Snapshot snapshot, Counts actual, Counts expected) {
         Optional<String> shortfall = actual.describeShortfall(expected);
         if (shortfall.isPresent()) {
             String client = CLIENT_KEYS.stream()
@@ -170,12 +177,13 @@ public record SnapshotTotals(ObjectStorage storage, TableMetadata table, Set<Lon
                     .collect(Collectors.joining(" "));
             throw new DamagedFileException(
                     snapshot.manifestListLocation(),
-                    "snapshot %d of another client (%s) lacks %s. Roll back to snapshot %s and repeat that statement, or continue without them: epochsink table accept-snapshot TABLE %d"
+                    "snapshot %d of another client (%s) lacks %s. Roll back to snapshot %s and repeat that statement, or continue without them: epochsink table accept-snapshot %s %d"
                             .formatted(
                                     snapshot.snapshotId(),
                                     client.isEmpty() ? "unknown" : client,
                                     shortfall.get(),
                                     snapshot.parentId(),
+                                    tableName,
                                     snapshot.snapshotId()));
         }
     }

@@ -20,8 +20,10 @@ import picocli.CommandLine.Option;
                 "Compact small files on behalf of the coordinators. It has no state, and can be killed at any time.")
 public final class CompactorCommand implements Callable<Integer> {
     private static final int MAX_THREADS = 128;
-    /** One merge of small files and one rewrite into a final file. */
-    private static final long HEAP_BYTES_PER_THREAD = 320 << 20;
+    /** A task waits for storage about half of its time, and longer if storage is busy; see journal/compactor-utilization.md. */
+    private static final int THREADS_PER_CORE = 3;
+    /** With less, the memory budget would keep a thread's merge or its rewrite into a final file waiting. */
+    private static final long HEAP_BYTES_PER_THREAD = 500 << 20;
 
     @Option(
             names = "--coordinators",
@@ -35,7 +37,7 @@ public final class CompactorCommand implements Callable<Integer> {
             names = "--threads",
             paramLabel = "COUNT",
             description = "Concurrent merges of new small files; as many rewrites into final files run beside them"
-                    + " (default: the number of cores, at most 8, and at most one per 320 MiB of heap).")
+                    + " (default: 3 for each core, and at most one per 500 MiB of heap).")
     private int threadCount = computeDefaultThreadCount();
 
     @Mixin
@@ -61,7 +63,7 @@ public final class CompactorCommand implements Callable<Integer> {
 
     private static int computeDefaultThreadCount() {
         Runtime runtime = Runtime.getRuntime();
-        int maxThreadCountForHeap = (int) Math.min(8, runtime.maxMemory() / HEAP_BYTES_PER_THREAD);
-        return Math.max(1, Math.min(maxThreadCountForHeap, runtime.availableProcessors()));
+        int maxThreadCountForHeap = (int) Math.min(MAX_THREADS, runtime.maxMemory() / HEAP_BYTES_PER_THREAD);
+        return Math.max(1, Math.min(maxThreadCountForHeap, THREADS_PER_CORE * runtime.availableProcessors()));
     }
 }

@@ -151,6 +151,8 @@ final class TaskDispatcher implements RewriteExecutor {
         for (TaskOutcome outcome : request.getOutcomesList()) {
             Assignment finished = assignments.remove(outcome.getTaskId());
             if (finished != null && outcome.hasResult()) {
+                // The worker reaches storage, so an earlier failure need not idle it any longer.
+                worker.usableFromNanos = now;
                 completions.add(() -> finished.result().complete(outcome.getResult()));
             } else if (finished != null) {
                 worker.usableFromNanos = now + SUSPENSION_AFTER_FAILURE.toNanos();

@@ -168,4 +168,19 @@ class TaskDispatcherTest {
                 .containsExactly(previous);
         assertThat(small.executor.executions).hasSize(1);
     }
+
+    @Test
+    void successfulTaskEndsASuspension() {
+        small.pollNode();
+        assertThat(Stream.of(TASK, TASK).map(dispatcher::execute)).noneMatch(CompletableFuture::isDone);
+        small.pollNode();
+        small.takeExecution().completeExceptionally(new IllegalStateException("timeout"));
+        small.pollNode();
+        assertThat(dispatcher.getCapacity()).isEqualTo(1);
+
+        small.takeExecution().complete(RESULT);
+        small.pollNode();
+
+        assertThat(dispatcher.getCapacity()).isEqualTo(2);
+    }
 }

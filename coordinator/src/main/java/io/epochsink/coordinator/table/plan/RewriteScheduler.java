@@ -2,7 +2,9 @@ package io.epochsink.coordinator.table.plan;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CompactionStage;
@@ -188,15 +190,14 @@ final class RewriteScheduler {
                 .map(ManifestInfo::getLocation)
                 .collect(Collectors.toSet());
         int capacity = context.store().getRewriteCapacity();
+        // Each kind has a share, so that neither long tasks nor a backlog of short ones starves the other.
+        int limit = Math.min(capacity, Math.max(1, capacity / 2));
+        Multiset<Boolean> runningByIsMerge = HashMultiset.create(Lists.transform(running, CompactionStage::isMerge));
         for (RewriteTask.Builder planned : planner.planTasks(
                 current.view().getVersion(), claimed, settings, context.loop().getNanoTime())) {
-            // Each kind has a share, so that neither long tasks nor a backlog of short ones starves the other.
             boolean isMerge = CompactionStage.isMerge(planned);
-            int limit = Math.min(capacity, Math.max(1, capacity / 2));
-            if (running.stream()
-                            .filter(other -> CompactionStage.isMerge(other) == isMerge)
-                            .count()
-                    < limit) {
+            if (runningByIsMerge.count(isMerge) < limit) {
+                runningByIsMerge.add(isMerge);
                 startTask(current, planned, settings);
             }
         }

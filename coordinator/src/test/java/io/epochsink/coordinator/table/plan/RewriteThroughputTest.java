@@ -1,0 +1,171 @@
+package io.epochsink.coordinator.table.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import com.google.common.reflect.Reflection;
+import io.epochsink.runtime.Alarm;
+import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.CompactionStage;
+import io.epochsink.table.api.MaintenanceSettings;
+import io.epochsink.table.api.MaintenanceStore;
+import io.epochsink.table.api.MaintenanceStore.LiveManifest;
+import io.epochsink.table.api.ManifestCounts;
+import io.epochsink.table.api.Rewrite;
+import io.epochsink.table.api.SnapshotInfo;
+import io.epochsink.table.api.TableVersion;
+import io.epochsink.table.api.TableView;
+import io.epochsink.table.v1.ManifestInfo;
+import io.epochsink.table.v1.RewriteResult;
+import io.epochsink.table.v1.RewriteTask;
+import io.epochsink.testing.ManualEventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The scheduler keeps workers busy at the load of a fleet, in simulated time. A task takes a fixed time for each row. */
+class RewriteThroughputTest {
+    private static final MaintenanceSettings.Rewrites SETTINGS =
+            MaintenanceSettings.parseProperties(Map.of()).rewrites();
+    private static final long ROWS_PER_SECOND = 2_000_000;
+    private static final int JOB_COUNT = 60;
+    private static final int FILES_PER_EPOCH = 15;
+    private static final long BYTES_PER_ROW = 250;
+    private static final long MERGE_NANOS_PER_ROW = 4_000;
+    private static final long FINAL_NANOS_PER_ROW = 20_000;
+
+    private final ManualEventLoop loop = new ManualEventLoop();
+    /** Oldest first. */
+    private final List<LiveManifest> head = new ArrayList<>();
+
+    private long sequenceNumber;
+    private long manifestCount;
+    private long finalRowCount;
+
+    @Test
+    void backlogOfTenMinutesIsGoneInTwelveWithTwiceTheNeededThreads() {
+        int threadCount = (int) (2 * ROWS_PER_SECOND * FINAL_NANOS_PER_ROW / 1_000_000_000);
+        MaintenanceStore store =
+                Reflection.newProxy(MaintenanceStore.class, (proxy, method, arguments) -> switch (method.getName()) {
+                    case "getRewriteCapacity" -> 2 * threadCount;
+                    case "readManifests" -> CompletableFuture.completedFuture(List.copyOf(Lists.reverse(head)));
+                    case "runRewrite" -> runTask((RewriteTask) arguments[1]);
+                    default -> CompletableFuture.completedFuture(true);
+                });
+        RewriteScheduler scheduler = new RewriteScheduler(
+                new PlannerContext("db.table", loop, new Alarm(loop, () -> {}), store), new RewriteLeases(loop));
+        IntStream.range(0, 600).forEach(second -> commitEpochs(ROWS_PER_SECOND));
+
+        for (int second = 0; second < 720; second++) {
+            scheduler
+                    .findIntent(SETTINGS)
+                    .ifPresent(intent -> commitRewrites(((CommitIntent.Rewrites) intent).rewrites()));
+            commitEpochs(ROWS_PER_SECOND);
+            TableView view = createView();
+            for (int step = 0; step < 4; step++) {
+                scheduler.advanceState(view, SETTINGS);
+                loop.advance(Duration.ofMillis(250));
+            }
+        }
+
+        assertThat(sequenceNumber - finalRowCount / ROWS_PER_SECOND)
+                .as("seconds of rows that are not final")
+                .isLessThan(75);
+    }
+
+    private TableView createView() {
+        TableVersion version = new TableVersion(
+                "uuid",
+                sequenceNumber,
+                1,
+                Map.of(
+                        1L,
+                        new SnapshotInfo(
+                                1,
+                                -1,
+                                sequenceNumber,
+                                0,
+                                SnapshotInfo.Origin.OWN,
+                                "",
+                                Map.of("total-files-size", Long.toString(BYTES_PER_ROW), "total-records", "1"),
+                                false)),
+                Map.of(),
+                Map.of(),
+                Map.of(),
+                Map.of(),
+                List.of(),
+                1,
+                "");
+        return Reflection.newProxy(
+                TableView.class,
+                (proxy, method, arguments) -> method.getName().equals("equals") ? proxy == arguments[0] : version);
+    }
+
+    private void commitEpochs(long rowCount) {
+        sequenceNumber++;
+        for (int job = 0; job < JOB_COUNT; job++) {
+            head.add(new LiveManifest(
+                    createManifest()
+                            .setAddedFileCount(FILES_PER_EPOCH)
+                            .setAddedRowCount(rowCount / JOB_COUNT)
+                            .build(),
+                    0,
+                    true));
+        }
+    }
+
+    private void commitRewrites(List<Rewrite> rewrites) {
+        Set<String> live = Rewrite.getLocations(Lists.transform(head, LiveManifest::info));
+        Set<String> removed = new HashSet<>();
+        for (Rewrite rewrite : rewrites) {
+            Set<String> inputs = Rewrite.getLocations(rewrite.task().getInputsList());
+            if (live.containsAll(inputs)) {
+                removed.addAll(inputs);
+                ManifestInfo output = rewrite.result().getLiveFiles(0);
+                head.add(new LiveManifest(output, rewrite.task().getLevel(), true));
+                finalRowCount += CompactionStage.isMerge(rewrite.task()) ? 0 : output.getAddedRowCount();
+            }
+        }
+        head.removeIf(manifest -> removed.contains(manifest.info().getLocation()));
+    }
+
+    /** The snapshot id of a manifest is 1 if it lists final files, which a task keeps. */
+    private CompletableFuture<RewriteResult> runTask(RewriteTask task) {
+        long rowCount = task.getInputsList().stream()
+                .mapToLong(ManifestCounts::countLiveRows)
+                .sum();
+        boolean isMerge = CompactionStage.isMerge(task);
+        ManifestInfo.Builder output = createManifest().setSnapshotId(isMerge ? 0 : 1);
+        if (task.getInputs(0).getSnapshotId() == 1) {
+            output.setExistingRowCount(rowCount).setExistingFileCount((int) task.getInputsList().stream()
+                    .mapToLong(ManifestCounts::countLiveFiles)
+                    .sum());
+        } else {
+            output.setAddedRowCount(rowCount).setAddedFileCount(1);
+        }
+        CompletableFuture<RewriteResult> result = new CompletableFuture<>();
+        loop.schedule(
+                Duration.ofMillis(300)
+                        .plusNanos(output.getAddedRowCount() * (isMerge ? MERGE_NANOS_PER_ROW : FINAL_NANOS_PER_ROW)),
+                () -> {
+                    result.complete(RewriteResult.newBuilder()
+                            .addLiveFiles(output)
+                            .setAddedBytes(output.getAddedRowCount() * BYTES_PER_ROW)
+                            .build());
+                });
+        return result;
+    }
+
+    private ManifestInfo.Builder createManifest() {
+        return ManifestInfo.newBuilder()
+                .setLocation("manifest-" + manifestCount++)
+                .setSizeBytes(10_000)
+                .setSequenceNumber(sequenceNumber);
+    }
+}

@@ -15,9 +15,9 @@ import io.epochsink.runtime.Alarm;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The owner of one table for one term: a sequencer for the table, and one for its dead-letter table. */
@@ -135,14 +135,16 @@ public final class TableCommitter {
 
     /** A job gets a watermark in the dead-letter table only with its first published dead letter. */
     private TableJobs describeJobs(RetainedEpochs retainedEpochs) {
-        return new TableJobs(
-                () -> clusterUuid,
-                () -> Stream.concat(
-                                jobStates.stream().map(JobState::getUuid),
-                                DeadLetterPlanner.getWatermarks(context).values().stream()
-                                        .map(Watermark::jobUuid))
-                        .collect(Collectors.toSet()),
-                retainedEpochs);
+        return new TableJobs(() -> clusterUuid, this::getMainEpochs, retainedEpochs);
+    }
+
+    private Map<String, Long> getMainEpochs() {
+        Map<String, Long> epochsByUuid = new HashMap<>();
+        jobStates.forEach(job -> epochsByUuid.put(job.getUuid(), 0L));
+        DeadLetterPlanner.getWatermarks(context)
+                .values()
+                .forEach(watermark -> epochsByUuid.put(watermark.jobUuid(), watermark.epoch()));
+        return epochsByUuid;
     }
 
     private long getFirstNeededEpoch(String job, Watermark watermark) {

@@ -19,8 +19,8 @@ import io.epochsink.table.api.TableStore;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +47,7 @@ public final class PlannedStore implements TableStore {
         this.store = store;
         maintenance = new TableMaintenance(
                 new PlannerContext(table, loop, alarm, store.getMaintenanceStore()),
-                new TableJobs(() -> "cluster", Set::of, (job, watermark) -> watermark.epoch()));
+                new TableJobs(() -> "cluster", Map::of, (job, watermark) -> watermark.epoch()));
         capabilities = new CatalogCapabilities(table, loop);
         composer = new RequestComposer(
                 loop,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.protocol.v1.AlterJob;
+import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.simulation.check.TableSettings;
 import io.epochsink.simulation.store.SimulatedTable;
 import io.epochsink.simulation.store.Snapshot;
@@ -60,6 +61,28 @@ class OrphanRemovalTest {
             scenario.waitUntil(() -> scenario.getSavedEpoch() >= 60);
 
             assertThat(listLocations(scenario, "")).noneMatch(location -> location.contains(uuid));
+        });
+    }
+
+    @Test
+    void deadLettersThatAreStagedAgainAfterARestoreOfTheMainTableAreKept() {
+        cluster.badRecordPolicy = BadRecordPolicy.BAD_RECORD_POLICY_DEAD_LETTER;
+        cluster.tableProperties.remove("epochsink.ledger-trimming.retention-ms");
+        cluster.runEachStep(5, (scenario, step) -> {
+            long backupNanos = scenario.world.scheduler.getNowNanos();
+            scenario.runSeconds(7);
+            CatalogRestore restore = new CatalogRestore(scenario.world);
+            restore.stopMachines(false);
+            restore.restoreTables(List.of(scenario.getTable()), backupNanos);
+            restore.resubmitAffectedJobs();
+            restore.startMachines();
+            scenario.waitUntil(() -> scenario.getJob().getAdopted());
+
+            scenario.getTable().setDroppingAll(true);
+            scenario.runSeconds(30);
+
+            assertThat(scenario.getJob().getPreparedList()).isNotEmpty();
+            scenario.getTable().setDroppingAll(false);
         });
     }
 

@@ -45,9 +45,14 @@
   test: 'simulation.OrphanRemovalTest#rewriteWhoseLeaseAnotherCommitterRevokedIsNotCommitted'
 - mechanism: a job without a watermark keeps its files while it can commit
   file: DeletionRule
-  guard: '<<jobUuids.stream()>>,'
-  replacement: 'Stream.<String>empty()'
+  guard: 'mainEpochs.keySet()'
+  replacement: 'Set.<String>of()'
   violation: 'deleted file|although'
+- mechanism: dead letters are kept while the main table lacks their epoch
+  file: DeletionRule
+  guard: 'mainEpochs.getOrDefault(watermark.jobUuid(), Long.MAX_VALUE)'
+  replacement: 'Long.MAX_VALUE'
+  test: 'simulation.OrphanRemovalTest#deadLettersThatAreStagedAgainAfterARestoreOfTheMainTableAreKept'
 
 - mechanism: a suspended sweep is abandoned
   file: OrphanRemover

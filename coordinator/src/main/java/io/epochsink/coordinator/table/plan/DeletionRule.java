@@ -1,5 +1,6 @@
 package io.epochsink.coordinator.table.plan;
 
+import com.google.common.collect.Maps;
 import io.epochsink.table.api.MaintenanceSettings;
 import io.epochsink.table.api.ReplayFiles;
 import io.epochsink.table.api.Rewrite;
@@ -8,12 +9,12 @@ import io.epochsink.table.api.StoredFile.EpochFile;
 import io.epochsink.table.api.StoredFile.MetadataFile;
 import io.epochsink.table.api.StoredFile.RequestFile;
 import io.epochsink.table.api.TableVersion;
-import io.epochsink.table.api.Watermark;
 import io.epochsink.table.v1.CollectionMarker;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Decides, from a marker and the current version of the table, which files no request can add to the table any more.
@@ -24,8 +25,8 @@ import java.util.stream.Stream;
 record DeletionRule(CollectionMarker marker, StoredFile markerFile, Duration age, Predicate<String> isReferenced) {
     private static final String DELETE_METADATA_PROPERTY = "write.metadata.delete-after-commit.enabled";
 
-    /** {@code jobUuids} are those of {@link TableJobs}. */
-    static CollectionMarker createMarker(TableVersion version, Set<String> jobUuids) {
+    /** {@code mainEpochs} are those of {@link TableJobs}. */
+    static CollectionMarker createMarker(TableVersion version, Map<String, Long> mainEpochs) {
         CollectionMarker.Builder marker = CollectionMarker.newBuilder()
                 .setLastSequenceNumber(version.lastSequenceNumber())
                 .setLeaseFloor(Rewrite.getLeaseFloor(version));
@@ -33,12 +34,16 @@ record DeletionRule(CollectionMarker marker, StoredFile markerFile, Duration age
                 .values()
                 .forEach(snapshot ->
                         marker.addManifestLists(snapshot.manifestList()).setNewestSnapshotId(snapshot.id()));
-        Stream.concat(jobUuids.stream(), version.watermarks().values().stream().map(Watermark::jobUuid))
-                .forEach(uuid ->
-                        marker.putCommittedEpochs(uuid, 0).putCommittedEpochs(ReplayFiles.getStagingId(uuid), 0));
+        Map<String, Long> epochs = new TreeMap<>(Maps.toMap(mainEpochs.keySet(), uuid -> 0L));
+        // After a restore of the main table alone, the dead-letter table's watermark covers epochs that are staged
+        // again.
         version.watermarks()
                 .values()
-                .forEach(watermark -> marker.putCommittedEpochs(watermark.jobUuid(), watermark.epoch()));
+                .forEach(watermark -> epochs.put(
+                        watermark.jobUuid(),
+                        Math.min(watermark.epoch(), mainEpochs.getOrDefault(watermark.jobUuid(), Long.MAX_VALUE))));
+        epochs.forEach((uuid, epoch) ->
+                marker.putCommittedEpochs(uuid, epoch).putCommittedEpochs(ReplayFiles.getStagingId(uuid), 0));
         marker.putAllCommittedEpochs(ReplayFiles.getLastBatches(version));
         version.metadataLog().stream()
                 .flatMap(location -> MetadataFile.parseLocation(location).stream())
@@ -67,8 +72,8 @@ record DeletionRule(CollectionMarker marker, StoredFile markerFile, Duration age
      * of the catalog, epochs, sequence numbers and versions repeat. So the file must also be older than the marker, and
      * settled in {@code current}.
      */
-    Predicate<StoredFile> createSettlementTest(TableVersion current, Set<String> jobUuids) {
-        CollectionMarker currentMarker = createMarker(current, jobUuids);
+    Predicate<StoredFile> createSettlementTest(TableVersion current, Map<String, Long> mainEpochs) {
+        CollectionMarker currentMarker = createMarker(current, mainEpochs);
         return file -> file.modifiedAt().isBefore(markerFile.modifiedAt())
                 && isSettled(file, marker)
                 && isSettled(file, currentMarker)

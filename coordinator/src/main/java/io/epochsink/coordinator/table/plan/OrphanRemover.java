@@ -172,7 +172,7 @@ final class OrphanRemover {
     private void storeMarker(TableView view) {
         isPassOutdated = false;
         CollectionMarker marker = DeletionRule.createMarker(
-                        view.getVersion(), jobs.jobUuids().get())
+                        view.getVersion(), jobs.mainEpochs().get())
                 .toBuilder()
                 .setWriter(ownership.getIdentity())
                 .build();

@@ -70,7 +70,7 @@ final class Sweep {
         this.jobs = jobs;
         this.leases = leases;
         wasSettled = rule.createSettlementTest(
-                startView.getVersion(), jobs.jobUuids().get());
+                startView.getVersion(), jobs.mainEpochs().get());
         prefixes.forEach(prefix -> queue.add(new Listing(new FileRange(prefix, ""))));
         queue.add(new LedgerSearch());
     }
@@ -124,7 +124,7 @@ final class Sweep {
             startCall(slot, context.store().resolveOwners(startView, resolution.files()), this::enqueueOrphans);
         } else if (item instanceof Deletion deletion) {
             List<String> locations = deletion.files().stream()
-                    .filter(rule.createSettlementTest(current, jobs.jobUuids().get()))
+                    .filter(rule.createSettlementTest(current, jobs.mainEpochs().get()))
                     .filter(file -> !rule.isRetainedLedgerFile(file, settings))
                     .map(StoredFile::location)
                     .toList();

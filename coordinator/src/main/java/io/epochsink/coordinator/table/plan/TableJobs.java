@@ -1,11 +1,12 @@
 package io.epochsink.coordinator.table.plan;
 
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /**
  * What maintenance must know of a table's jobs, beyond what the table itself shows.
  *
- * @param jobUuids the jobs that can still commit files to the table, whether or not they have a watermark in it
+ * @param mainEpochs for each job that can still commit files to the table, by UUID: its last epoch in the main table, or 0
  */
-public record TableJobs(Supplier<String> clusterUuid, Supplier<Set<String>> jobUuids, RetainedEpochs retainedEpochs) {}
+public record TableJobs(
+        Supplier<String> clusterUuid, Supplier<Map<String, Long>> mainEpochs, RetainedEpochs retainedEpochs) {}

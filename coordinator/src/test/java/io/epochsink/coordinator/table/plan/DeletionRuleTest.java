@@ -16,14 +16,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** Each condition by itself. In a running table most of them overlap, and matter only after a restore of the catalog. */
 class DeletionRuleTest {
-    private static final Set<String> JOB_UUIDS = Set.of("other-uuid");
+    private static final Map<String, Long> MAIN_EPOCHS = Map.of("other-uuid", 3L);
     private static final Duration AGE = Duration.ofHours(1);
     private static final Instant FIRST_COMMIT_TIME = Instant.ofEpochSecond(1_000);
     private static final Instant FILE_TIME = Instant.ofEpochSecond(2_000);
@@ -33,7 +32,7 @@ class DeletionRuleTest {
     private final TableVersion later =
             createVersion(9, "list-9", Map.of(MarkedSnapshots.PROPERTY, "7,5", Rewrite.LEASE_FLOOR_PROPERTY, "200"));
     private final DeletionRule rule = new DeletionRule(
-            DeletionRule.createMarker(marked, JOB_UUIDS),
+            DeletionRule.createMarker(marked, MAIN_EPOCHS),
             createFile(new StoredFile.MarkerFile(), MARKER_TIME),
             AGE,
             location -> false);
@@ -98,7 +97,7 @@ class DeletionRuleTest {
     }
 
     private Predicate<StoredFile> createSettlementTest(TableVersion current) {
-        return rule.createSettlementTest(current, JOB_UUIDS);
+        return rule.createSettlementTest(current, MAIN_EPOCHS);
     }
 
     private static StoredFile createFile(StoredFile.Kind kind, Instant modifiedAt) {

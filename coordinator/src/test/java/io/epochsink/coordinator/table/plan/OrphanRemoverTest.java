@@ -74,7 +74,7 @@ class OrphanRemoverTest {
                 MaintenanceStore.class, (proxy, method, arguments) -> callStore(method.getName(), arguments));
         TableView view = Reflection.newProxy(TableView.class, (proxy, getVersion, arguments) -> VERSION);
         PlannerContext context = new PlannerContext("db.table", loop, new Alarm(loop, () -> {}), store);
-        TableJobs jobs = new TableJobs(() -> "cluster", Set::of, (job, watermark) -> 0);
+        TableJobs jobs = new TableJobs(() -> "cluster", Map::of, (job, watermark) -> 0);
         OrphanRemover remover = new OrphanRemover(
                 context, jobs, new FileOwnership(context, jobs), new FilePrefixes(context), new RewriteLeases(loop));
         for (int step = 0; step < 60; step++) {
@@ -101,7 +101,7 @@ class OrphanRemoverTest {
                 arguments[0].equals(damagedMarker)
                         ? CompletableFuture.failedFuture(new IOException("damaged"))
                         : completedFuture(new MaintenanceStore.Marker(
-                                DeletionRule.createMarker(VERSION, Set.of()), ("file-" + arguments[0])::equals));
+                                DeletionRule.createMarker(VERSION, Map.of()), ("file-" + arguments[0])::equals));
             case "listFiles" ->
                 completedFuture(new MaintenanceStore.FilePage(
                         Stream.of("5", "10", "30", OWN_MARKER)

@@ -67,3 +67,14 @@ can leave the same files.
 - Segments that end before the snapshot are deleted at start. The damaged directory then recovered, and `RestartTest` rebuilds it.
 - The in-process restart had failed on the directory lock that the closing server still held, and is now retried.
 - A log that stops moving while a reachable leader is ahead also causes a restart, for faults that are not yet known.
+
+## Changes of a member's role
+
+`chaos-pool` with seed 317 killed a voter while a listener was being promoted, and no leader was ever ready again. The joint configuration
+had that node as a listener and as a voter. A new Ratis leader creates a sender for each voter and each listener, and with the duplicate it
+stayed in the leader's role without sending anything, after every restart. A role is now changed by a removal and an addition, so no
+configuration has both.
+
+Two related deadlocks were found by reading. Both leave the longest log on a node that cannot be a candidate, while the other nodes' vote
+gates wait for it: a leader that has appended its own removal, and a listener that stored an entry before any voter did. The leader now hands
+over first, and the gate ignores a listener's entries unless they were applied.

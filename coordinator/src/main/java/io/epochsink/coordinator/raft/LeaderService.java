@@ -67,6 +67,17 @@ final class LeaderService {
                 "node '%s' is already a member, with the address %s",
                 member.getId(),
                 knownAddress);
+        if (current.containsAddresses(member.getId())
+                && current.getVotersList().contains(member.getId()) != member.getVoter()) {
+            // Ratis cannot start a leader in a joint configuration that has one node as both a voter and a listener.
+            return findProbeFailure(member.getId(), member.getAddress())
+                    .thenCompose(failure -> failure.isEmpty()
+                            ? removeMember(ratis, member.getId())
+                            : refuseRequest("start the node before changing its role: " + failure))
+                    .thenCompose(reply -> reply.getRefusal().isEmpty()
+                            ? addMember(ratis, member)
+                            : CompletableFuture.completedFuture(reply));
+        }
         Membership.Builder next = omitMember(current, member.getId()).putAddresses(member.getId(), member.getAddress());
         if (member.getVoter()) {
             next.addVoters(member.getId());
@@ -111,11 +122,26 @@ final class LeaderService {
                                 "the change would leave no reachable majority of voters: " + failures.values());
                     }
                     try {
+                        if (!next.containsAddresses(local.getNode().getId())) {
+                            return handOverRequest(
+                                    ratis,
+                                    next.getVotersList().stream()
+                                            .filter(id -> !failures.containsKey(id))
+                                            .findFirst()
+                                            .orElseThrow());
+                        }
                         return ratis.changeMembership(current, next).thenApply(LeaderService::toLeaderReply);
                     } catch (IOException error) {
                         return CompletableFuture.failedFuture(error);
                     }
                 });
+    }
+
+    /** A leader that had appended its own removal could hold the longest log, and be no candidate. */
+    private CompletableFuture<LeaderReply> handOverRequest(RatisServer ratis, String successorId) throws IOException {
+        return ratis.transferLeadership(successorId, timeouts.nodeTimeout())
+                .thenCompose(reply ->
+                        CompletableFuture.failedFuture(new IOException("the next leader must remove this node")));
     }
 
     /** The future's value is empty if the node answers. */

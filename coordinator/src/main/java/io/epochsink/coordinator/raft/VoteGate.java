@@ -127,8 +127,8 @@ final class VoteGate {
     }
 
     private void updateFloor(PeerStatus local) {
-        PeerStatus latest = replies.values().stream().reduce(local, VoteGate::selectLater);
         Membership membership = getLatestMembership(local);
+        PeerStatus latest = findFloorLog(local, membership);
         long highestTerm =
                 replies.values().stream().mapToLong(PeerStatus::getTerm).reduce(local.getTerm(), Math::max);
         SortedSet<String> silentVoters = Quorums.getAllVoters(membership);
@@ -158,6 +158,18 @@ final class VoteGate {
                 && replies.values().stream()
                         .anyMatch(reply -> reply.getTerm() == highestTerm
                                 && reply.getLeaderId().equals(reply.getId()));
+    }
+
+    /** A listener can hold an entry that no voter has stored. It cannot be elected, so that counts only if it was applied. */
+    private PeerStatus findFloorLog(PeerStatus local, Membership membership) {
+        SortedSet<String> voters = Quorums.getAllVoters(membership);
+        PeerStatus latestVoter = replies.values().stream()
+                .filter(reply -> voters.contains(reply.getId()))
+                .reduce(local, VoteGate::selectLater);
+        return replies.values().stream()
+                .filter(reply ->
+                        reply.getAppliedIndex() > latestVoter.getLastEntry().getIndex())
+                .reduce(latestVoter, VoteGate::selectLater);
     }
 
     private static PeerStatus selectLater(PeerStatus first, PeerStatus second) {

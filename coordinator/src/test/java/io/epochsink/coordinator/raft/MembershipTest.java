@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipTest {
     @TempDir
@@ -57,6 +60,52 @@ class MembershipTest {
             cluster.retry(
                     "c0 leads again", () -> removed.transferLeadership("c0").get());
             assertThat(cluster.readState("c0").getJobsMap()).containsOnlyKeys("parcels", "vehicles");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leaderIsElectedAfterAVoterWasDownDuringAPromotion(boolean restartsAll) throws Exception {
+        try (TestCluster cluster = new TestCluster(directory, 3)) {
+            cluster.startAll();
+            RaftNode leader = cluster.getMember("c2");
+            cluster.retry("c2 leads", () -> leader.transferLeadership("c2").get());
+            String address = leader.getStatus().members().get(0).raftAddress();
+            leader.addMember("c0", address, RaftRole.LISTENER).get();
+            cluster.readState("c1");
+            cluster.stop("c1");
+            var unused = leader.addMember("c0", address, RaftRole.VOTER);
+            cluster.waitUntil("c2 has stepped down", () -> !leader.getStatus().isLeader() && !leader.isInContact());
+            if (restartsAll) {
+                cluster.stopAll();
+            }
+
+            for (String id : restartsAll ? List.of("c0", "c1", "c2") : List.of("c1")) {
+                cluster.start(id);
+            }
+
+            cluster.submitJob("c1", "parcels");
+            cluster.retry(
+                    "c0 is a voter",
+                    () -> cluster.getMember("c1")
+                            .addMember("c0", address, RaftRole.VOTER)
+                            .get());
+            cluster.waitUntilReady();
+        }
+    }
+
+    @Test
+    void leaderHandsOverBeforeItBecomesAListener() throws Exception {
+        try (TestCluster cluster = growToThreeVoters()) {
+            RaftNode leader = cluster.getMember("c0");
+            cluster.retry("c0 leads", () -> leader.transferLeadership("c0").get());
+
+            leader.addMember("c0", cluster.getAddress("c0"), RaftRole.LISTENER).get();
+
+            cluster.submitJob("c0", "vehicles");
+            assertThat(cluster.waitForLeader()).isNotEqualTo("c0");
+            cluster.readState("c0");
+            assertThat(leader.getStatus().members().get(0).role()).isEqualTo(RaftRole.LISTENER);
         }
     }
 

@@ -7,6 +7,8 @@ import io.epochsink.protocol.v1.cluster.Membership;
 import io.epochsink.protocol.v1.cluster.PeerStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class VoteGateTest {
     private static final List<String> THREE = List.of("a", "b", "c");
@@ -127,6 +129,20 @@ class VoteGateTest {
         gate.updatePhase(createStatus("a", THREE, 2, 2, 30).build());
 
         assertThat(gate.isOpen()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30, true", "31, false"})
+    void entryOfAListenerAloneRaisesTheFloorOnlyIfItWasApplied(long appliedIndex, boolean expectedOpen) {
+        gate.recordReply(createStatus("b", THREE, 2, 2, 30).build());
+        gate.recordReply(createStatus("c", THREE, 2, 2, 30).build());
+        gate.recordReply(createStatus("listener", THREE, 2, 2, 31)
+                .setAppliedIndex(appliedIndex)
+                .build());
+
+        gate.updatePhase(createStatus("a", THREE, 2, 2, 30).build());
+
+        assertThat(gate.isOpen()).isEqualTo(expectedOpen);
     }
 
     @Test

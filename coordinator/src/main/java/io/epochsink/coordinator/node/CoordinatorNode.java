@@ -148,6 +148,12 @@ public final class CoordinatorNode {
                         .map(BlockerCause.MISSING_WRITERS::createBlocker)
                         .ifPresent(blocker -> Blockers.replaceBlockers(status, blocker));
             }
+            JobState state = routing.state().getJobsOrThrow(job);
+            if (Jobs.isRunnable(state) && Jobs.getSliceCount(state) == 0) {
+                // Such a job closes no epoch, so no report has the error.
+                pools.runTask(current -> current.findProcessError(state.getSpec())
+                        .ifPresent(error -> Blockers.prependBlocker(status, BlockerCause.SOURCE.createBlocker(error))));
+            }
             Optional<String> nodeError = inContact
                     ? supervisor.findFailure(status.getBlockersCount() > 0)
                     : Optional.of("Node " + nodeId + " has no contact with a quorum of coordinators");

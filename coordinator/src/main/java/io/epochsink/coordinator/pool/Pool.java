@@ -1,8 +1,10 @@
 package io.epochsink.coordinator.pool;
 
+import com.google.common.base.Ascii;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.Proposer;
 import io.epochsink.coordinator.state.ReplicatedLog;
+import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.AlterJob;
 import io.epochsink.protocol.v1.JobShare;
 import io.epochsink.protocol.v1.JobState;
@@ -139,6 +141,17 @@ final class Pool {
                         .findFirst()
                         .or(() ->
                                 Optional.of("Pool %s has no process whose credential covers the job".formatted(name)));
+    }
+
+    /** Returns the error that a process reports for {@code job}, if any does. */
+    Optional<String> findProcessError(String job) {
+        return processes.values().stream()
+                .filter(process -> !process.getShare(job).getError().isEmpty() && process.stream.canWriteJob(job))
+                .findFirst()
+                .map(process -> "Process %s: %s"
+                        .formatted(
+                                process.name,
+                                Ascii.truncate(process.getShare(job).getError(), Limits.MAX_TEXT_LENGTH, "...")));
     }
 
     /** Returns whether the pool has neither a process nor a job. It then has no timer. */

@@ -86,6 +86,10 @@ public final class Pools {
         return Optional.ofNullable(pools.get(job.getPool())).flatMap(pool -> pool.findBlocker(job.getName()));
     }
 
+    public Optional<String> findProcessError(JobSpec job) {
+        return Optional.ofNullable(pools.get(job.getPool())).flatMap(pool -> pool.findProcessError(job.getName()));
+    }
+
     public List<PoolStatus> listStatuses() {
         return pools.values().stream().map(Pool::getStatus).toList();
     }

@@ -7,9 +7,11 @@ import static io.epochsink.protocol.security.TransportSecurity.LOOPBACK_PLAINTEX
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.admin.AdminClient;
+import io.epochsink.admin.JobFile;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.CoordinatorMessage;
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.PoolOffer;
 import io.epochsink.protocol.v1.Refusal;
 import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.Report;
@@ -78,6 +80,25 @@ class SessionServiceTest {
             assertThat(refusal.getCode()).isEqualTo(RefusalCode.REFUSAL_CODE_UNSUPPORTED_VERSION);
             assertThat(refusal.getReason())
                     .isEqualTo("Writer process test does not support source.key_format; upgrade it");
+        }
+    }
+
+    @Test
+    void statusOfAPoolJobWithoutSlicesNamesTheErrorOfItsProcess() throws Exception {
+        startServer();
+        client.submitJob(JobFile.parse(
+                "{name: scans, table: test.events, pool: main, source: {type: jsonl, path: missing}}", directory));
+        PoolOffer.Builder offer =
+                PoolOffer.newBuilder().setPool("main").setProcessName("p0").setCapacityCores(1);
+        offer.addSharesBuilder().setJob("scans").setWriterCount(1).setError("The path does not exist");
+        try (TestStream stream = openStream()) {
+            stream.sendMessages(
+                    List.of(WriterMessage.newBuilder().setPoolOffer(offer).build()));
+
+            TestServers.waitUntil(() -> client.getJob("scans")
+                    .getStatus()
+                    .getBlockedBy()
+                    .startsWith("Process p0: The path does not exist"));
         }
     }
 

@@ -57,10 +57,10 @@ later version without the alias fills the column of its own name.
 
 ## Speed
 
-Nanoseconds of CPU to decode one record of 10 columns into column buffers, with the C1 compiler. Each is the best of 300 batches of 10,000, in the best of two
+Nanoseconds of CPU to decode one record of 10 columns into column buffers, with the C1 compiler. Each is the best of 300 batches of 10,000, in the best of three
 runs, on a loaded shared machine.
 
 | | JSON | JSON with a mapping | Avro | Protobuf |
 |---|---|---|---|---|
-| 0.2.0 | 650 | 4,646 | 345 | 610 |
-| With the binder | 670 | 694 | 346 | 593 |
+| 0.2.0 | 654 | 4,708 | 341 | 601 |
+| With the binder | 660 | 690 | 342 | 590 |

@@ -31,8 +31,12 @@ final class JsonScalars {
     void writeToken(Field field, Token token) throws InvalidValueException {
         FieldKind kind = field.kind;
         if (kind == FieldKind.STRING) {
-            reader.skipValue(token);
+            if (token != Token.STRING) {
+                reader.skipValue(token);
+            }
             row.writeBytes(field, reader.text, reader.textStart, reader.textLength);
+        } else if (kind == FieldKind.LONG && token == Token.NUMBER && reader.scale == 0) {
+            row.writeLong(field, reader.unscaledValue);
         } else if (kind == FieldKind.BINARY || kind == FieldKind.FIXED) {
             row.writeBytes(field, decodeBase64(field, token));
         } else if (token != Token.NUMBER || reader.scale == JsonReader.NO_SCALE || !tryWriteParsedNumber(field)) {
@@ -56,10 +60,7 @@ final class JsonScalars {
         FieldKind kind = field.kind;
         long magnitude = Math.abs(reader.unscaledValue);
         if (reader.scale == 0
-                && (kind == FieldKind.LONG
-                        || kind == FieldKind.INT
-                        || kind == FieldKind.TIMESTAMPTZ
-                        || kind == FieldKind.TIMESTAMP)) {
+                && (kind == FieldKind.INT || kind == FieldKind.TIMESTAMPTZ || kind == FieldKind.TIMESTAMP)) {
             converter.writeInteger(field, reader.unscaledValue);
         } else if (kind == FieldKind.DOUBLE && magnitude <= MAX_EXACT_DOUBLE) {
             row.writeDouble(field, applySign(magnitude / POWERS_OF_TEN[reader.scale]));

@@ -158,6 +158,11 @@ public final class ValueConverter {
 
     /** Writes the value that a string or a JSON literal spells. */
     void parseText(Field column, Token token, byte[] bytes, int start, int length) throws InvalidValueException {
+        // The usual case: a hyphen after the year rules out a count.
+        if (column.kind == FieldKind.TIMESTAMPTZ && token == Token.STRING && length > 4 && bytes[start + 4] == '-') {
+            row.writeLong(column, timeParser.parseValue(column, bytes, start, length));
+            return;
+        }
         text.setText(token, bytes, start, length);
         switch (column.kind) {
             case BOOLEAN -> row.writeBoolean(column, text.parseBoolean(column));

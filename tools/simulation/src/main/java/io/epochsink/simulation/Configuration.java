@@ -73,6 +73,9 @@ public record Configuration(
                     .setMinWriterCount(scheduler.drawChance(0.7) ? 1 : random.nextInt(1, writerCount + 1))
                     .setEpochIntervalMs(scheduler.drawElement(List.of(300, 1_000, 1_000, 2_000)))
                     .setIdleEpochIntervalMs(scheduler.drawElement(List.of(0, 0, 3_600_000)))
+                    .setEventTimeColumn("event_time")
+                    .setIdleSliceTimeoutMs(1_000)
+                    .setAdvanceWhenIdle(jobs.size() % 2 == 0)
                     .setFixedSliceCount(scheduler.drawChance(0.7) ? sliceCount : 0)
                     .setMaxSnapshotsPerRequest(scheduler.drawElement(List.of(1, 1, 4)))
                     .setBadRecordPolicy(

@@ -47,6 +47,7 @@ final class JobChecker {
     private final String jobName;
     private final SimulatedSource source;
     private final ObjectStore objects;
+    private final CompletenessChecker completeness;
     /** The epochs in the table; epoch N is at index N - 1. */
     private final List<CompletedEpoch> tableEpochs = new ArrayList<>();
 
@@ -81,6 +82,7 @@ final class JobChecker {
         this.jobName = jobName;
         this.source = source;
         this.objects = objects;
+        completeness = new CompletenessChecker(scheduler, source);
     }
 
     SimulatedSource getSource() {
@@ -175,6 +177,7 @@ final class JobChecker {
             return !job.getFailure().isEmpty();
         }
         return tableRowCount == source.getRecordCount()
+                && completeness.hasConverged(job)
                 && job.getCommitted().getTotalRowCount() + job.getCommitted().getTotalDeadLetterCount() == tableRowCount
                 && job.getRoundStatus() == RoundStatus.ROUND_STATUS_ASSIGNED
                 && job.getMembersCount() == job.getSpec().getWriterCount();
@@ -252,6 +255,7 @@ final class JobChecker {
                 rows.equals(expectedRows),
                 () -> "P2, P3: epoch " + number + " adds " + rows + " instead of " + expectedRows);
         checkGroups(epoch);
+        completeness.checkEpoch(epoch);
         checkSchema(epoch, expectedRows, table);
         tableEpochs.add(epoch);
         tableRowCount += rows.size();

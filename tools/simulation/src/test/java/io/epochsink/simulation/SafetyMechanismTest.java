@@ -40,7 +40,7 @@ class SafetyMechanismTest {
     private static URLClassLoader loader;
 
     static List<Mutation> listMutations() {
-        return Stream.of("protocol", "maintenance", "writer")
+        return Stream.of("protocol", "maintenance", "writer", "completeness")
                 .flatMap(area -> Mutation.readMutations(area + "-mutations.yaml").stream())
                 .toList();
     }

@@ -26,6 +26,8 @@ import io.epochsink.table.api.TableVersion.Reference;
 import io.epochsink.table.api.Watermark;
 import io.epochsink.table.v1.EntryReference;
 import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -299,6 +301,12 @@ final class RequestEncoder {
                                 entry.location(),
                                 checkpoint.getEpoch(),
                                 checkpoint.getTotalDeadLetterCount()));
+        Optional<Instant> sourceTime = Optional.of(checkpoint)
+                .filter(Checkpoint::hasSourceTimeMicros)
+                .map(stored -> Instant.EPOCH.plus(stored.getSourceTimeMicros(), ChronoUnit.MICROS));
+        editSourceTime(
+                entry.epoch().job().getSpec().getName(),
+                stored -> new JobSourceTime(sourceTime, stored.retired(), stored.generation()));
     }
 
     private Snapshot extendMain(List<Manifest> added, Set<String> removed) {

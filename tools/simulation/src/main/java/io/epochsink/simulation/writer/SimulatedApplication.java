@@ -14,7 +14,9 @@ import io.epochsink.writer.WriterListener;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A program that copies its assigned slices from the source to one writer, through the public API alone. */
 public final class SimulatedApplication implements WriterListener {
@@ -27,7 +29,7 @@ public final class SimulatedApplication implements WriterListener {
     private final Consumer<SavedEpoch> onSaved;
     private final Writer writer;
     private List<SliceWriter> slices = List.of();
-    private int knownSliceCount;
+    private @Nullable Assignment assignment;
     private long assignedNanos;
     private boolean isLoginFailing;
     private String notice = "";
@@ -65,7 +67,7 @@ public final class SimulatedApplication implements WriterListener {
     public void onAssigned(Assignment assignment) {
         assignedNanos = scheduler.getNowNanos();
         slices = assignment.slices();
-        knownSliceCount = assignment.getJobSliceCount();
+        this.assignment = assignment;
         readSource();
     }
 
@@ -96,9 +98,11 @@ public final class SimulatedApplication implements WriterListener {
 
     private void pollSource() {
         readSource();
-        List<Slice> discovered = source.discoverSlices(knownSliceCount);
+        List<Slice> discovered = source.discoverSlices(assignment == null ? 0 : assignment.getJobSliceCount());
         if (!discovered.isEmpty()) {
             writer.addSlices(discovered);
+        } else if (assignment != null) {
+            writer.markSlicesListed(assignment, source.readSampleTime(loop));
         }
         loop.schedule(POLL_INTERVAL, this::pollSource);
     }
@@ -112,9 +116,9 @@ public final class SimulatedApplication implements WriterListener {
     }
 
     private void readSlice(SliceWriter slice) {
-        for (long offset : source.getRecords(slice.getSlice())
-                .tailMap(slice.getNextOffset())
-                .keySet()) {
+        NavigableSet<Long> offsets = source.getRecords(slice.getSlice()).navigableKeySet();
+        slice.markEndOffset(source.readSampleTime(loop), offsets.isEmpty() ? 0 : offsets.last() + 1);
+        for (long offset : offsets.tailSet(slice.getNextOffset())) {
             AppendResult result = slice.tryAppend(offset, Payload.ofJson(encodePayload(slice.getSlice(), offset)));
             if (result == AppendResult.LOG_FULL) {
                 source.recordRead(slice.getSlice());

@@ -1,8 +1,11 @@
 package io.epochsink.simulation.writer;
 
 import io.epochsink.protocol.v1.Slice;
+import io.epochsink.runtime.EventLoop;
 import io.epochsink.simulation.runtime.Scheduler;
+import io.epochsink.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +23,8 @@ public final class SimulatedSource {
     private boolean stopped;
     private boolean isFailing;
     private long recordCount;
+    private long maxClockLeadMillis;
+    private long maxClockLagMillis;
 
     /** A {@code discovered} source has named slices, which writers report to the coordinator. */
     public SimulatedSource(Scheduler scheduler, int sliceCount, boolean discovered) {
@@ -74,6 +79,23 @@ public final class SimulatedSource {
     /** Returns whether a reader has reached the end of {@code slice}, or has filled its log, after {@code nanos}. */
     public boolean wasReadAfter(int slice, long nanos) {
         return readNanosBySlice.getOrDefault(slice, Long.MIN_VALUE) > nanos;
+    }
+
+    /** Returns a reader's time for a sample of this source, and records the error of its clock. */
+    Instant readSampleTime(EventLoop reader) {
+        long errorMillis =
+                reader.getUnixMillis() - SimulatedProcess.START_UNIX_MILLIS - scheduler.getNowNanos() / 1_000_000;
+        maxClockLeadMillis = Math.max(maxClockLeadMillis, errorMillis);
+        maxClockLagMillis = Math.max(maxClockLagMillis, -errorMillis);
+        return Instant.ofEpochMilli(reader.getUnixMillis());
+    }
+
+    public Duration getMaxClockLead() {
+        return Duration.ofMillis(maxClockLeadMillis);
+    }
+
+    public Duration getMaxClockLag() {
+        return Duration.ofMillis(maxClockLagMillis);
     }
 
     void recordRead(int slice) {

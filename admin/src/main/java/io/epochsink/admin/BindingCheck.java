@@ -5,6 +5,7 @@ import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.sources.binding.BindingReport;
 import io.epochsink.sources.binding.InitialColumns;
 import io.epochsink.sources.options.ColumnMapping;
+import io.epochsink.sources.options.FormatOptions;
 import io.epochsink.sources.options.KafkaOptions;
 import io.epochsink.sources.options.SourceSpecs;
 import io.epochsink.sources.schema.SchemaException;
@@ -62,8 +63,13 @@ final class BindingCheck {
 
     /** Prints the binding to the table that the job defines. Unless that {@code isCreated}, another one may exist. */
     void printBindingOfNewTable(boolean isCreated) {
+        FormatOptions format = SourceSpecs.parseOptions(spec.getSource()).format();
         if (spec.getColumnsCount() > 0) {
             printBinding(createLayout(spec));
+        } else if (isCreated
+                && format.registryUrl().isEmpty()
+                && format.schemaTexts().isEmpty()) {
+            refuseIfPresent(Optional.of("table " + spec.getTable() + " " + TableDefinition.NO_COLUMNS_REASON));
         } else if (report.findRegistryError().isEmpty()
                 && SourceSpecs.parseOptions(spec.getSource()) instanceof KafkaOptions kafka) {
             try {

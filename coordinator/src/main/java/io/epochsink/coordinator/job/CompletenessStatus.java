@@ -43,8 +43,7 @@ final class CompletenessStatus {
         return Optional.of(job.getCommitted())
                 .filter(Checkpoint::hasCompleteness)
                 .map(Checkpoint::getCompleteness)
-                .filter(completeness -> completeness.getInputDigest()
-                        == SourceSpecs.computeInputDigest(job.getSpec().getSource()));
+                .filter(completeness -> completeness.getInputDigest() == SourceSpecs.computeInputDigest(job.getSpec()));
     }
 
     private static String describeSourceTimeBlocker(JobState job) {

@@ -9,6 +9,7 @@ import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.Slice;
+import io.epochsink.sources.options.ColumnMapping;
 import io.epochsink.sources.options.JsonlOptions;
 import io.epochsink.sources.options.KafkaOptions;
 import io.epochsink.sources.options.SourceOptions;
@@ -53,8 +54,7 @@ final class SourceChecks {
 
     private static Set<String> listSharedInput(SourceOptions source, JobState otherJob) {
         SourceOptions otherSource = SourceSpecs.parseOptions(otherJob.getSpec().getSource());
-        if (!Set.copyOf(source.format().mappings())
-                .equals(Set.copyOf(otherSource.format().mappings()))) {
+        if (!listValueMappings(source).equals(listValueMappings(otherSource))) {
             // The two jobs derive different rows from one record.
             return Set.of();
         }
@@ -74,6 +74,12 @@ final class SourceChecks {
             return sharesFiles ? Set.of("files of " + jsonl.directory()) : Set.of();
         }
         return Set.of();
+    }
+
+    private static Set<ColumnMapping> listValueMappings(SourceOptions source) {
+        return Sets.difference(
+                Set.copyOf(source.format().mappings()),
+                Set.copyOf(source.format().listMetadataMappings()));
     }
 
     /** A job without {@code bootstrap_servers} may read any cluster. */

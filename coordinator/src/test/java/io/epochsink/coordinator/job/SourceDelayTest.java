@@ -29,8 +29,7 @@ class SourceDelayTest {
 
     private String getBlockedBy(Completeness.Builder completeness) {
         job.changeJob(state -> state.getCommittedBuilder()
-                .setCompleteness(completeness.setInputDigest(
-                        SourceSpecs.computeInputDigest(state.getSpec().getSource()))));
+                .setCompleteness(completeness.setInputDigest(SourceSpecs.computeInputDigest(state.getSpec()))));
         return job.coordinator.getStatus().getBlockedBy();
     }
 }

@@ -82,7 +82,7 @@ class AdminServiceTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            type: kafka, topic: a      | type: kafka, topic: a                         | type: kafka, topic: b
+            type: kafka, topic: a      | type: kafka, topic: a, mapping: {id: offset}  | type: kafka, topic: b
             type: kafka, topics: [a, b] | type: kafka, topics: [b, c], start_from: latest | type: kafka, topic: a, mapping: {id: value.other}
             type: jsonl, path: a       | type: jsonl, path: b/../a                     | type: jsonl, path: a, pattern: '*.json'
             """)

@@ -382,6 +382,7 @@ public final class WriterSession {
         final GroupMember member;
         final String jobUuid;
         private final long sourceTimeGeneration;
+        private final String eventTimeColumn;
         private final boolean hasJobSlices;
 
         @Nullable
@@ -401,12 +402,16 @@ public final class WriterSession {
             jobUuid = align.getJobUuid();
             hasJobSlices = align.getSlicesCount() + align.getSpec().getFixedSliceCount() > 0;
             sourceTimeGeneration = align.getLayout().getSourceTimeGeneration();
+            eventTimeColumn = align.getSpec().getEventTimeColumn();
             hasAnnouncedAssignment = previous != null && previous.hasAnnouncedAssignment;
             stagingError = previous == null ? "" : previous.stagingError;
             SourceTimes savedTimes = new SourceTimes();
             if (previous != null && previous.isContinuedBy(align)) {
                 SourceTimes earlier = previous.member.getSavedTimes();
-                savedTimes = previous.sourceTimeGeneration == sourceTimeGeneration ? earlier : earlier.createReset();
+                savedTimes = previous.sourceTimeGeneration == sourceTimeGeneration
+                                && previous.eventTimeColumn.equals(eventTimeColumn)
+                        ? earlier
+                        : earlier.createReset();
             }
             member = new GroupMember(align, assignment, logWorker.rewindLog(align, assignment), savedTimes, this);
             setSavedEpoch(align.getResumeEpoch() - 1);

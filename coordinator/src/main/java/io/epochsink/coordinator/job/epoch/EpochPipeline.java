@@ -15,6 +15,7 @@ import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.CoordinatorMessage;
 import io.epochsink.protocol.v1.CoordinatorRecord;
 import io.epochsink.protocol.v1.FileBudget;
+import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.Progress;
@@ -42,6 +43,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class EpochPipeline {
     private static final Logger LOG = LoggerFactory.getLogger(EpochPipeline.class);
+    private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration WRITE_RETRY_DELAY = Duration.ofMillis(250);
 
     /** The state of the last closed epoch, or of the next one once that is prepared. */
@@ -63,6 +65,7 @@ public final class EpochPipeline {
     private final JobMembership membership;
     private final EpochContext epochs;
     private final RoundId round;
+    private final long startNanos;
     /** The job as it was at the alignment. */
     private final JobState alignedJob;
 
@@ -87,6 +90,7 @@ public final class EpochPipeline {
         this.membership = membership;
         this.epochs = epochs;
         this.round = round;
+        startNanos = context.loop.getNanoTime();
         groups.forEach(group -> groupsByStream.put(group.stream, group));
         Map<String, Integer> maxFileCounts = new LinkedHashMap<>();
         // One file is reserved for dead letters.
@@ -312,9 +316,18 @@ public final class EpochPipeline {
         return true;
     }
 
-    /** Until its source is discovered a job has no slices, and an epoch is useful only to advance its source time. */
+    /**
+     * Until its source is discovered a job has no slices, and an epoch would cover none of those that exist. Only a source
+     * that stays empty, which a topic cannot, needs epochs to advance its source time.
+     */
     private boolean isWaitingForSlices() {
-        return Jobs.getSliceCount(alignedJob) == 0 && !alignedJob.getSpec().getAdvanceWhenIdle();
+        JobSpec spec = alignedJob.getSpec();
+        return Jobs.getSliceCount(alignedJob) == 0
+                && !(spec.getAdvanceWhenIdle()
+                        && !spec.getSource().getType().equals("kafka")
+                        && context.alarm.checkOrArmTimeout(
+                                startNanos,
+                                Duration.ofMillis(spec.getIdleSliceTimeoutMs()).plus(DISCOVERY_TIMEOUT)));
     }
 
     private boolean closeEpochIfDue() {

@@ -31,7 +31,7 @@ final class EpochTimes {
         this.job = job;
         this.reports = reports;
         this.closedUnixMillis = closedUnixMillis;
-        inputDigest = SourceSpecs.computeInputDigest(job.getSpec().getSource());
+        inputDigest = SourceSpecs.computeInputDigest(job.getSpec());
         boolean hasOtherInput =
                 previous.hasCompleteness() && previous.getCompleteness().getInputDigest() != inputDigest;
         this.previous = hasOtherInput

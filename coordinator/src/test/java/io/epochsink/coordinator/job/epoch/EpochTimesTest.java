@@ -62,6 +62,9 @@ class EpochTimesTest {
         setOptions("{'topics': ['a', 'b']}");
         assertThat(closeCoveredEpoch(400, NONE)).isEqualTo("through -1, source -1");
         assertThat(closeCoveredEpoch(30, 600)).isEqualTo("through 600, source 30");
+
+        job.getSpecBuilder().setEventTimeColumn("other_time");
+        assertThat(closeCoveredEpoch(20, 700)).isEqualTo("through 700, source 20");
     }
 
     @Test
@@ -90,6 +93,7 @@ class EpochTimesTest {
 
     @Test
     void inputDigestIsStable() {
+        job.getSpecBuilder().clearEventTimeColumn();
         closeCoveredEpoch(10, 100);
 
         assertThat(checkpoint.getCompleteness().getInputDigest()).isEqualTo(0x85555565f6597889L);

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.hash.Hashing;
+import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.SourceSpec;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,10 +71,11 @@ public final class SourceSpecs {
     }
 
     /**
-     * Returns a digest of the options that select a source's input. It is stored with each epoch, so the result for a
+     * Returns a digest of the options that select a job's input and its event times. It is stored with each epoch, so the result for a
      * spec must never change.
      */
-    public static long computeInputDigest(SourceSpec spec) {
+    public static long computeInputDigest(JobSpec job) {
+        SourceSpec spec = job.getSource();
         JsonNode options = parseJson(spec);
         List<String> selection = switch (spec.getType()) {
             case "kafka" -> {
@@ -93,7 +95,10 @@ public final class SourceSpecs {
             default -> List.of();
         };
         return Hashing.murmur3_128()
-                .hashString(String.join("\0", selection), UTF_8)
+                .hashString(
+                        String.join("\0", selection)
+                                + (job.getEventTimeColumn().isEmpty() ? "" : "\n" + job.getEventTimeColumn()),
+                        UTF_8)
                 .asLong();
     }
 

@@ -49,6 +49,9 @@ so the other jobs saved nothing for over 2 minutes.
 | The next change waits until each job that was saving epochs has saved another | In `SchemaChangeTest`, another job saves an epoch for each change. A first version waited for two of that job's intervals, so a job with epochs of 10 minutes held every change; the wait is now at most 10 s. |
 | Reports list the keys that matched no column, and an epoch without an added name is committed as it is | A job keeps its round through 60 added columns in 30 s. |
 
+With five new keys a second on real processes, the other job stayed current, but the job itself saved no row for 40 s: each round
+found a newer key. So the first epoch of a round now ends a slice before a record that needs a change, unless that record is its first.
+
 An epoch with a dead letter counts as having every key, because decoding stops at a record's first error. A job that has a dead letter
 in most epochs therefore still pays one round for each change.
 

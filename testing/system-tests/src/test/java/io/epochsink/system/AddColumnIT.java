@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import io.epochsink.harness.util.Json;
 import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.Latency;
+import io.epochsink.tablesim.api.TableSimClient;
 import io.epochsink.tablesim.api.Target;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -49,6 +50,33 @@ class AddColumnIT {
                     .build()) {
                 assertThat(rows).hasSize(30);
             }
+        }
+    }
+
+    @Test
+    void savesRowsBetweenChangesAndReplaysARecordWhoseColumnWasForbidden(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = new TestCluster(directory)) {
+            cluster.addJobSetting("parcels", "on_unknown_field: add_column");
+            cluster.startJobs(1, "parcels");
+            TableSimClient simulator = cluster.getSimulator();
+
+            // The second key arrives during the change for the first.
+            var failure = simulator.addFault(Fault.error(Target.COMMIT, 500).forSubstring("second_key"));
+            try (var hold = simulator.addFault(Fault.hold(Target.COMMIT).forSubstring("first_key"))) {
+                cluster.appendRows("parcels", 0, "earlier", 1, ", \"first_key\": 1");
+                hold.waitUntilTriggered(1, TIMEOUT);
+                cluster.appendRows("parcels", 0, "later", 1, ", \"second_key\": 1");
+            }
+            await().atMost(TIMEOUT).until(() -> cluster.readValues("parcels").contains("earlier-0-0"));
+
+            try (var unused = simulator.addFault(Fault.error(Target.COMMIT, 403).forSubstring("second_key"))) {
+                failure.close();
+                await().atMost(TIMEOUT)
+                        .until(() -> cluster.readRows("parcels_dead_letters").size() == 1);
+            }
+            assertThat(cluster.replayDeadLetters("parcels", "--type=schema_change_refused"))
+                    .contains("Saved 1 dead letters");
+            cluster.assertExactRows("parcels");
         }
     }
 

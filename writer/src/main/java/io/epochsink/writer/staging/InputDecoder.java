@@ -131,8 +131,15 @@ final class InputDecoder {
                     : getDecoder(cursor.getEncoding()).getRawBytes(payload);
             return tryAddBadRecord(cursor, rawBytes, e.getReason(), row.getRowBytes());
         } catch (SchemaChangeException change) {
-            // Later records can extend the request, which then costs one round and not one each.
             batch.getColumns().rollBackRow();
+            // A job whose new keys arrive faster than its rounds would otherwise save nothing. The next epoch starts
+            // with this record, and asks.
+            if (schemaChange == null
+                    && progress.recordCount > 0
+                    && request.epoch() == request.align().getResumeEpoch()) {
+                return false;
+            }
+            // Later records can extend the request, which then costs one round and not one each.
             schemaChange = change;
             if (++schemaChangeRecordCount == MAX_SCHEMA_CHANGE_RECORD_COUNT) {
                 throw change;

@@ -47,9 +47,7 @@ final class FrameBuilder {
     int addEntry(
             int slice,
             long startOffset,
-            long offset,
-            long endOffset,
-            long fingerprint,
+            EntryPosition position,
             @Nullable RecordEncoding encoding,
             byte[] payload,
             int start,
@@ -60,15 +58,15 @@ final class FrameBuilder {
             bytes = Arrays.copyOf(bytes, Math.max(capacity, Math.min(2 * bytes.length, MAX_RETAINED_CAPACITY)));
         }
         putVarint(slice);
-        if (fingerprint == 0) {
+        if (position.endFingerprint() == 0) {
             putVarint(getKind(encoding));
         } else {
             putVarint(getKind(encoding) | FINGERPRINT_FLAG);
-            putVarint(fingerprint);
+            putVarint(position.endFingerprint());
         }
         putVarint(startOffset);
-        putVarint(offset - startOffset);
-        putVarint(endOffset - offset);
+        putVarint(position.offset() - startOffset);
+        putVarint(position.endOffset() - position.offset());
         putVarint(length);
         System.arraycopy(payload, start, bytes, size, length);
         size += length;

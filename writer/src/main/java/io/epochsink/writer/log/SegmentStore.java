@@ -81,9 +81,7 @@ final class SegmentStore {
     /** Adds an entry that starts at the appender's next offset. A null {@code encoding} makes it a hole. */
     void addEntry(
             SliceAppender appender,
-            long offset,
-            long endOffset,
-            long fingerprint,
+            EntryPosition position,
             @Nullable RecordEncoding encoding,
             byte[] payload,
             int start,
@@ -94,13 +92,12 @@ final class SegmentStore {
             run = segment.startRun(appender.getSlice(), appender.nextOffset);
             appender.run = run;
         }
-        int size = frame.addEntry(
-                run.slice, run.endOffset, offset, endOffset, fingerprint, encoding, payload, start, length);
-        run.endOffset = endOffset;
+        int size = frame.addEntry(run.slice, run.endOffset, position, encoding, payload, start, length);
+        run.endOffset = position.endOffset();
         run.byteCount += size;
-        run.endFingerprint = fingerprint;
-        appender.nextOffset = endOffset;
-        appender.fingerprint = fingerprint;
+        run.endFingerprint = position.endFingerprint();
+        appender.nextOffset = position.endOffset();
+        appender.fingerprint = position.endFingerprint();
         appender.logBytes += size;
         totalBytes += size;
         if (frame.isFull() || memory.isFrameFull(frame.getSize())) {

@@ -102,7 +102,13 @@ public final class SliceAppender {
                         + nextOffset);
             }
             isCaughtUp = false;
-            return log.tryAddEntry(this, offset, endOffset, endFingerprint, encoding, payload, start, length)
+            return log.tryAddEntry(
+                            this,
+                            new EntryPosition(offset, endOffset, endFingerprint),
+                            encoding,
+                            payload,
+                            start,
+                            length)
                     ? AppendStatus.APPENDED
                     : refuseAppend();
         }
@@ -132,7 +138,13 @@ public final class SliceAppender {
                 return AppendStatus.REVOKED;
             }
             return endOffset <= nextOffset
-                            || log.tryAddEntry(this, nextOffset, endOffset, endFingerprint, null, NO_BYTES, 0, 0)
+                            || log.tryAddEntry(
+                                    this,
+                                    new EntryPosition(nextOffset, endOffset, endFingerprint),
+                                    null,
+                                    NO_BYTES,
+                                    0,
+                                    0)
                     ? AppendStatus.APPENDED
                     : refuseAppend();
         }

@@ -229,21 +229,20 @@ public final class WriterLog {
     /** Adds a record, or a hole if {@code encoding} is null, if there is space. The caller holds the lock. */
     boolean tryAddEntry(
             SliceAppender appender,
-            long offset,
-            long endOffset,
-            long fingerprint,
+            EntryPosition position,
             @Nullable RecordEncoding encoding,
             byte[] payload,
             int start,
             int length) {
-        checkArgument(fingerprint >= 0, "Cannot append the negative fingerprint %s", fingerprint);
+        checkArgument(
+                position.endFingerprint() >= 0, "Cannot append the negative fingerprint %s", position.endFingerprint());
         boolean hasSharedMemory = memory.hasSpace(store.getMemoryBytes() > 0, length);
         isWaitingForSharedMemory |= !hasSharedMemory;
         if (!hasSharedMemory || !capacity.hasSpace(store, appender, appenders.size(), length)) {
             fullCount++;
             return false;
         }
-        store.addEntry(appender, offset, endOffset, fingerprint, encoding, payload, start, length);
+        store.addEntry(appender, position, encoding, payload, start, length);
         appendedRecordCount += encoding == null ? 0 : 1;
         appendedBytes += length;
         return true;

@@ -256,7 +256,12 @@ public final class RequestBuilder {
         Map<String, byte[]> lists = new HashMap<>();
         snapshots.forEach((snapshot, manifests) ->
                 lists.put(snapshot.manifestListLocation(), manifestLists.encodeList(snapshot, manifests)));
-        uploader.storeObjects(lists);
+        // The list of a single job is usually stored beside its data. That of several jobs delays them all.
+        if (watermarks.size() > 1 && Boolean.getBoolean("epochsink.duplicateList")) {
+            uploader.storeUrgentObjects(lists);
+        } else {
+            uploader.storeObjects(lists);
+        }
 
         List<MetadataUpdate> updates = new ArrayList<>();
         List<UpdateRequirement> requirements = Lists.newArrayList(

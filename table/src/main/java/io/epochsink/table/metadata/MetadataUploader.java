@@ -14,6 +14,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /** Stores the objects that are on the commit path: in parallel, and with a second PUT beside one that is slow. */
@@ -41,6 +42,26 @@ public final class MetadataUploader implements AutoCloseable {
 
     /** Blocks until every object is stored. The keys are locations. */
     public void storeObjects(Map<String, byte[]> objects) {
+        runUploads(objects, this::startUpload);
+    }
+
+    /** Like {@link #storeObjects}, but sends each object twice at once and waits for the faster PUT; see journal/close-to-saved.md. */
+    public void storeUrgentObjects(Map<String, byte[]> objects) {
+        runUploads(objects, (location, content) -> {
+            CompletableFuture<Void> upload = startUpload(location, content);
+            CompletableFuture<Void> duplicate = startUpload(location, content);
+            var unused = duplicate.thenAccept(upload::complete);
+            unused = upload.whenComplete((ignored, failure) -> duplicate.cancel(false));
+            return upload;
+        });
+    }
+
+    private CompletableFuture<Void> startUpload(String location, byte[] content) {
+        return uploader.uploadObject(this, storage, location, content);
+    }
+
+    private void runUploads(
+            Map<String, byte[]> objects, BiFunction<String, byte[], CompletableFuture<Void>> startUpload) {
         Map<String, CompletableFuture<Void>> uploads = new LinkedHashMap<>();
         Semaphore permits = new Semaphore(MAX_UPLOADS_PER_CALL);
         AtomicBoolean hasFailed = new AtomicBoolean();
@@ -51,7 +72,8 @@ public final class MetadataUploader implements AutoCloseable {
             }
             uploads.put(
                     location,
-                    uploader.uploadObject(this, storage, location, content)
+                    startUpload
+                            .apply(location, content)
                             .orTimeout(HEDGING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                             .whenComplete((ignored, failure) -> {
                                 hasFailed.compareAndSet(false, failure != null);

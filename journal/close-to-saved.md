@@ -48,6 +48,25 @@ for the next commit, and now waits a quarter. That last change was not measured 
 
 One manifest per commit was not built. It would save 60 of 200 PUTs a second, but every file description would have to reach the committer.
 
+## The manifest list of a shared table
+
+The report's `epoch_steps_ms` showed where `shared-table` waits: the median job is prepared about 180 ms after the close, the slowest of
+60 after 285 ms, and the call arrives after 350 ms. So the slowest of 180 PUTs decides, and then the whole table waits for one more, the manifest list's.
+This scenario had also become about 55 ms slower than release 0.2.0 (s3-client.md).
+
+Each column is one machine of 8 cores and one seed, with runs of 80 s in a rotated order. Each cell has the median time until the call arrives, and
+then freshness p50 / p99. The commit "Add switches for a duplicate manifest list PUT and for earlier hedges" has the variants.
+
+| Variant | Seed 8 | Seed 10 | Seed 14 | Seed 6 | PUT/s |
+|---|---|---|---|---|---|
+| Release 0.2.0 | 291; 1,023 / 1,665 | 301; 1,092 / 1,803 | 284; 1,029 / 1,660 | 331; 1,050 / 1,675 | 201 |
+| Neither | 330; 1,068 / 1,684 | 358; 1,098 / 1,892 | 352; 1,120 / 1,776 | 440; 1,168 / 1,805 | 201 |
+| **The list is sent twice at once** | 296; 1,016 / 1,636 | 336; 1,068 / 1,800 | 313; 1,051 / 1,688 | 367; 1,081 / 1,710 | 202 |
+| Also hedging PUTs at the 75th percentile | 321; 1,025 / 1,615 | 328; 1,077 / 1,776 | 291; 1,031 / 1,660 | 357; 1,095 / 1,768 | 226 |
+
+The duplicate costs $0.43 a day for each commit a second. The earlier hedges cost $10 a day for no consistent gain, and were not adopted. The target of
+880 ms needs fewer PUTs on the path, not faster ones.
+
 ## Hedging
 
 `epochsink simulate latency`, 6 runs of ten minutes (3 for the fast catalog), with polling, freshness in seconds:

@@ -54,6 +54,19 @@ Netty that saved 0.05 cores and had never met Amazon S3. Three of its properties
 | A retry goes to the next of `s3.endpoints` | A client per endpoint, which is 64 on the fleet; or an endpoint provider per request, with retries outside the SDK | The second, and only if there are several endpoints. Ranged reads, which all went to the first endpoint, are now spread too. |
 | A truncated response fails | Apache HttpClient takes the end of a connection for the end of a body without a length. | Such a response is retried. |
 
+The SDK costs more than those 0.05 cores. These runs alternate release 0.2.0 with a build that also has other changes, such as the saved-through time, on 8 cores:
+
+| Run | Cores, old / new | Close until the call, p50 ms | Writer RSS, MB |
+|---|---|---|---|
+| `steady`, the first 80 s | 0.98 / 1.20 | 138 / 155 | 175 / 190 |
+| `steady`, from 150 to 300 s, side by side | 0.83 / 0.92 | 198 / 201 | 168 / 190 |
+| `steady-large-records`, 80 s, two seeds | 2.04, 2.23 / 2.19, 2.42 | 205, 236 / 235, 242 | 264 / 319 |
+| `shared-table`, 80 s, two seeds | 1.93, 2.00 / 2.29, 2.36 | 299, 305 / 344, 353 | 181 / 194 |
+
+A warm PUT takes 0.6 to 0.9 ms of CPU under C1 on a loaded machine, and its profile is flat: a third is the HTTP client, a sixth the signer. Two
+remedies were tried once each, and not adopted. C2 on the coordinators doubled their CPU time in the first 80 s of `shared-table`, and gave 1,177 / 2,027 ms against
+1,108 / 1,828. Compiling after 15 invocations instead of 200 saved 0.06 cores in `steady`, for 20 MB in each writer.
+
 ## Threads
 
 Requests block, so 50 uploads with a latency of 30 ms need 50 threads, while a process with one writer should have one. A

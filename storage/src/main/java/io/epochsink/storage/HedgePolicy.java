@@ -30,7 +30,7 @@ final class HedgePolicy {
     }
 
     static HedgePolicy createDefault() {
-        return Boolean.getBoolean("epochsink.earlyHedges") ? new HedgePolicy(0.75, 0.35) : new HedgePolicy(0.9, 0.15);
+        return new HedgePolicy(0.9, 0.15);
     }
 
     /** Counts an upload toward the budget, and returns its hedge delay unless there are too few samples yet. */

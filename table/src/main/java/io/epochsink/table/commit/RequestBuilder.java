@@ -257,7 +257,7 @@ public final class RequestBuilder {
         snapshots.forEach((snapshot, manifests) ->
                 lists.put(snapshot.manifestListLocation(), manifestLists.encodeList(snapshot, manifests)));
         // The list of a single job is usually stored beside its data. That of several jobs delays them all.
-        if (watermarks.size() > 1 && Boolean.getBoolean("epochsink.duplicateList")) {
+        if (watermarks.size() > 1) {
             uploader.storeUrgentObjects(lists);
         } else {
             uploader.storeObjects(lists);

@@ -27,6 +27,7 @@ import io.epochsink.table.v1.ReplayedSlice;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.PartitionSpec;
@@ -69,6 +70,13 @@ class StoredFormatFixturesTest {
                         2,
                         "1970-01-01T00:00:03Z",
                         null));
+    }
+
+    @Test
+    void savedThroughTimeOfAVersion1WatermarkIsRead() throws IOException {
+        JobWatermark watermark = JobWatermark.parseJson("parcels", readFixture("watermark-saved-through.json"));
+
+        assertThat(watermark.parseSavedThrough()).contains(Instant.ofEpochSecond(180));
     }
 
     @Test

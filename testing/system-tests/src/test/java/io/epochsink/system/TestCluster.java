@@ -120,6 +120,10 @@ final class TestCluster implements AutoCloseable {
         runLauncher("audit", "test." + job, getCatalogArgument());
     }
 
+    String dryRunJob(String command, String job) throws IOException {
+        return runLauncher("job", command, getJobFile(job).toString(), "--dry-run", getCoordinatorsArgument());
+    }
+
     String updateJob(String job) throws IOException {
         return runLauncher("job", "update", getJobFile(job).toString(), getCoordinatorsArgument());
     }

@@ -11,6 +11,9 @@ enum TableFault {
     DROP_REFERENCE,
     MOVE_GUARD_TAG,
     DISABLE_DELETION,
+    CHANGE_DATA_PATH,
+    /** For a while the table has the properties of one that was copied or renamed. */
+    CHANGE_OWNER,
     STALE_LOADS,
     FAIL_LOADS,
     HANG_COMMITS,

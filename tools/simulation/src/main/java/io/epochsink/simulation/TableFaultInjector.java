@@ -110,6 +110,12 @@ final class TableFaultInjector {
                 client.setProperty(TableSettings.GC_ENABLED, scheduler.drawElement(List.of("false", "flase")));
                 repairLater.accept(() -> client.setProperty(TableSettings.GC_ENABLED, "true"));
             }
+            // The simulated layout has a fixed directory for dead letters.
+            case CHANGE_DATA_PATH -> tables.main().getExternalClient().changeDataPath();
+            case CHANGE_OWNER -> {
+                client.setProperty(TableSettings.OWNER, TableSettings.FOREIGN_OWNER);
+                repairLater.accept(() -> client.setProperty(TableSettings.OWNER, table.getName()));
+            }
             case STALE_LOADS -> {
                 table.setReplicaLag(scheduler.drawDuration(500, (double) TableChecker.MAX_REPLICA_LAG.toMillis()));
                 repairLater.accept(() -> table.setReplicaLag(Duration.ZERO));

@@ -34,6 +34,7 @@ final class DeletionChecker implements TableListener {
     private final List<SimulatedRequest> requests = new ArrayList<>();
     private long rolledBackSinceNanos = NEVER;
     private long disabledSinceNanos = NEVER;
+    private long disownedSinceNanos = NEVER;
 
     DeletionChecker(Scheduler scheduler, TablePair tables, SimulatedTable table, Supplier<ClusterState> clusterState) {
         this.scheduler = scheduler;
@@ -65,6 +66,9 @@ final class DeletionChecker implements TableListener {
                 .getOrDefault(TableSettings.GC_ENABLED, "true")
                 .equals("true");
         disabledSinceNanos = isEnabled ? NEVER : Math.min(disabledSinceNanos, scheduler.getNowNanos());
+        boolean isDisowned = TableSettings.FOREIGN_OWNER.equals(
+                current.getVersion().properties().get(TableSettings.OWNER));
+        disownedSinceNanos = isDisowned ? Math.min(disownedSinceNanos, scheduler.getNowNanos()) : NEVER;
     }
 
     @Override
@@ -72,6 +76,8 @@ final class DeletionChecker implements TableListener {
         long noticedNanos = scheduler.getNowNanos() - MAX_REACTION_TIME.toNanos();
         if (rolledBackSinceNanos < noticedNanos) {
             reportDeletion(locations.get(0), "the table is rolled back");
+        } else if (disownedSinceNanos < noticedNanos) {
+            reportDeletion(locations.get(0), "another table owns its files");
         } else if (disabledSinceNanos < noticedNanos && !locations.get(0).startsWith(ObjectStore.LEDGER_ROOT)) {
             reportDeletion(locations.get(0), "gc.enabled is not true");
         }

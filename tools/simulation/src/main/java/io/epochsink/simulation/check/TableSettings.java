@@ -11,6 +11,8 @@ import java.util.function.BiConsumer;
 /** The maintenance properties that a run sets, with limits low enough for every task to run within seconds. */
 public final class TableSettings {
     public static final String GC_ENABLED = "gc.enabled";
+    public static final String OWNER = "epochsink.owner.table";
+    public static final String FOREIGN_OWNER = "original";
     public static final String GRACE_PERIOD = "epochsink.orphan-removal.grace-period-ms";
     public static final String MAX_SNAPSHOTS = "epochsink.expiry.max-snapshots";
     public static final String HISTORY_RETENTION = "epochsink.expiry.history-retention-ms";

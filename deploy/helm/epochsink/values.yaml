@@ -42,7 +42,7 @@ writers:
 
 compactors:
   replicas: 2
-  threads: 2
+  threads: 3
   javaOptions: ""
   resources:
     requests: {cpu: "2", memory: 3Gi, ephemeral-storage: 4Gi}

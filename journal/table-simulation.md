@@ -43,7 +43,7 @@ The checks exempt these cases.
 
 ## A million seeds
 
-Twelve of 1,003,200 seeds failed; [the manual](../docs/simulation.md#results) lists the ten that still do. No check was changed for them.
+Twelve of 1,003,200 seeds failed; [simulation-checks.md](simulation-checks.md) has their causes.
 
 - 80767744 and 80584181 left dead letters unpublished. In the first, a job was deleted after a loss of coordinator state and before it had read
   its table, so its state counted no dead letters and no drain started. The deletion of an unadopted or unverified job now starts one, and both pass.

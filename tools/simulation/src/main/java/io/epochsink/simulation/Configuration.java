@@ -41,14 +41,6 @@ public record Configuration(
         return processCount * writersPerProcess;
     }
 
-    boolean hasSmallReportBudget() {
-        return settings.job().reportMemoryBytes() < JobSettings.DEFAULTS.reportMemoryBytes();
-    }
-
-    boolean hasSmallLogs() {
-        return maxLogBytes <= 16 << 10;
-    }
-
     /** Returns the highest writer count to which a job can be rescaled and still be complete. */
     int getMaxWriterCount() {
         return Math.min(sliceCount, getWriterCapacity());

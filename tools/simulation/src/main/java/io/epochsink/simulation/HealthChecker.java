@@ -1,96 +1,113 @@
 package io.epochsink.simulation;
 
-import io.epochsink.protocol.v1.Checkpoint;
+import com.google.common.collect.EvictingQueue;
 import io.epochsink.protocol.v1.JobState;
-import io.epochsink.simulation.writer.SimulatedSource;
+import io.epochsink.protocol.v1.JobStatus;
+import io.epochsink.protocol.v1.Ownership;
+import io.epochsink.simulation.writer.SimulatedDisk;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
 
-/** Checks that a job whose status stays healthy is reading every slice: each that has waiting records saves some. */
+/** Checks P10, and P9 among the slices of one job. Progress is a saved record; an empty epoch is none. */
 final class HealthChecker {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
-    /** A slice may make no progress for this long, and for {@link #MAX_IDLE_EPOCH_COUNT} saved epochs or three times as long. */
-    private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(10);
 
-    private static final int MAX_IDLE_EPOCH_COUNT = 10;
-    /** A writer with waiting records stages some within this many epochs, plus one for each writer of its group. */
-    private static final int MAX_OMITTED_EPOCH_COUNT = 8;
+    /** The 10 s of P10, and the time in which a writer reads a record and reports its next epoch. */
+    private static final Duration MAX_UNEXPLAINED_WAIT = Duration.ofSeconds(13);
+
+    private static final Duration MAX_STARVATION_TIME = Duration.ofSeconds(10);
+
+    /** A slice may be omitted from this many epochs with rows, plus one for each slice, as an epoch may have only one file. */
+    private static final int MAX_OMITTED_EPOCH_COUNT = 4;
+
+    /** The first unsaved record of a slice, with the time and the count of epochs with rows at which it became the first. */
+    private record WaitingRecord(long offset, long sinceNanos, long nonEmptyEpochCount) {}
 
     private final World world;
     private final String jobName;
-    /** The job's state at the start of the present period of healthy status. */
-    private @Nullable JobState initialJob;
+    private final JobChecker checker;
+    private final Map<Integer, WaitingRecord> waitingRecordsBySlice = new HashMap<>();
 
-    private long initialNanos;
+    /** The latest polls under this owner whose status named no cause. They need not be consecutive. */
+    private final EvictingQueue<Long> unblockedPollNanos =
+            EvictingQueue.create((int) MAX_UNEXPLAINED_WAIT.dividedBy(POLL_INTERVAL) + 1);
+
+    private Ownership owner = Ownership.getDefaultInstance();
 
     HealthChecker(World world, String jobName) {
         this.world = world;
         this.jobName = jobName;
+        checker = world.getChecker(jobName);
     }
 
     void pollStatus() {
         world.scheduler.schedule(POLL_INTERVAL, this::pollStatus);
-        JobState job = world.getLog().getState().getJobsOrDefault(jobName, JobState.getDefaultInstance());
-        if (!isHealthy(job)) {
-            initialJob = null;
-            return;
+        Map<Integer, JobChecker.UnsavedRecord> records = checker.findOldestUnsavedRecords();
+        checkStatus(records);
+        checkStarvation(records);
+    }
+
+    private void checkStatus(Map<Integer, JobChecker.UnsavedRecord> records) {
+        JobState job = world.getJob(jobName);
+        Optional<JobStatus> status = findStatus(job);
+        if (status.isEmpty() || !owner.equals(job.getOwner())) {
+            owner = job.getOwner();
+            unblockedPollNanos.clear();
+        } else if (status.get().getBlockedBy().isEmpty()
+                && !status.get().getPhase().equals("paused")) {
+            unblockedPollNanos.add(world.scheduler.getNowNanos());
         }
-        if (initialJob != null) {
-            long epochCount =
-                    job.getCommitted().getEpoch() - initialJob.getCommitted().getEpoch();
-            Duration timeout = MAX_IDLE_TIME.multipliedBy(epochCount > MAX_IDLE_EPOCH_COUNT ? 1 : 3);
-            if (world.scheduler.getNowNanos() - initialNanos < timeout.toNanos()) {
+        if (unblockedPollNanos.remainingCapacity() == 0) {
+            world.scheduler.countBranch("healthy status checked");
+            records.forEach((slice, record) -> {
+                if (record.arrivalNanos() < Objects.requireNonNull(unblockedPollNanos.peek())) {
+                    world.scheduler.reportViolation(
+                            "%s: P10: offset %d of slice %d has waited for %d s with an empty blocked_by"
+                                    .formatted(jobName, record.offset(), slice, MAX_UNEXPLAINED_WAIT.toSeconds()));
+                }
+            });
+        }
+    }
+
+    private void checkStarvation(Map<Integer, JobChecker.UnsavedRecord> records) {
+        long nowNanos = world.scheduler.getNowNanos();
+        waitingRecordsBySlice.keySet().retainAll(records.keySet());
+        records.forEach((slice, record) -> {
+            WaitingRecord waiting = waitingRecordsBySlice.get(slice);
+            if (waiting == null || waiting.offset() != record.offset() || hasFullDisk()) {
+                // The prepared epochs were cut before now.
+                long cutEpochCount =
+                        checker.getNonEmptyEpochCount() + world.getJob(jobName).getPreparedCount();
+                waitingRecordsBySlice.put(slice, new WaitingRecord(record.offset(), nowNanos, cutEpochCount));
                 return;
             }
-            checkSlices(initialJob.getCommitted(), job);
-        }
-        initialJob = job;
-        initialNanos = world.scheduler.getNowNanos();
-    }
-
-    private void checkSlices(Checkpoint initial, JobState job) {
-        Checkpoint current = job.getCommitted();
-        world.scheduler.countBranch("healthy status checked");
-        SimulatedSource source = world.getChecker(jobName).getSource();
-        for (int slice = 0; slice < initial.getEndOffsetsCount(); slice++) {
-            // A slice that is being read can wait for log space, or for the file budget, while other slices are saved.
-            if ((canWaitForFileBudget(slice, initial, job) || world.configuration.hasSmallLogs())
-                    && current.getTotalRowCount() > initial.getTotalRowCount()
-                    && source.wasReadAfter(slice, initialNanos)) {
-                continue;
-            }
-            Map.Entry<Long, Long> waiting = source.getRecords(slice).ceilingEntry(initial.getEndOffsets(slice));
-            if (waiting != null
-                    && waiting.getValue() < initialNanos
-                    && current.getEndOffsets(slice) <= waiting.getKey()) {
+            long epochCount = checker.getNonEmptyEpochCount() - waiting.nonEmptyEpochCount();
+            if (nowNanos - waiting.sinceNanos() > MAX_STARVATION_TIME.toNanos()
+                    && epochCount
+                            > MAX_OMITTED_EPOCH_COUNT + checker.getSource().getSliceCount()) {
                 world.scheduler.reportViolation(
-                        "%s: the status is healthy from epoch %d to %d, and slice %d is not read"
-                                .formatted(jobName, initial.getEpoch(), current.getEpoch(), slice));
+                        "%s: P9: offset %d of slice %d has waited for %d epochs with rows of other slices"
+                                .formatted(jobName, record.offset(), slice, epochCount));
             }
-        }
+        });
     }
 
-    /** A slice can wait for its writer to get priority in the group, and for older records in its writer's log. */
-    private boolean canWaitForFileBudget(int slice, Checkpoint initial, JobState job) {
-        if (!world.configuration.hasSmallReportBudget()) {
-            return false;
-        }
-        Checkpoint current = job.getCommitted();
-        return current.getEpoch() - initial.getEpoch()
-                        <= MAX_OMITTED_EPOCH_COUNT + world.configuration.writersPerProcess()
-                || IntStream.range(0, current.getEndOffsetsCount())
-                        .filter(other -> job.getSliceOwners(other) == job.getSliceOwners(slice))
-                        .anyMatch(other -> other >= initial.getEndOffsetsCount()
-                                || current.getEndOffsets(other) > initial.getEndOffsets(other));
+    /** A writer with a full disk can append no record, whatever the other slices do. */
+    private boolean hasFullDisk() {
+        return world.writers.stream()
+                .flatMap(machine -> machine.getDisks().stream())
+                .anyMatch(SimulatedDisk::isFull);
     }
 
-    private boolean isHealthy(JobState job) {
+    private Optional<JobStatus> findStatus(JobState job) {
         return world.coordinators.stream()
-                .filter(machine -> machine.name.equals(job.getOwner().getNodeId()) && machine.isRunning())
-                .flatMap(machine -> machine.getNode().getJobStatus(jobName).stream())
-                .anyMatch(status -> status.getPhase().equals("running")
-                        && status.getBlockedBy().isEmpty());
+                .filter(machine -> machine.name.equals(job.getOwner().getNodeId())
+                        && machine.isRunning()
+                        && !machine.getProcess().isPaused())
+                .findAny()
+                .flatMap(machine -> machine.getNode().getJobStatus(jobName));
     }
 }

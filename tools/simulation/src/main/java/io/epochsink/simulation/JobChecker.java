@@ -43,6 +43,8 @@ import java.util.stream.IntStream;
  * source itself, so it does not rely on the coordinator's validation of reports.
  */
 final class JobChecker {
+    record UnsavedRecord(long offset, long arrivalNanos) {}
+
     private final Scheduler scheduler;
     private final String jobName;
     private final SimulatedSource source;
@@ -66,6 +68,7 @@ final class JobChecker {
     private JobState job = JobState.getDefaultInstance();
     private long highestRecordedEpoch;
     private long tableRowCount;
+    private long nonEmptyEpochCount;
     private boolean isRolledBack;
     private boolean wasRolledBack;
 
@@ -159,8 +162,8 @@ final class JobChecker {
         highestRecordedEpoch = Math.min(highestRecordedEpoch, tableEpochs.size());
     }
 
-    long getTableRowCount() {
-        return tableRowCount;
+    long getNonEmptyEpochCount() {
+        return nonEmptyEpochCount;
     }
 
     boolean lacksCommittedEpoch() {
@@ -183,17 +186,17 @@ final class JobChecker {
                 && job.getMembersCount() == job.getSpec().getWriterCount();
     }
 
-    /** Returns, for each slice with unsaved records, when the first of them arrived. */
-    Map<Integer, Long> findOldestUnsavedRecords() {
-        Map<Integer, Long> arrivalNanosBySlice = new TreeMap<>();
+    /** Returns the first unsaved record of each slice that has one. */
+    Map<Integer, UnsavedRecord> findOldestUnsavedRecords() {
+        Map<Integer, UnsavedRecord> recordsBySlice = new TreeMap<>();
         for (int slice = 0; slice < source.getSliceCount(); slice++) {
             Map.Entry<Long, Long> record =
                     source.getRecords(slice).ceilingEntry(getEndOffset(highestRecordedEpoch, slice));
             if (record != null) {
-                arrivalNanosBySlice.put(slice, record.getValue());
+                recordsBySlice.put(slice, new UnsavedRecord(record.getKey(), record.getValue()));
             }
         }
-        return arrivalNanosBySlice;
+        return recordsBySlice;
     }
 
     String describeProgress() {
@@ -259,6 +262,7 @@ final class JobChecker {
         checkSchema(epoch, expectedRows, table);
         tableEpochs.add(epoch);
         tableRowCount += rows.size();
+        nonEmptyEpochCount += rows.isEmpty() ? 0 : 1;
     }
 
     void onJobState(JobState next) {

@@ -101,8 +101,8 @@ final class JobFaultInjector {
     }
 
     private void checkRecordAges(String name) {
-        world.getChecker(name).findOldestUnsavedRecords().forEach((slice, arrivalNanos) -> {
-            if (scheduler.getNowNanos() - arrivalNanos > MAX_RECORD_AGE.toNanos()) {
+        world.getChecker(name).findOldestUnsavedRecords().forEach((slice, record) -> {
+            if (scheduler.getNowNanos() - record.arrivalNanos() > MAX_RECORD_AGE.toNanos()) {
                 scheduler.reportViolation(
                         "%s: P9: a record of slice %d is unsaved after %d s, while only %s has a fault"
                                 .formatted(name, slice, MAX_RECORD_AGE.toSeconds(), job.getName()));

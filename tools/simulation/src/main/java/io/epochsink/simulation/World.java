@@ -44,7 +44,6 @@ final class World {
     final List<CoordinatorMachine> coordinators = new ArrayList<>();
     final List<WriterMachine> writers = new ArrayList<>();
     private SimulatedLog log;
-    private boolean areSourcesStopped;
     private double messageFaultProbability;
 
     World(Scheduler scheduler, Configuration configuration) {
@@ -87,7 +86,6 @@ final class World {
     }
 
     void stopSources() {
-        areSourcesStopped = true;
         checkers.values().forEach(checker -> checker.getSource().stopProducing());
     }
 
@@ -117,7 +115,6 @@ final class World {
 
     /** Reports a violation unless maintenance removes the present orphans and snapshots. */
     void awaitGarbageRemoval() {
-        areSourcesStopped = false;
         // Only commits expire snapshots and end leases, and a job with an idle interval commits only records.
         checkers.values().forEach(checker -> checker.getSource().resumeProducing(2));
         coordinators.forEach(machine -> machine.getProcess().setClockSkew(Duration.ZERO));
@@ -139,12 +136,8 @@ final class World {
             if (scheduler.getNowNanos() >= deadlineNanos) {
                 scheduler.reportViolation("No progress without faults: " + work.get());
             }
-            long savedRowCount = countSavedRows();
+
             runFor(POLL_INTERVAL);
-            // Epochs that a small file budget shortens can take longer than the timeout to save a backlog.
-            if (areSourcesStopped && configuration.hasSmallReportBudget() && countSavedRows() > savedRowCount) {
-                deadlineNanos = scheduler.getNowNanos() + CONVERGENCE_TIMEOUT.toNanos();
-            }
         }
     }
 
@@ -210,12 +203,6 @@ final class World {
 
     String createUuid() {
         return Long.toHexString(scheduler.getRandom().nextLong());
-    }
-
-    private long countSavedRows() {
-        return checkers.values().stream()
-                .mapToLong(JobChecker::getTableRowCount)
-                .sum();
     }
 
     private SimulatedTable createTable(JobSpec job, String suffix) {

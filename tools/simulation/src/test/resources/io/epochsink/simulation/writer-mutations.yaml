@@ -94,7 +94,7 @@
   file: EntryReader
   guard: 'header.getInt() != FrameBuilder.computeChecksum(extent.header(), body, 0, length)'
   replacement: 'false'
-  violation: 'P2|No progress|Exception|is not read'
+  violation: 'P2|No progress|Exception|P9|P10'
 
 - mechanism: a log of another job or slice list is discarded
   file: WriterLog
@@ -118,7 +118,7 @@
   file: WriterLog
   guard: 'segment.runs.stream().noneMatch(end.offsets()::needsRun)'
   replacement: 'true'
-  violation: 'P2|No progress|is not read'
+  violation: 'P2|No progress|P9|P10'
 
 - mechanism: a full log refuses records
   file: WriterLog

@@ -36,6 +36,10 @@ public final class SimulatedProcess implements EventLoop {
         return alive;
     }
 
+    public boolean isPaused() {
+        return paused;
+    }
+
     boolean isRunningTask() {
         return runningTask;
     }

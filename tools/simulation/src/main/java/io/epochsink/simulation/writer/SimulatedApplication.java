@@ -120,14 +120,10 @@ public final class SimulatedApplication implements WriterListener {
         slice.markEndOffset(source.readSampleTime(loop), offsets.isEmpty() ? 0 : offsets.last() + 1);
         for (long offset : offsets.tailSet(slice.getNextOffset())) {
             AppendResult result = slice.tryAppend(offset, Payload.ofJson(encodePayload(slice.getSlice(), offset)));
-            if (result == AppendResult.LOG_FULL) {
-                source.recordRead(slice.getSlice());
-            }
             if (result != AppendResult.APPENDED) {
                 return;
             }
         }
-        source.recordRead(slice.getSlice());
         slice.markCaughtUp();
     }
 }

@@ -22,6 +22,10 @@ public final class SimulatedDisk implements LogDisk {
         this.scheduler = scheduler;
     }
 
+    public boolean isFull() {
+        return full;
+    }
+
     public void setFull(boolean full) {
         this.full = full;
     }

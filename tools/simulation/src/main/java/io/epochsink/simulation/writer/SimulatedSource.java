@@ -7,9 +7,7 @@ import io.epochsink.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -19,7 +17,6 @@ public final class SimulatedSource {
     private final Scheduler scheduler;
     private final boolean discovered;
     private final List<NavigableMap<Long, Long>> arrivalNanosBySlice = new ArrayList<>();
-    private final Map<Integer, Long> readNanosBySlice = new HashMap<>();
     private boolean stopped;
     private boolean isFailing;
     private long recordCount;
@@ -76,11 +73,6 @@ public final class SimulatedSource {
         startProducing(recordsPerSecond, 1);
     }
 
-    /** Returns whether a reader has reached the end of {@code slice}, or has filled its log, after {@code nanos}. */
-    public boolean wasReadAfter(int slice, long nanos) {
-        return readNanosBySlice.getOrDefault(slice, Long.MIN_VALUE) > nanos;
-    }
-
     /** Returns a reader's time for a sample of this source, and records the error of its clock. */
     Instant readSampleTime(EventLoop reader) {
         long errorMillis =
@@ -96,10 +88,6 @@ public final class SimulatedSource {
 
     public Duration getMaxClockLag() {
         return Duration.ofMillis(maxClockLagMillis);
-    }
-
-    void recordRead(int slice) {
-        readNanosBySlice.put(slice, scheduler.getNowNanos());
     }
 
     public void addSlice() {

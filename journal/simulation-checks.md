@@ -1,0 +1,52 @@
+# Checks without exemptions
+
+## Problem
+
+The simulation of 0.2.0 failed 12 of 1,003,200 seeds, and missed defects that directed tests of real processes found within an
+hour. Its checks excused slow backlogs under small limits, its stager had at most 6 partitions, and its restore stopped all
+writers and restored both tables together.
+
+## What each stricter check found
+
+Each ran before the product was fixed.
+
+| Change | Failing seeds | Defect |
+|---|---|---|
+| P10 for every record, and no extension of the deadline by saved rows | 37 of 1,500 | Status named no cause for a backlog. |
+| A restore of one table alone, and a rollback of the dead-letter table | 15 of 1,000 | Dead letters stayed unpublished. |
+| Writers keep running through a restore | 6 of 700 | The job never ran again. |
+| Stale loads together with restored coordinator state | 2 of 2,500 | P6 |
+| The grace period also holds after a restore and after another client's expiry | 15 of 2,500 | Early deletion |
+
+Wide tables with many partitions made no random seed fail, because at 40 records a second even a short epoch keeps up. The scripted
+backlogs of `ProgressTest` did fail: 1,947 of 12,000 rows after five epochs.
+
+## The form of the checks
+
+- **P10 adds up the time without a cause.** The old check started again at each blocker, and a pending commit is one for a moment
+  in many epochs. The sum restarts only with a new owner. *Wrong guess:* that the term identifies the owner. Restored state repeats terms.
+- **P9 among slices counts epochs with rows**, because an outage delays all slices alike. It does not count the epochs that were
+  prepared before the record waited.
+- **P9 among jobs needs default limits.** With logs of 4 KiB, 3 of 2,000 seeds failed because the healthy job's own load
+  exceeded its log.
+
+## The seeds that 0.2.0 failed
+
+Seeds drift with every change, so each cause has a scripted test.
+
+| Seeds at commit 3401ddb | Cause | Test |
+|---|---|---|
+| 80277405 | Status did not name repeated rounds. | `ProgressTest` |
+| 80247203, 80526898, 80030363 | The files of a job without a watermark were never deleted. | `OrphanRemovalTest` |
+| 80304249, 80512280 | The epoch window stayed large for a catalog that refuses chains. | `FairnessTest` |
+| 80578670, 80593911 | A wrong check. A restore removed the watermark of a job without a saved epoch, and the check expected the job to continue. The job cannot tell that from a removed watermark, after which it would double rows. It now must stop. | `CatalogRestoreTest` |
+| 80513651, 80599079 | A wrong check. It allowed no commit after a restore, but a request from before it can wait in the catalog and be pinned to the restored head. Now only such a request may add an epoch. | `CatalogRestoreTest` |
+
+## What the checks do not expect
+
+| Case | Reason |
+|---|---|
+| Deletions and table requests while a table stays rolled back; deletions while the catalog hides its history | They are unsafe then. |
+| That a rolled-back dead letter is published again once its ledger entry or staged file has passed its retention | Nothing else has the row. |
+| The deletion of a replay batch whose number is uncommitted, or of those files of an idle dead-letter table that a further commit could add | A request can still add them. |
+| A restore to a backup whose files were deleted, or whose maintenance settings differ | Such a backup is not restored. |

@@ -35,6 +35,7 @@ With its exemptions removed, the simulation failed 15 of 2,500 seeds.
 |---|---|---|
 | Another engine's expiry deleted the manifests that told what a marker referenced | Void that marker. A daily expiry would void all of them. | The marker holds a Bloom filter of its files, at 2.4 bytes each. That also removed three ordering rules between concurrent sweeps. |
 | A restored table looked like a descendant of a later marker, once its old snapshots had expired | A commit before each marker. An idle table would never rest. | The next commit lists the marker's snapshot in a property, which a restore loses. |
+| A restored tag referenced files again after a marker, and was then dropped (1 of 60,000 further seeds) | | A property keeps the sequence number of the last restoration, and earlier markers are void. |
 
 Seeds 80247203, 80526898 and 80030363 at commit 3401ddb had one cause: after a restore, no watermark named the job that had written the file.
 A job that neither the table nor the cluster has, both at the marker and now, can commit nothing, so its files and its ledger go.

@@ -28,6 +28,11 @@
   guard: 'MarkedSnapshots.descendsFrom(version, marker.getNewestSnapshotId())'
   replacement: 'true'
   test: 'coordinator.table.plan.DeletionRuleTest'
+- mechanism: a restored reference voids earlier markers
+  file: DeletionRule
+  guard: 'MarkedSnapshots.findLastRestoration(version) <= marker.getLastSequenceNumber()'
+  replacement: 'true'
+  test: 'coordinator.table.plan.DeletionRuleTest'
 - mechanism: a copy deletes nothing
   file: FileOwnership
   guard: 'first.getTable().equals(second.getTable())'

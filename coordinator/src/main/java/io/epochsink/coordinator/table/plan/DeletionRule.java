@@ -61,6 +61,7 @@ record DeletionRule(CollectionMarker marker, StoredFile markerFile, Duration age
         Set<String> markedLists = Set.copyOf(marker.getManifestListsList());
         return age.compareTo(gracePeriod) >= 0
                 && version.lastSequenceNumber() >= marker.getLastSequenceNumber()
+                && MarkedSnapshots.findLastRestoration(version) <= marker.getLastSequenceNumber()
                 && MarkedSnapshots.descendsFrom(version, marker.getNewestSnapshotId())
                 && version.snapshots().values().stream()
                         .filter(snapshot -> snapshot.sequenceNumber() <= marker.getLastSequenceNumber())

@@ -1,9 +1,12 @@
 package io.epochsink.coordinator.table.plan;
 
 import com.google.common.base.Splitter;
+import com.google.common.primitives.Longs;
+import io.epochsink.table.api.SnapshotInfo;
 import io.epochsink.table.api.TableVersion;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -13,6 +16,8 @@ import java.util.stream.Stream;
  */
 final class MarkedSnapshots {
     static final String PROPERTY = "epochsink.marked-snapshots";
+
+    static final String RESTORATION_PROPERTY = "epochsink.last-restoration";
 
     /** Three times the markers of one grace period. */
     private static final int MAX_COUNT = 15;
@@ -34,6 +39,23 @@ final class MarkedSnapshots {
                         Stream.concat(Stream.of(id), ids.stream())
                                 .limit(MAX_COUNT)
                                 .collect(Collectors.joining(",")));
+    }
+
+    /** Returns the sequence number of the latest restored reference, whose files an earlier marker may lack; 0 if there was none. */
+    static long findLastRestoration(TableVersion version) {
+        return version.snapshots().values().stream()
+                .filter(snapshot -> snapshot.origin() == SnapshotInfo.Origin.RESTORED_COPY)
+                .mapToLong(SnapshotInfo::sequenceNumber)
+                .reduce(
+                        Objects.requireNonNullElse(
+                                Longs.tryParse(version.properties().getOrDefault(RESTORATION_PROPERTY, "")), 0L),
+                        Math::max);
+    }
+
+    /** Returns the property that keeps that number after the reference's snapshot has expired. */
+    static Map<String, String> recordRestoration(TableVersion base) {
+        long sequenceNumber = findLastRestoration(base);
+        return sequenceNumber == 0 ? Map.of() : Map.of(RESTORATION_PROPERTY, Long.toString(sequenceNumber));
     }
 
     private static List<String> listIds(TableVersion version) {

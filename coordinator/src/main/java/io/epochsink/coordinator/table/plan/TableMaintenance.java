@@ -129,6 +129,7 @@ public final class TableMaintenance {
         Map<String, String> changes = new TreeMap<>(planners.ownership().planProperties(version));
         changes.putAll(planners.leases().planProperties(version));
         changes.putAll(planners.orphans().planProperties(version));
+        changes.putAll(MarkedSnapshots.recordRestoration(version));
         changes.entrySet().removeIf(version.properties().entrySet()::contains);
         return changes.isEmpty() ? Optional.empty() : Optional.of(new CommitIntent.Properties(changes));
     }

@@ -14,6 +14,7 @@ import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.Watermark;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -79,6 +80,27 @@ class DeletionRuleTest {
     void markerIsInvalidOnceARestoredTableHasOvertakenIt() {
         assertThat(rule.isValidFor(createVersion(9, "list-9", Map.of(MarkedSnapshots.PROPERTY, "7,3")), AGE))
                 .isFalse();
+    }
+
+    @Test
+    void markerIsInvalidIfAReferenceWasRestoredAfterItEvenOnceThatHasExpired() {
+        TableVersion restored = new TableVersion(
+                "table-uuid",
+                6,
+                -1,
+                Map.of(6L, new SnapshotInfo(6, -1, 6, 0, SnapshotInfo.Origin.RESTORED_COPY, "list-6", Map.of(), false)),
+                Map.of(),
+                later.properties(),
+                Map.of(),
+                Map.of(),
+                List.of(),
+                1,
+                "");
+        Map<String, String> properties = new HashMap<>(later.properties());
+        properties.putAll(MarkedSnapshots.recordRestoration(restored));
+
+        assertThat(rule.isValidFor(restored, AGE)).isFalse();
+        assertThat(rule.isValidFor(createVersion(9, "list-9", properties), AGE)).isFalse();
     }
 
     @Test

@@ -112,15 +112,23 @@ public final class SavedThroughCheck {
     private static void checkTable(String table, List<JobHistory> jobs, List<CommitCall> calls, Violations violations) {
         Map<String, Instant> timesByJob = new HashMap<>();
         for (CommitCall call : JobHistory.selectAppliedCalls(calls)) {
+            Map<String, Instant> previousTimes = Map.copyOf(timesByJob);
             for (JobHistory job : jobs) {
                 JsonNode watermark = call.parseWatermark(job.getLoad().name());
                 if (!watermark.isMissingNode()) {
                     timesByJob.put(job.getLoad().name(), readTime(watermark));
                 }
             }
-            Instant minimum =
-                    timesByJob.values().stream().min(Comparator.naturalOrder()).orElse(Instant.MIN);
             for (CommitCall.Snapshot snapshot : call.snapshots()) {
+                Instant minimum = timesByJob.entrySet().stream()
+                        .map(entry -> {
+                            Instant previous = previousTimes.getOrDefault(entry.getKey(), Instant.MIN);
+                            boolean precedesReset =
+                                    previous.isAfter(entry.getValue()) && hasLaterEpoch(call, snapshot, entry.getKey());
+                            return precedesReset ? previous : entry.getValue();
+                        })
+                        .min(Comparator.naturalOrder())
+                        .orElse(Instant.MIN);
                 snapshot.findTime("epochsink.table-saved-through")
                         .filter(minimum::isBefore)
                         .ifPresent(time -> violations.addViolation(
@@ -132,6 +140,13 @@ public final class SavedThroughCheck {
                                 minimum));
             }
         }
+    }
+
+    private static boolean hasLaterEpoch(CommitCall call, CommitCall.Snapshot snapshot, String job) {
+        return call.snapshots().stream()
+                .dropWhile(other -> other.id() != snapshot.id())
+                .skip(1)
+                .anyMatch(later -> later.findEpoch(job).isPresent());
     }
 
     private static Instant readTime(JsonNode watermark) {

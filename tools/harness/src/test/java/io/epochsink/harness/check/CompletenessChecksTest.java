@@ -82,6 +82,20 @@ class CompletenessChecksTest {
         assertThat(checkTimes()).singleElement().asString().contains("epoch 3", "of which 0 are saved");
     }
 
+    @ParameterizedTest
+    @CsvSource({"2000, false", "2001, true"})
+    void snapshotBeforeAResetInItsRequestMayHaveThePreviousTime(long millis, boolean expectedViolation) {
+        setTimes(2, 2_000, Map.of());
+        setTimes(
+                3,
+                1_000,
+                Map.of(),
+                new CommitCall.Snapshot(9, 2, "replace", Map.of("epochsink.table-saved-through", formatTime(millis))));
+
+        assertThat(checkTimes().stream().anyMatch(message -> message.contains("the minimum of the jobs is")))
+                .isEqualTo(expectedViolation);
+    }
+
     private void addSourceEnd(long millis) {
         run.events.add(new WriterEvent.SourceEnds(
                 HistoryFixture.WRITERS.get(0), HistoryFixture.toMicros(millis), new int[] {1}, new long[] {
@@ -89,7 +103,8 @@ class CompletenessChecksTest {
                 }));
     }
 
-    private void setTimes(int epoch, long savedThroughMillis, Map<String, String> times) {
+    private void setTimes(
+            int epoch, long savedThroughMillis, Map<String, String> times, CommitCall.Snapshot... earlierSnapshots) {
         Map<String, String> summary = new HashMap<>(times);
         summary.put("epochsink.epoch.job00", Integer.toString(epoch));
         CommitCall call = run.createCall(epoch, epoch, summary);
@@ -101,7 +116,8 @@ class CompletenessChecksTest {
                         call.receivedMicros(),
                         call.appliedMicros(),
                         call.repliedMicros(),
-                        call.snapshots(),
+                        Stream.concat(Stream.of(earlierSnapshots), call.snapshots().stream())
+                                .toList(),
                         call.mainSnapshotId(),
                         List.of(),
                         Map.of("epochsink.watermark.job00", watermark)));

@@ -78,3 +78,6 @@ configuration has both.
 Two related deadlocks were found by reading. Both leave the longest log on a node that cannot be a candidate, while the other nodes' vote
 gates wait for it: a leader that has appended its own removal, and a listener that stored an entry before any voter did. The leader now hands
 over first, and the gate ignores a listener's entries unless they were applied.
+
+A stress test then killed one node or all within 40 ms of a change, 8 times in each of 24 runs. In 10 runs the node could not be added again:
+a leader that is elected in a joint configuration keeps the removed node's sender. It now steps down when that fails a change.

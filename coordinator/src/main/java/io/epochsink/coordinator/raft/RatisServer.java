@@ -33,6 +33,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.protocol.exceptions.ReconfigurationTimeoutException;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
@@ -226,8 +227,29 @@ final class RatisServer implements AutoCloseable {
                 .setServersInNewConf(selectPeers(next, RaftPeerRole.FOLLOWER))
                 .setListenersInNewConf(selectPeers(next, RaftPeerRole.LISTENER))
                 .build();
-        return server.setConfigurationAsync(
-                new SetConfigurationRequest(clientId, server.getId(), GROUP_ID, callIds.incrementAndGet(), arguments));
+        return server.setConfigurationAsync(new SetConfigurationRequest(
+                        clientId, server.getId(), GROUP_ID, callIds.incrementAndGet(), arguments))
+                .whenCompleteAsync((reply, error) -> {
+                    if (error != null
+                            ? Throwables.getRootCause(error) instanceof IllegalStateException
+                            : reply.getException() instanceof ReconfigurationTimeoutException) {
+                        endLeadership();
+                    }
+                });
+    }
+
+    /**
+     * Makes Ratis create its senders again. A leader that was elected during a removal keeps that node's sender, and fails
+     * to add the node. One that has timed out an addition drops the senders of the listeners that it added.
+     */
+    private void endLeadership() {
+        try {
+            if (division.getInfo().isLeader()) {
+                becomeFollower(division.getInfo().getCurrentTerm() + 1);
+            }
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
     }
 
     CompletableFuture<RaftClientReply> transferLeadership(String newLeaderId, Duration timeout) throws IOException {

@@ -3,6 +3,7 @@ package io.epochsink.coordinator.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochsink.protocol.v1.cluster.Membership;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -106,6 +107,40 @@ class MembershipTest {
             assertThat(cluster.waitForLeader()).isNotEqualTo("c0");
             cluster.readState("c0");
             assertThat(leader.getStatus().members().get(0).role()).isEqualTo(RaftRole.LISTENER);
+        }
+    }
+
+    @Test
+    void nodeIsAddedByALeaderThatWasElectedDuringItsRemoval() throws Exception {
+        try (TestCluster cluster = growToThreeVoters()) {
+            RaftNode leader = cluster.getMember("c0");
+            cluster.retry("c0 leads", () -> leader.transferLeadership("c0").get());
+            cluster.stop("c1");
+            cluster.readState("c0");
+            // The removal passes the leader's check as if c1 had failed just after it.
+            RatisServer ratis = cluster.getLocalReplica("c0").getRatis();
+            Membership current = ratis.getMembership();
+            var unused = ratis.changeMembership(
+                    current,
+                    current.toBuilder()
+                            .clearVoters()
+                            .addAllVoters(List.of("c0", "c1"))
+                            .removeAddresses("c2")
+                            .build());
+            cluster.waitUntil(
+                    "the configuration is joint", () -> ratis.getMembership().getPreviousVotersCount() > 0);
+            cluster.stopAll();
+            for (String id : List.of("c0", "c1", "c2")) {
+                cluster.start(id);
+            }
+
+            cluster.retry(
+                    "c2 is added",
+                    () -> cluster.getMember("c0")
+                            .addMember("c2", cluster.getAddress("c2"), RaftRole.VOTER)
+                            .get());
+
+            cluster.waitUntilReady();
         }
     }
 

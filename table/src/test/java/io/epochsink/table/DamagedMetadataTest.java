@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import io.epochsink.protocol.v1.PreparedEpoch;
-import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
 import io.epochsink.table.ledger.Ledger;
@@ -119,12 +118,18 @@ class DamagedMetadataTest extends SimulatedTableTest {
     @ValueSource(strings = {".pb.gz", ".avro"})
     void truncatedReadIsNeitherAMissingFileNorADiscrepancy(String extension) {
         TestJob job = startJob();
-        CommitIntent oldEpoch =
-                job.toBatch(job.prepareEpoch().toBuilder().setClosedAtUnixMs(0).build());
+        PreparedEpoch epoch = job.prepareEpoch();
+        TableView view = committer.loadTable();
         fixture.simulator.addFault(Fault.truncate().forSubstring(extension));
-        assertThatThrownBy(() -> committer.buildResult(oldEpoch)).hasRootCauseInstanceOf(DamagedFileException.class);
+        assertThatThrownBy(committer.store().findMissingFile(view, job.toJobEpochs(epoch))::join)
+                .hasRootCauseInstanceOf(DamagedFileException.class);
         fixture.simulator.clearFaults();
-        committer.commitBatch(oldEpoch);
+        assertThat(committer
+                        .store()
+                        .findMissingFile(view, job.toJobEpochs(epoch))
+                        .join())
+                .isEmpty();
+        committer.commitBatch(job.toBatch(epoch));
 
         fixture.simulator.addFault(Fault.truncate().forSubstring(extension).withMaxCount(1));
         assertThatThrownBy(fixture::auditTable).hasMessageContaining("is damaged");

@@ -42,7 +42,7 @@
   file: OrphanRemover
   guard: 'return <<copyBlocker.isEmpty()>>'
   replacement: 'true'
-  test: 'simulation.OrphanRemovalTest'
+  test: 'coordinator.table.plan.OrphanRemoverTest'
 - mechanism: a revoked rewrite is not committed
   file: api/Rewrite
   guard: 'getLeaseFloor(base) <= task.getMaxBaseSequenceNumber()'

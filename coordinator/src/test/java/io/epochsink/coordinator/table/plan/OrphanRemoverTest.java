@@ -11,6 +11,8 @@ import io.epochsink.table.api.MaintenanceStore;
 import io.epochsink.table.api.StoredFile;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
+import io.epochsink.table.v1.CollectionMarker;
+import io.epochsink.table.v1.TableIdentity;
 import io.epochsink.testing.ManualEventLoop;
 import java.io.IOException;
 import java.time.Duration;
@@ -44,6 +46,7 @@ class OrphanRemoverTest {
     private final List<String> markers = Lists.newArrayList("5", "10", "30", OWN_MARKER);
     private final List<Object> deletedLocations = new ArrayList<>();
     private String damagedMarker = "";
+    private String markerOfACopy = "";
     private int storedMarkerCount;
 
     @Test
@@ -66,6 +69,21 @@ class OrphanRemoverTest {
         runPasses();
         assertThat(storedMarkerCount).isGreaterThan(1);
         assertThat(deletedLocations).doesNotContain("file-5");
+    }
+
+    @Test
+    void markerOfACopyPreventsTheSweep() {
+        markerOfACopy = "30";
+        runPasses();
+        assertThat(deletedLocations).containsOnly("5");
+    }
+
+    private CollectionMarker createMarker(String location) {
+        return DeletionRule.createMarker(VERSION, Map.of()).toBuilder()
+                .setWriter(TableIdentity.newBuilder()
+                        .setTable(location.equals(markerOfACopy) ? "db.copy" : "db.table")
+                        .setCatalogId("catalog"))
+                .build();
     }
 
     private void runPasses() {
@@ -101,7 +119,7 @@ class OrphanRemoverTest {
                 arguments[0].equals(damagedMarker)
                         ? CompletableFuture.failedFuture(new IOException("damaged"))
                         : completedFuture(new MaintenanceStore.Marker(
-                                DeletionRule.createMarker(VERSION, Map.of()), ("file-" + arguments[0])::equals));
+                                createMarker((String) arguments[0]), ("file-" + arguments[0])::equals));
             case "listFiles" ->
                 completedFuture(new MaintenanceStore.FilePage(
                         Stream.of("5", "10", "30", OWN_MARKER)

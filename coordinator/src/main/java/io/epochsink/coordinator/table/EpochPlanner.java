@@ -85,6 +85,7 @@ final class EpochPlanner implements DataPlanner {
                 reconciler.reconcile(view, plan);
             } catch (RuntimeException error) {
                 // One job's state must not stop the other jobs of the table. The next view tries the job again.
+                reconciler.abandonAdoption();
                 if (previousError.isEmpty()) {
                     LOG.error("Job {}: cannot compare its state with table {}", job, context.table, error);
                 }

@@ -8,6 +8,7 @@ import io.epochsink.protocol.v1.Rebalance;
 import io.epochsink.simulation.runtime.Network;
 import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.simulation.runtime.SimulatedProcess;
+import io.epochsink.simulation.store.ObjectStore;
 import io.epochsink.simulation.store.SimulatedTable;
 import io.epochsink.simulation.writer.SimulatedDisk;
 import java.time.Duration;
@@ -133,7 +134,13 @@ final class FaultInjector {
             case ADD_SLICE -> world.getChecker(job.getName()).getSource().addSlice();
             case STORE_OUTAGE -> world.listMachines().forEach(each -> blockLink(each.name, Network.STORE));
             case CHANGE_STORE_PROFILE -> table.setProfile(Configuration.drawStoreProfile(scheduler));
-            case CHANGE_SCHEMA -> table.getExternalClient().changeSchema();
+            case CHANGE_SCHEMA -> {
+                if (scheduler.drawChance(0.5)) {
+                    table.getExternalClient().addColumn(scheduler.drawElement(ObjectStore.Row.EXTRA_KEYS));
+                } else {
+                    table.getExternalClient().changeSchema();
+                }
+            }
             case DELETE_STAGED_FILES -> world.objects.deleteUnrequestedFiles();
             case LOSE_COORDINATOR_STATE -> world.replaceClusterState(ClusterTransitions.INITIAL_STATE);
             case RESTORE_COORDINATOR_STATE -> {

@@ -378,14 +378,16 @@ final class JobChecker {
         }
     }
 
-    /** A record that arrives after a schema change has returned must be saved under that schema or a later one. */
+    /** A record that arrives after a schema change has returned must be saved under that schema or a later one, unless the change only adds a column for which it has no value. */
     private void checkSchema(CompletedEpoch epoch, List<ObjectStore.Row> rows, SimulatedTable table) {
         int stagedSchemaId = Integer.parseInt(epoch.job().getLayout().getSchemaJson());
         for (ObjectStore.Row row : rows) {
             int arrivalSchemaId = table.getSchemaIdAt(
                     Objects.requireNonNull(source.getRecords(row.slice()).get(row.offset())));
             check(
-                    stagedSchemaId >= arrivalSchemaId,
+                    IntStream.rangeClosed(stagedSchemaId + 1, arrivalSchemaId)
+                            .mapToObj(table.getState()::findAddedColumn)
+                            .allMatch(added -> added.isPresent() && !added.equals(row.findExtraKey())),
                     () -> "%s arrived under schema %d, and is saved under schema %d"
                             .formatted(row, arrivalSchemaId, stagedSchemaId));
         }

@@ -2,6 +2,11 @@ package io.epochsink.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsink.protocol.v1.AlterJob;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.ReplaceSpec;
+import io.epochsink.protocol.v1.RoundId;
+import io.epochsink.simulation.store.ObjectStore;
 import org.junit.jupiter.api.Test;
 
 /** {@link JobChecker} compares the schema under which each record is saved with the one at its arrival. */
@@ -31,6 +36,66 @@ class SchemaChangeTest {
             });
 
             assertThat(scenario.getSavedEpoch()).isGreaterThanOrEqualTo(firstEpoch + 10);
+        });
+    }
+
+    @Test
+    void jobKeepsItsRoundUntilAnAddedColumnMatchesOneOfItsKeys() {
+        new Scenario.Builder().runEachStep(10, (scenario, step) -> {
+            RoundId round = scenario.getJob().getRound();
+            long firstEpoch = scenario.getSavedEpoch();
+            for (int index = 0; index < 60; index++) {
+                scenario.getTable().getExternalClient().addColumn("unused" + index);
+                scenario.runSeconds(0.5);
+            }
+            assertThat(scenario.getJob().getRound()).isEqualTo(round);
+            assertThat(scenario.getSavedEpoch()).isGreaterThan(firstEpoch + 5);
+
+            scenario.runSeconds(step * 0.1);
+            scenario.getTable().getExternalClient().addColumn(ObjectStore.Row.EXTRA_KEYS.get(0));
+            scenario.waitUntil(
+                    () -> scenario.getJob().getLayout().getSchemaJson().equals("61"));
+        });
+    }
+
+    @Test
+    void statusHasABlockerWhileEachEpochIsStagedAgain() {
+        new Scenario.Builder().run(scenario -> {
+            for (int index = 0; index < 150; index++) {
+                scenario.getTable().getExternalClient().changeSchema();
+                scenario.runSeconds(0.2);
+                assertThat(index < 75 || !scenario.getStatus().getBlockedBy().isEmpty())
+                        .as("a blocker after %d changes", index)
+                        .isTrue();
+            }
+        });
+    }
+
+    @Test
+    void jobWithALongIntervalDelaysNoChangeBeyondSeconds() {
+        Scenario.Builder builder = new Scenario.Builder();
+        builder.jobCount = 2;
+        builder.sharesTable = true;
+        builder.run(scenario -> {
+            // The check of status assumes that a record waits for no longer than 10 s.
+            scenario.world.getChecker("job1").getSource().stopProducing();
+            scenario.runSeconds(5);
+            JobSpec spec = scenario.getJob("job1").getSpec();
+            JobSpec slowSpec = spec.toBuilder().setEpochIntervalMs(600_000).build();
+            scenario.world.alterJob(AlterJob.newBuilder()
+                    .setJob("job1")
+                    .setReplaceSpec(ReplaceSpec.newBuilder().setExpected(spec).setSpec(slowSpec)));
+
+            for (int second = 0; second < 20; second++) {
+                new RequestClient(scenario.world).requestSchema(Scenario.JOB, true);
+                scenario.runSeconds(1);
+            }
+
+            assertThat(scenario.getTable().getState().getSchemaId()).isGreaterThan(2);
+            scenario.world.alterJob(AlterJob.newBuilder()
+                    .setJob("job1")
+                    .setReplaceSpec(
+                            ReplaceSpec.newBuilder().setExpected(slowSpec).setSpec(spec)));
         });
     }
 

@@ -4,6 +4,7 @@ import static io.epochsink.simulation.Scenario.countBranch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.coordinator.state.FormatVersions;
+import io.epochsink.protocol.v1.AlterJob;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.writer.WriterStatistics;
@@ -53,6 +54,20 @@ class UnexpectedExceptionTest {
         assertThat(countBranch(results, "log: The writers of job {} join again after an internal error"))
                 .isPositive();
         assertThat(countBranch(results, "log: Opening all streams again after an internal error"))
+                .isPositive();
+    }
+
+    @Test
+    void jobIsAdoptedAfterAnExceptionAtEachStepOfItsAdoption() {
+        List<Simulation.Result> results = cluster.runEachStep(100, (scenario, step) -> {
+            JobState job = scenario.getJob();
+            scenario.world.alterJob(AlterJob.newBuilder().setJob(Scenario.JOB).setDelete(job.getUuid()));
+            scenario.world.submitJob(job.getSpec());
+            scenario.getOwner().getLoop().injectAfter(step);
+            scenario.waitUntil(() -> scenario.getJob().getAdopted());
+        });
+
+        assertThat(countBranch(results, "log: Job {}: cannot compare its state with table {}"))
                 .isPositive();
     }
 

@@ -108,6 +108,18 @@
   replacement: 'false'
   violation: 'P4|No progress'
 
+- mechanism: an epoch with the key of an added column is staged again
+  file: JobReconciler
+  guard: 'epoch -> <<isUnaffected(epoch, names)>>'
+  replacement: 'true'
+  violation: 'saved under schema'
+
+- mechanism: an interrupted adoption starts again
+  file: EpochPlanner
+  guard: 'reconciler.abandonAdoption();'
+  replacement: ';'
+  test: 'simulation.UnexpectedExceptionTest#jobIsAdoptedAfterAnExceptionAtEachStepOfItsAdoption'
+
 - mechanism: an old epoch waits for the check of its files
   file: EpochVerifier
   guard: 'if (<<check == null>> ||'

@@ -51,6 +51,7 @@ so the other jobs saved nothing for over 2 minutes.
 
 With five new keys a second on real processes, the other job stayed current, but the job itself saved no row for 40 s: each round
 found a newer key. So the first epoch of a round now ends a slice before a record that needs a change, unless that record is its first.
+The job had then saved 188 of 201 rows when the load ended.
 
 An epoch with a dead letter counts as having every key, because decoding stops at a record's first error. A job that has a dead letter
 in most epochs therefore still pays one round for each change.

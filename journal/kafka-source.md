@@ -53,6 +53,8 @@ The client also allocates one record whole, whatever its size, before any deseri
 | A fetch client of our own | It would repeat leader discovery, fetch sessions, truncation checks and aborted transactions |
 | **Replace the iterator of compressed batches** | Chosen. It uses five private fields of kafka-clients, so every Kafka test fails if an upgrade renames one. |
 
+In one microbenchmark on a loaded machine, with zstd batches of 300 records of 500 bytes, a record took 525 ns of CPU instead of 467.
+
 ## Starting at a time
 
 The broker's search returns the first batch with a later timestamp, which can be a transaction marker, with the broker's time, or

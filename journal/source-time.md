@@ -34,7 +34,8 @@ confirm itself. An epoch that is over an hour before the slice's confirmed time 
 
 A clock that is half an hour fast makes no jump, and a slice's maximum kept its time. A plain quantile would make an ordered
 stream's time lag its last event. `RecentTimes` sorts the last 128 times, and walks up from the upper quartile until the first gap,
-which is relative to their usual distance. Ordered streams of any density keep their maximum.
+which is relative to their usual distance. Ordered streams of any density keep their maximum. The smallest gap was first
+a minute; the outside check then saw one clock that was 30 s fast carry the time past an unsaved event, so it is a second.
 
 The times of slices are only in a writer's memory, so a resumed slice needs three records. Two cases still need `job reset-source-time`
 if they occur in every slice that is not idle, at times before the [saved-through time](saved-through.md): a quarter of the recent

@@ -136,6 +136,9 @@ public final class ClusterTransitions {
             return state;
         }
         require(state.getJobsCount() < Limits.MAX_JOBS, "The cluster has its limit of " + Limits.MAX_JOBS + " jobs");
+        if (FormatVersions.hasVersion(state, 3)) {
+            JobDefinitions.requireDistinctSource(state, record.getSpec());
+        }
         require(!record.getProposedUuid().isEmpty(), "A submitted job needs a proposed_uuid");
         return putJob(
                 state,

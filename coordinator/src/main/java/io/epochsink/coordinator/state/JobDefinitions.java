@@ -4,7 +4,9 @@ import static io.epochsink.coordinator.state.RejectedRecordException.require;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.epochsink.protocol.Limits;
+import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.JobState;
 import java.util.List;
 import java.util.Set;
 
@@ -41,6 +43,19 @@ final class JobDefinitions {
                                 .equals(current.getSource().getType())
                         && updated.getFixedSliceCount() == current.getFixedSliceCount(),
                 "An update cannot change name, table, source.type or source.slices; submit a job with another name");
+    }
+
+    /** A node compares sources more closely before it appends a submission, but does not see a concurrent one. */
+    static void requireDistinctSource(ClusterState state, JobSpec spec) throws RejectedRecordException {
+        if (Set.of("kafka", "jsonl").contains(spec.getSource().getType())) {
+            for (JobState other : Jobs.listJobs(state)) {
+                require(
+                        !other.getSpec().getTable().equals(spec.getTable())
+                                || !other.getSpec().getSource().equals(spec.getSource()),
+                        "Job " + other.getSpec().getName()
+                                + " has the same source and table, so each record would be saved twice");
+            }
+        }
     }
 
     static void requireSameDefinition(JobSpec current, JobSpec submitted) throws RejectedRecordException {

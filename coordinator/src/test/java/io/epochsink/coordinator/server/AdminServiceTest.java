@@ -18,6 +18,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -109,6 +111,17 @@ class AdminServiceTest {
                 .contains("long");
         assertThatThrownBy(() -> client.checkJob(createJobFile("second", "columns: {id: string}"), false))
                 .hasMessageContainingAll("test.events", "string");
+    }
+
+    @Test
+    void acceptsOneOfSeveralCopiesThatAreSubmittedAtOnce() {
+        CompletableFuture<?>[] submissions = Stream.of("first", "second", "third")
+                .map(name -> createSourceJobFile(name, "type: kafka, topic: a"))
+                .map(file -> CompletableFuture.runAsync(() -> client.submitJob(file), task -> new Thread(task).start()))
+                .toArray(CompletableFuture<?>[]::new);
+
+        assertThatThrownBy(() -> CompletableFuture.allOf(submissions).join()).hasMessageContaining("twice");
+        assertThat(client.listJobs()).hasSize(1);
     }
 
     @Test

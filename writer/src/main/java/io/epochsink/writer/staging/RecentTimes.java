@@ -10,7 +10,7 @@ final class RecentTimes {
 
     private static final int CAPACITY = 128;
     private static final int INITIAL_CAPACITY = 8;
-    private static final long MIN_GAP_MICROS = TimeUnit.MINUTES.toMicros(1);
+    private static final long MIN_GAP_MICROS = TimeUnit.SECONDS.toMicros(1);
     /** A gap is at least this many times the usual distance between two times. */
     private static final int GAP_FACTOR = 10;
 

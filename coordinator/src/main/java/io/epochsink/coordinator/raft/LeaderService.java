@@ -106,7 +106,9 @@ final class LeaderService {
      */
     private CompletableFuture<LeaderReply> changeMembership(
             RatisServer ratis, Membership current, Membership next, Set<String> requiredIds) {
-        checkArgument(next.getVotersCount() > 0, "the cluster needs at least one voter");
+        if (next.getVotersCount() == 0) {
+            return refuseRequest("the cluster needs at least one voter");
+        }
         Map<String, CompletableFuture<String>> probes = new TreeMap<>();
         next.getAddressesMap().forEach((id, address) -> probes.put(id, findProbeFailure(id, address)));
         return CompletableFuture.allOf(probes.values().toArray(CompletableFuture<?>[]::new))

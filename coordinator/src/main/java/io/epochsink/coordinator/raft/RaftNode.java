@@ -11,6 +11,8 @@ import io.epochsink.protocol.v1.cluster.LeaderReply;
 import io.epochsink.protocol.v1.cluster.LeaderRequest;
 import io.epochsink.protocol.v1.cluster.PeerStatus;
 import io.epochsink.runtime.ThreadEventLoop;
+import io.grpc.Context;
+import io.grpc.Deadline;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -22,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -148,20 +151,22 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
 
     /** Adds a running node to the group once it has caught up, or changes the role of a member. */
     public CompletableFuture<Void> addMember(String nodeId, String raftAddress, RaftRole role) {
+        Deadline deadline = getChangeDeadline();
         AddMember member = AddMember.newBuilder()
                 .setId(nodeId)
                 .setAddress(raftAddress)
                 .setVoter(role == RaftRole.VOTER)
                 .build();
-        return callLeader(LeaderRequest.newBuilder().setAddMember(member), MEMBERSHIP_CHANGE_TIMEOUT);
+        return callLeader(LeaderRequest.newBuilder().setAddMember(member), getRemainingTime(deadline));
     }
 
     /** Removes a voter or listener, running or not. Its jobs move as they do after a failure. */
     public CompletableFuture<Void> removeMember(String nodeId) {
+        Deadline deadline = getChangeDeadline();
         // The leader cannot make this check, because it may receive the request twice.
         return readState()
                 .thenCompose(state -> local.getRatis().getMembership().containsAddresses(nodeId)
-                        ? callLeader(LeaderRequest.newBuilder().setRemoveMember(nodeId), MEMBERSHIP_CHANGE_TIMEOUT)
+                        ? callLeader(LeaderRequest.newBuilder().setRemoveMember(nodeId), getRemainingTime(deadline))
                         : CompletableFuture.failedFuture(
                                 new RequestRefusedException("no member has the id '" + nodeId + "'")));
     }
@@ -202,6 +207,17 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
             connections.close();
             pendingFutures.forEach(RaftNode::failAsClosed);
         }
+    }
+
+    /** A change is not retried after the deadline of the gRPC call that asks for it, when its command has failed. */
+    private static Deadline getChangeDeadline() {
+        Deadline limit = Deadline.after(MEMBERSHIP_CHANGE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        Deadline callDeadline = Context.current().getDeadline();
+        return callDeadline == null ? limit : limit.minimum(callDeadline);
+    }
+
+    private static Duration getRemainingTime(Deadline deadline) {
+        return Duration.ofMillis(Math.max(0, deadline.timeRemaining(TimeUnit.MILLISECONDS)));
     }
 
     private Optional<String> findSuccessor(ClusterState state) {

@@ -203,6 +203,17 @@ class MembershipTest {
     }
 
     @Test
+    void lastVoterCannotBecomeAListener() throws Exception {
+        try (TestCluster cluster = new TestCluster(directory, 1)) {
+            cluster.startAll();
+
+            assertRefused(
+                    cluster.getMember("c0").addMember("c0", cluster.getAddress("c0"), RaftRole.LISTENER),
+                    "at least one voter");
+        }
+    }
+
+    @Test
     void changesThatCannotWorkAreRefused() throws Exception {
         try (TestCluster cluster = new TestCluster(directory, 3)) {
             cluster.startAll();

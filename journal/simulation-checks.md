@@ -49,4 +49,4 @@ Seeds drift with every change, so each cause has a scripted test.
 | Deletions and table requests while a table stays rolled back; deletions while the catalog hides its history | They are unsafe then. |
 | That a rolled-back dead letter is published again once its ledger entry or staged file has passed its retention | Nothing else has the row. |
 | The deletion of a replay batch whose number is uncommitted, or of those files of an idle dead-letter table that a further commit could add | A request can still add them. |
-| A restore to a backup whose files were deleted, or whose maintenance settings differ | Such a backup is not restored. |
+| A restore to a backup whose files were deleted, or that differs in whether deletion is allowed | Such a backup is not restored. |

@@ -22,7 +22,7 @@ public record TablePair(ObjectStore objects, SimulatedTable main, SimulatedTable
     }
 
     /**
-     * Returns whether both tables are intact, have their present properties, and lack no file, once {@code restored} are back
+     * Returns whether both tables are intact, allow deletion as they do now, and lack no file, once {@code restored} are back
      * at their versions of {@code nanos}.
      */
     public boolean isRestorable(List<SimulatedTable> restored, long nanos) {
@@ -51,13 +51,17 @@ public record TablePair(ObjectStore objects, SimulatedTable main, SimulatedTable
         return hasLedger
                 && listTables().stream().allMatch(table -> {
                     TableState backup = getBackup.apply(table);
-                    return backup.getVersion()
-                                    .properties()
-                                    .equals(table.getState().getVersion().properties())
+                    return isDeletionEnabled(backup) == isDeletionEnabled(table.getState())
                             && backup.getSnapshots().values().stream()
                                     .flatMap(Snapshot::streamLocations)
                                     .allMatch(objects::hasObject);
                 });
+    }
+
+    private static boolean isDeletionEnabled(TableState state) {
+        Map<String, String> properties = state.getVersion().properties();
+        return properties.getOrDefault(TableSettings.GC_ENABLED, "true").equals("true")
+                && !TableSettings.FOREIGN_OWNER.equals(properties.get(TableSettings.OWNER));
     }
 
     Map<String, Watermark> getWatermarks() {

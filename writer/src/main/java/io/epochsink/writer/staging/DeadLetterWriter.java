@@ -24,7 +24,11 @@ final class DeadLetterWriter {
     DeadLetterWriter(StagingRequest request, EpochBuilder draft) {
         this.request = request;
         batch = new PartitionedBatch(
-                LAYOUT, SIZE_BOUNDS, draft, (partition, byteCount) -> draft.tryReserveDeadLetterFile(byteCount));
+                LAYOUT,
+                SIZE_BOUNDS,
+                draft,
+                (partition, byteCount) -> draft.tryReserveDeadLetterFile(byteCount),
+                () -> false);
     }
 
     /**

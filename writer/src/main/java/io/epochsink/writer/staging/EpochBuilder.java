@@ -1,6 +1,5 @@
 package io.epochsink.writer.staging;
 
-import com.google.common.collect.Lists;
 import io.epochsink.parquet.EncodedFile;
 import io.epochsink.protocol.v1.InlineRows;
 import io.epochsink.protocol.v1.PartitionValue;
@@ -24,6 +23,9 @@ final class EpochBuilder {
     /** More files are uploaded by their writers, in parallel, and not all by one coordinator node. */
     private static final int MAX_INLINE_PARTITION_COUNT = 64;
 
+    /** An encoder thread's own memory holds the encoded copy of a file of this size, until the rows are freed. */
+    private static final int MAX_UNRESERVED_COPY_BYTES = 512 << 10;
+
     private final StagingPlan plan;
     private final StagingLimits limits;
     private final StagingMemory.Lease lease;
@@ -34,8 +36,10 @@ final class EpochBuilder {
     private final DescriptionBudget descriptions;
     /** Limits the memory of footers, and that of statistics, so that many files leave half of the lease to their rows. */
     private final long maxOverheadBytes;
-    /** How many data files may be encoded and not yet stored, because their footers have memory. */
-    private int batchFileCount;
+
+    private long footerReservedBytes;
+    /** Whether the footers of all data files exceed their memory, so that only a batch of them is encoded at a time. */
+    private volatile boolean isBatched;
 
     private long statisticsBytes;
     private long reservedBytes;
@@ -74,20 +78,28 @@ final class EpochBuilder {
     synchronized @Nullable FileBuilder tryReserveDataFile(List<@Nullable Object> partition, long byteCount) {
         FileBuilder file = lastFileByPartition.get(partition);
         if (file != null && file.getDecodedBytes() < plan.maxDecodedFileBytes()) {
-            return tryReserveBytes(byteCount) ? file : null;
+            long copyBytes = isBatched
+                    ? Math.max(0, file.getDecodedBytes() - MAX_UNRESERVED_COPY_BYTES - file.reservedCopyBytes)
+                    : 0;
+            if (!tryReserveBytes(byteCount + copyBytes)) {
+                return null;
+            }
+            file.reservedCopyBytes += copyBytes;
+            return file;
         }
         List<PartitionValue> values = plan.partitioner().serializePartition(partition);
         if (!descriptions.hasSpace(values)) {
             return null;
         }
-        long footerBytes = plan.sizeBounds().schemaBytes() + plan.sizeBounds().rowGroupBytes();
-        boolean extendsBatch = dataFiles.isEmpty() || (batchFileCount + 1) * footerBytes <= maxOverheadBytes;
+        long footerBytes = getFooterBytes();
+        boolean extendsBatch = dataFiles.isEmpty() || footerReservedBytes + footerBytes <= maxOverheadBytes;
         long addedStatisticsBytes =
                 Math.min(plan.sizeBounds().getFileOverheadBytes() - footerBytes, maxOverheadBytes - statisticsBytes);
         if (!tryReserveBytes(byteCount + FILE_OBJECT_BYTES + addedStatisticsBytes + (extendsBatch ? footerBytes : 0))) {
             return null;
         }
-        batchFileCount += extendsBatch ? 1 : 0;
+        footerReservedBytes += extendsBatch ? footerBytes : 0;
+        isBatched = !extendsBatch;
         statisticsBytes += addedStatisticsBytes;
         descriptions.addFile(values);
         file = new FileBuilder(plan.parquetLayout(), values);
@@ -141,7 +153,28 @@ final class EpochBuilder {
 
     /** Returns the data files, in at least one batch. A batch must be stored before the next is encoded. */
     synchronized List<List<FileBuilder>> listDataFileBatches() {
-        return dataFiles.isEmpty() ? List.of(List.of()) : Lists.partition(dataFiles, batchFileCount);
+        List<List<FileBuilder>> batches = new ArrayList<>();
+        int startIndex = 0;
+        long batchBytes = 0;
+        for (int index = 0; isBatched && index < dataFiles.size(); index++) {
+            long footerBytes = getFooterBytes()
+                    + Math.min(
+                            2 * dataFiles.get(index).getDecodedBytes(),
+                            plan.sizeBounds().statisticsBytes());
+            if (index > startIndex && batchBytes + footerBytes > footerReservedBytes) {
+                batches.add(dataFiles.subList(startIndex, index));
+                startIndex = index;
+                batchBytes = 0;
+            }
+            batchBytes += footerBytes;
+        }
+        batches.add(dataFiles.subList(startIndex, dataFiles.size()));
+        return batches;
+    }
+
+    /** If this is true, a small row of a data file needs no memory for its encoded copy, or for its bounds in the footer. */
+    boolean isBatched() {
+        return isBatched;
     }
 
     synchronized Optional<FileBuilder> findDeadLetterFile() {
@@ -155,5 +188,9 @@ final class EpochBuilder {
 
     synchronized long getStatisticsBytes() {
         return statisticsBytes;
+    }
+
+    private long getFooterBytes() {
+        return plan.sizeBounds().schemaBytes() + plan.sizeBounds().rowGroupBytes();
     }
 }

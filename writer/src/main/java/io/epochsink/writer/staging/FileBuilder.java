@@ -12,6 +12,9 @@ import java.util.List;
 
 /** The decoded rows of one file that is not encoded yet. It is thread-safe. */
 final class FileBuilder {
+    /** What the {@link EpochBuilder}, whose lock guards it, has reserved for the encoded copy of a batched file. */
+    long reservedCopyBytes;
+
     private final ParquetLayout layout;
     private final List<PartitionValue> partition;
     private final List<RowBlock> blocks = new ArrayList<>();

@@ -56,7 +56,8 @@ final class InputDecoder {
         this.plan = plan;
         this.request = request;
         this.largeRecordLock = largeRecordLock;
-        batch = new PartitionedBatch(plan.parquetLayout(), plan.sizeBounds(), draft, draft::tryReserveDataFile);
+        batch = new PartitionedBatch(
+                plan.parquetLayout(), plan.sizeBounds(), draft, draft::tryReserveDataFile, draft::isBatched);
         row = new RowBuilder(plan.root(), batch.getColumns(), this::acquireLargeRecordLock);
         partition = plan.partitioner().createNullPartition();
         deadLetters = new DeadLetterWriter(request, draft);

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's batch of rows. It reserves each row's file and memory, and moves a full batch to those files. */
@@ -39,6 +40,7 @@ final class PartitionedBatch {
     private final FileSizeBounds bounds;
     private final EpochBuilder draft;
     private final FileAllocator allocator;
+    private final BooleanSupplier isBatched;
     private final ColumnBatch columns;
     private final List<OpenBlock> blocks = new ArrayList<>();
     private final Map<List<@Nullable Object>, OpenBlock> blocksByPartition = new HashMap<>();
@@ -48,7 +50,13 @@ final class PartitionedBatch {
     private long sizeBytes;
     private long unusedReservedBytes;
 
-    PartitionedBatch(ParquetLayout layout, FileSizeBounds bounds, EpochBuilder draft, FileAllocator allocator) {
+    PartitionedBatch(
+            ParquetLayout layout,
+            FileSizeBounds bounds,
+            EpochBuilder draft,
+            FileAllocator allocator,
+            BooleanSupplier isBatched) {
+        this.isBatched = isBatched;
         this.layout = layout;
         this.bounds = bounds;
         this.draft = draft;
@@ -67,7 +75,9 @@ final class PartitionedBatch {
                 lastBlock != null && partition == lastPartition ? lastBlock : blocksByPartition.get(partition);
         // A row exists decoded and encoded. The first rows of a block can also be copied to the footer, as bounds.
         long neededBytes = rowBytes * (block == null || block.sizeBytes < bounds.statisticsBytes() ? 3 : 2);
-        neededBytes = Math.min(neededBytes, 2 * rowBytes + bounds.statisticsBytes());
+        neededBytes = isBatched.getAsBoolean() && rowBytes < MAX_BATCH_BYTES
+                ? rowBytes
+                : Math.min(neededBytes, 2 * rowBytes + bounds.statisticsBytes());
         if (block == null) {
             block = tryOpenBlock(partition, neededBytes);
         } else if (!tryReserveBytes(neededBytes)) {

@@ -26,6 +26,7 @@ import org.apache.iceberg.types.Types.NestedField;
 enum HeapWorkload {
     MANY_PARTITIONS_OF_600_COLUMNS,
     MANY_PARTITIONS_OF_2000_COLUMNS,
+    FULL_ROWS_OF_1000_COLUMNS_IN_999_BUCKETS,
     LISTS_OF_EMPTY_WIDE_STRUCTS,
     LARGEST_RECORDS_OF_MANY_JOBS,
     LONG_UNKNOWN_KEYS,
@@ -41,6 +42,7 @@ enum HeapWorkload {
             switch (valueOf(arguments[0])) {
                 case MANY_PARTITIONS_OF_600_COLUMNS -> stageOneRowPerHour(fixture, 600, 2_000);
                 case MANY_PARTITIONS_OF_2000_COLUMNS -> stageOneRowPerHour(fixture, 2_000, 600);
+                case FULL_ROWS_OF_1000_COLUMNS_IN_999_BUCKETS -> stageWideBuckets(fixture);
                 case LISTS_OF_EMPTY_WIDE_STRUCTS -> stageEmptyStructs(fixture);
                 case LARGEST_RECORDS_OF_MANY_JOBS -> stageLargestRecords(fixture);
                 case LONG_UNKNOWN_KEYS -> stageLongKeys(fixture);
@@ -59,6 +61,25 @@ enum HeapWorkload {
                 schema, PartitionSpec.builderFor(schema).hour("time").build(), Map.of());
         var records = generateRecords(hourCount, hour -> "{\"time\":\"" + Instant.ofEpochSecond(3_600L * hour) + "\"}");
         assertThat(stageAllRecords(fixture, align, records).join()).isEqualTo(new Totals(hourCount, 0, hourCount));
+    }
+
+    /** Every second row is in one bucket, so a large file is encoded beside the small ones. */
+    private static void stageWideBuckets(StagingFixture fixture) {
+        List<NestedField> columns = createColumns(999);
+        columns.add(optional(1, "id", Types.LongType.get()));
+        Schema schema = new Schema(columns);
+        Align align = StagingFixture.createAlign(
+                schema, PartitionSpec.builderFor(schema).bucket("id", 999).build(), Map.of());
+        var records = generateRecords(4_000, index -> {
+            SplittableRandom random = new SplittableRandom(index);
+            return IntStream.range(0, 999)
+                    .mapToObj(column -> ",\"column_" + column + "\":\"" + random.nextInt(1_000_000) + "\"")
+                    .collect(Collectors.joining("", "{\"id\":" + (index % 2) * index, "}"));
+        });
+
+        StagedEpoch epoch = startStaging(fixture, align, records).join();
+        assertThat(epoch.isMemoryExhausted()).isTrue();
+        assertThat(countRows(epoch.files())).isGreaterThan(1_200);
     }
 
     private static void stageEmptyStructs(StagingFixture fixture) {

@@ -117,7 +117,7 @@ public final class RunningRound implements Phase {
             refuseReport(session, error.get());
             return;
         }
-        if (!pipeline.tryAddReport(group, report)) {
+        if (!pipeline.tryAddReport(group, membership.memberLimit.trimReport(report))) {
             membership.reduceMemberCount(epoch.number, epoch.reservation);
             return;
         }

@@ -2,6 +2,7 @@ package io.epochsink.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsink.protocol.v1.BadRecordPolicy;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,29 @@ class FileBudgetTest {
 
         assertThat(result.branchCounts())
                 .containsKey("round: the reports of epoch N have more files than the coordinator can hold");
+    }
+
+    @Test
+    void reportsWithinTheirBudgetsOpenNoRoundWhenEveryJobUsesItsWholeShare() {
+        cluster.jobCount = 6;
+        cluster.partitionCount = 6;
+        cluster.columnCount = 10;
+        cluster.reportMemoryBytes = 256 << 10;
+        cluster.writersPerProcess = 2;
+        cluster.sliceCount = 8;
+        cluster.badRecordPolicy = BadRecordPolicy.BAD_RECORD_POLICY_DEAD_LETTER;
+        Simulation.Result result = cluster.run(scenario -> scenario.runSeconds(20));
+        assertThat(result.branchCounts())
+                .doesNotContainKey("round: the reports of epoch N have more files than the coordinator can hold");
+    }
+
+    @Test
+    void writersThatKnowNoBudgetLoseTheirStatisticsIfAllOfThemAreRequired() {
+        cluster.ungroupedProcessCount = cluster.processCount;
+        cluster.minWriterCount = 40;
+        cluster.partitionCount = 6;
+        cluster.columnCount = 100;
+        cluster.run(scenario -> assertThat(saveBacklog(scenario)).contains(40 * 6));
     }
 
     private static List<Integer> saveBacklog(Scenario scenario) {

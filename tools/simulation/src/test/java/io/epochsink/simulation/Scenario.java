@@ -29,6 +29,7 @@ final class Scenario {
         final Map<String, String> tableProperties = new TreeMap<>();
         BadRecordPolicy badRecordPolicy = BadRecordPolicy.BAD_RECORD_POLICY_FAIL;
         int jobCount = 1;
+        int minWriterCount = 1;
         int maxSnapshotsPerRequest = 1;
         boolean sharesTable;
         int idleEpochIntervalMillis;
@@ -81,7 +82,7 @@ final class Scenario {
                             .setPool(pool)
                             .setAutoscale(autoscale)
                             .setWriterCount(autoscale ? 1 : processCount * writersPerProcess)
-                            .setMinWriterCount(1)
+                            .setMinWriterCount(minWriterCount)
                             .setFixedSliceCount(sliceCount)
                             .setEpochIntervalMs(1_000)
                             .setIdleEpochIntervalMs(idleEpochIntervalMillis)

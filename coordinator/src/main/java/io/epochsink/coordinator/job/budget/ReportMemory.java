@@ -59,6 +59,10 @@ public final class ReportMemory {
             return reservation;
         }
 
+        private long getRemainingHardLimitBytes() {
+            return memory.getCapacityBytes() + memory.getCapacityBytes() / 4 - memory.getUsedBytes();
+        }
+
         void close() {
             if (!isClosed) {
                 isClosed = true;
@@ -107,6 +111,18 @@ public final class ReportMemory {
             }
             usedBytes += heapBytes;
             return true;
+        }
+
+        /**
+         * Like {@link #tryAllocate}, for a report within its file budget. Its ranges, its first file and its dead-letter file are
+         * outside that budget, so it may exceed the job's share, and the capacity by a quarter.
+         */
+        public boolean tryAllocateBudgeted(long heapBytes) {
+            long missingBytes = usedBytes + heapBytes - reservedBytes;
+            if (missingBytes > 0 && missingBytes <= account.getRemainingHardLimitBytes()) {
+                setReservedBytes(reservedBytes + missingBytes);
+            }
+            return tryAllocate(heapBytes);
         }
 
         /** Drafts are not reserved, so that they never displace a report. They add at most an eighth to the reservation. */

@@ -134,7 +134,12 @@ public final class EpochPipeline {
     public boolean tryAddReport(MemberGroup group, Report report) {
         PendingEpoch epoch = requireNonNull(findIncompleteEpoch());
         long heapBytes = ReportSizes.estimateHeapBytes(report);
-        if (!epoch.reservation.tryAllocate(heapBytes)) {
+        boolean isBudgeted = group.isDeclared
+                && report.getFilesCount() <= getBudget(group).getMaxFileCount()
+                && report.getDeadLetterFilesCount() <= 1;
+        if (!(isBudgeted
+                ? epoch.reservation.tryAllocateBudgeted(heapBytes)
+                : epoch.reservation.tryAllocate(heapBytes))) {
             return false;
         }
         List<Report> parts = group.acceptReport(report);

@@ -2,6 +2,8 @@ package io.epochsink.coordinator.job.membership;
 
 import io.epochsink.coordinator.job.budget.ReportMemory;
 import io.epochsink.coordinator.job.context.JobContext;
+import io.epochsink.protocol.v1.Report;
+import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.runtime.ExponentialBackoff;
 import java.time.Duration;
 import java.util.Optional;
@@ -11,7 +13,7 @@ import java.util.Optional;
  *
  * <p>A writer that knows no budget cannot be made to shorten its epochs, but each of its reports has a limited number of
  * files. So the job continues with as many writers as reports of the largest size did fit. If {@code min_writers} forbids
- * that, each attempt stages its files in vain, so attempts are delayed with backoff.
+ * that, the files lose their column statistics. If they still do not fit, attempts are delayed with backoff.
  */
 public final class MemberLimit {
     private static final ExponentialBackoff BACKOFF =
@@ -23,6 +25,7 @@ public final class MemberLimit {
 
     private final JobContext context;
     private long maxMemberCount = Long.MAX_VALUE;
+    private boolean omitsStatistics;
     private long fittingBytes;
     private int consecutiveOverflowCount;
     private int smallEpochCount;
@@ -46,6 +49,19 @@ public final class MemberLimit {
         lastOverflowNanos = context.loop.getNanoTime();
         fittingBytes = reservation.getUsedBytes();
         maxMemberCount = fittingBytes / reservation.getLargestRequestBytes();
+        omitsStatistics |= maxMemberCount < context.getJob().getSpec().getMinWriterCount();
+    }
+
+    /** Returns {@code report} without column statistics, if the reports of {@code min_writers} members did not fit with them. */
+    public Report trimReport(Report report) {
+        omitsStatistics &= context.loop.getElapsed(lastOverflowNanos).compareTo(EXPIRY) <= 0;
+        if (!omitsStatistics) {
+            return report;
+        }
+        Report.Builder trimmed = report.toBuilder();
+        trimmed.getFilesBuilderList().forEach(StagedFile.Builder::clearColumns);
+        trimmed.getDeadLetterFilesBuilderList().forEach(StagedFile.Builder::clearColumns);
+        return trimmed.build();
     }
 
     /** Raises the limit once reports stay much smaller, because a change costs a round, whose first epoch is small. */

@@ -140,9 +140,13 @@ final class IcebergMaintenanceStore implements MaintenanceStore {
     }
 
     @Override
-    public CompletableFuture<Set<String>> recordFilePrefixes(TableView view, Set<String> prefixes) {
+    public CompletableFuture<Set<String>> recordFilePrefixes(TableView view, Set<String> prefixes, boolean isOwner) {
         return calls.submitCall(() -> MarkerFiles.recordPrefixes(
-                storage, ((LoadedTable) view).getLocations().getPrefixRecordDirectory(), prefixes));
+                storage,
+                ((LoadedTable) view).getLocations().getPrefixRecordDirectory(),
+                prefixes,
+                client.getName() + " " + getCatalogId(),
+                isOwner));
     }
 
     @Override

@@ -77,8 +77,8 @@ public interface MaintenanceStore {
     /** Returns prefixes that cover the files in the view's directories and in the default ones. It performs no I/O. */
     Set<String> getFilePrefixes(TableView view);
 
-    /** Adds {@code prefixes} to those that the table's ledger records, and returns all of them. */
-    CompletableFuture<Set<String>> recordFilePrefixes(TableView view, Set<String> prefixes);
+    /** Adds {@code prefixes} to those that the table's ledger records, and returns all of them. The owner of the files never gets those of a copy. */
+    CompletableFuture<Set<String>> recordFilePrefixes(TableView view, Set<String> prefixes, boolean isOwner);
 
     /** Returns the prefix of each ledger in the table's ledger directory, by job UUID. */
     CompletableFuture<Map<String, String>> listLedgers(TableView view);

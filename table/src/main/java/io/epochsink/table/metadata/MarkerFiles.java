@@ -1,11 +1,12 @@
 package io.epochsink.table.metadata;
 
-import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.v1.CollectionMarker;
 import io.epochsink.table.v1.PrefixRecord;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -35,28 +36,41 @@ public final class MarkerFiles {
                 location, readObject(storage, location), CollectionMarker.parser(), CollectionMarker::getFormatVersion);
     }
 
-    /** Stores those of {@code prefixes} that no record has, and returns the prefixes of all records. */
-    public static Set<String> recordPrefixes(ObjectStorage storage, String directory, Set<String> prefixes) {
-        Set<String> recorded = new TreeSet<>();
-        storage.listObjects(directory)
-                .forEachRemaining(object -> recorded.addAll(StoredMessages.parseMessage(
-                                object.location(),
-                                readObject(storage, object.location()),
-                                PrefixRecord.parser(),
-                                PrefixRecord::getFormatVersion)
-                        .getPrefixesList()));
-        if (!recorded.containsAll(prefixes)) {
+    /**
+     * Stores those of {@code prefixes} that no record has, and returns the prefixes of all records that apply to {@code scope}.
+     *
+     * @param isOwner whether a new record applies to every scope
+     */
+    public static Set<String> recordPrefixes(
+            ObjectStorage storage, String directory, Set<String> prefixes, String scope, boolean isOwner) {
+        List<PrefixRecord> records = Streams.stream(storage.listObjects(directory))
+                .map(object -> StoredMessages.parseMessage(
+                        object.location(),
+                        readObject(storage, object.location()),
+                        PrefixRecord.parser(),
+                        PrefixRecord::getFormatVersion))
+                .filter(stored ->
+                        stored.getScope().isEmpty() || stored.getScope().equals(scope))
+                .toList();
+        Set<String> all = new TreeSet<>(prefixes);
+        records.forEach(stored -> all.addAll(stored.getPrefixesList()));
+        // A table that has become the owner stores its scoped prefixes again, so that they outlive its next rename.
+        Set<String> missing = new TreeSet<>(all);
+        records.stream()
+                .filter(stored -> !isOwner || stored.getScope().isEmpty())
+                .forEach(stored -> stored.getPrefixesList().forEach(missing::remove));
+        if (!missing.isEmpty()) {
             writeObject(
                     storage,
                     directory,
                     PrefixRecord.newBuilder()
                             .setFormatVersion(StoredMessages.FORMAT_VERSION)
-                            .addAllPrefixes(Sets.difference(prefixes, recorded))
+                            .setScope(isOwner ? "" : scope)
+                            .addAllPrefixes(missing)
                             .build()
                             .toByteArray());
-            recorded.addAll(prefixes);
         }
-        return recorded;
+        return all;
     }
 
     private static String writeObject(ObjectStorage storage, String directory, byte[] content) {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Later releases must read the checked-in markers and prefix records. */
 class MarkerFixturesTest {
@@ -38,8 +39,21 @@ class MarkerFixturesTest {
 
     @Test
     void prefixRecordIsRead() {
-        assertThat(MarkerFiles.recordPrefixes(storage, FIXTURES + "/prefixes/", Set.of()))
+        assertThat(MarkerFiles.recordPrefixes(storage, FIXTURES + "/prefixes/", Set.of(), "n.t", true))
                 .contains("s3://warehouse/n/t/data/epochsink/", "s3://warehouse/n/t/metadata/0");
+    }
+
+    @Test
+    void prefixesOfACopyApplyToOtherTablesOnlyOnceItIsTheOwner(@TempDir Path directory) {
+        String records = "file:" + directory + "/";
+        MarkerFiles.recordPrefixes(storage, records, Set.of("b/"), "copy", false);
+
+        assertThat(MarkerFiles.recordPrefixes(storage, records, Set.of("a/"), "original", true))
+                .containsExactly("a/");
+        assertThat(MarkerFiles.recordPrefixes(storage, records, Set.of(), "copy", true))
+                .containsExactly("a/", "b/");
+        assertThat(MarkerFiles.recordPrefixes(storage, records, Set.of(), "renamed", true))
+                .containsExactly("a/", "b/");
     }
 
     private CollectionMarker readMarker(String release) {

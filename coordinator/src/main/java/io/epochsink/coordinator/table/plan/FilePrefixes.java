@@ -24,7 +24,7 @@ final class FilePrefixes {
     }
 
     /** Reads the records again after {@code refreshInterval}, because an operator can delete one. */
-    void advanceState(TableView view, Duration refreshInterval) {
+    void advanceState(TableView view, Duration refreshInterval, boolean isOwner) {
         if (!calls.isFree()) {
             return;
         }
@@ -37,7 +37,7 @@ final class FilePrefixes {
         if (!unrecorded.isEmpty() || calls.isDue(refreshInterval)) {
             Set<String> required =
                     new TreeSet<>(Sets.union(unrecorded, context.store().getFilePrefixes(view)));
-            calls.startCall(context.store().recordFilePrefixes(view, required), all -> {
+            calls.startCall(context.store().recordFilePrefixes(view, required, isOwner), all -> {
                 recorded = all;
                 unrecorded.removeAll(all);
             });

@@ -192,9 +192,7 @@ public final class TableMaintenance {
         planners.ownership().advanceState(view);
         TableVersion version = view.getVersion();
         Optional<String> ownerBlocker = planners.ownership().findBlocker(version);
-        if (ownerBlocker.isEmpty()) {
-            planners.prefixes().advanceState(view, settings.cleanup().getPassInterval());
-        }
+        planners.prefixes().advanceState(view, settings.cleanup().getPassInterval(), ownerBlocker.isEmpty());
         String damage = blocker.isEmpty() ? findDeletionBlocker(version).orElse("") : blocker;
         // A new term has learned nothing yet. Our requests never expire their base, so they leave two snapshots.
         boolean showsHistory = version.snapshots().size() > 1 || version.lastSequenceNumber() <= 1;

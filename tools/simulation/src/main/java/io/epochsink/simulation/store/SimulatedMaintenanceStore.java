@@ -113,7 +113,7 @@ record SimulatedMaintenanceStore(StoreConnection connection, ObjectStore objects
     }
 
     @Override
-    public CompletableFuture<Set<String>> recordFilePrefixes(TableView view, Set<String> prefixes) {
+    public CompletableFuture<Set<String>> recordFilePrefixes(TableView view, Set<String> prefixes, boolean isOwner) {
         return callStorage(() -> objects.recordPrefixes(table.getName(), prefixes));
     }
 

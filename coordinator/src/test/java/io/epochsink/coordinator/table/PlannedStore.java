@@ -1,6 +1,5 @@
 package io.epochsink.coordinator.table;
 
-import com.google.common.collect.Iterables;
 import io.epochsink.coordinator.table.plan.PlannerContext;
 import io.epochsink.coordinator.table.plan.TableJobs;
 import io.epochsink.coordinator.table.plan.TableMaintenance;
@@ -18,6 +17,7 @@ import io.epochsink.table.api.MaintenanceStore;
 import io.epochsink.table.api.TableStore;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -89,8 +89,10 @@ public final class PlannedStore implements TableStore {
 
     @Override
     public CompletableFuture<BuildResult> buildRequest(TableView base, List<CommitIntent> intents) {
-        return buildIntents(
-                base, callOnLoop(() -> composer.composeDataRequest(base, Iterables.getOnlyElement(intents))));
+        List<CommitIntent> request =
+                new ArrayList<>(callOnLoop(() -> composer.composeDataRequest(base, intents.get(0))));
+        request.addAll(intents.subList(1, intents.size()));
+        return buildIntents(base, request);
     }
 
     @Override

@@ -64,6 +64,10 @@ public final class ValueConverter {
             row.writeDouble(column, value);
         } else if (column.kind == FieldKind.FLOAT && ((float) value == value || Double.isNaN(value))) {
             row.writeFloat(column, (float) value);
+        } else if ((column.kind == FieldKind.INT || column.kind == FieldKind.LONG)
+                && value == Math.rint(value)
+                && Math.abs(value) < 0x1p63) {
+            writeInteger(column, (long) value);
         } else {
             throw createMismatch(column, "the floating-point number " + value);
         }

@@ -27,6 +27,9 @@ class ValueConversionTest extends RegistryTest {
             'string'                                                    | '420'            | int         | 420
             'string'                                                    | '00420'          | int         | [invalid_value]
             'string'                                                    | '+420'           | long        | [invalid_value]
+            'double'                                                    | 7.0              | int         | 7
+            'double'                                                    | 7.5              | long        | [invalid_value]
+            'double'                                                    | 1e19             | long        | [invalid_value]
             'long'                                                      | 123456790        | float       | [invalid_value]
             'bytes', 'logicalType': 'decimal', 'precision': 64, 'scale': 8 | '\\u0000'     |             | 0.00000000
             'bytes', 'logicalType': 'big-decimal'                       | '\\u0002{\\u0004' |            | 1.23

@@ -59,11 +59,11 @@ class UnexpectedExceptionTest {
 
     @Test
     void jobIsAdoptedAfterAnExceptionAtEachStepOfItsAdoption() {
-        List<Simulation.Result> results = cluster.runEachStep(100, (scenario, step) -> {
+        List<Simulation.Result> results = cluster.runEachStep(600, (scenario, step) -> {
             JobState job = scenario.getJob();
             scenario.world.alterJob(AlterJob.newBuilder().setJob(Scenario.JOB).setDelete(job.getUuid()));
             scenario.world.submitJob(job.getSpec());
-            scenario.getOwner().getLoop().injectAfter(step);
+            scenario.getOwner().getLoop().injectAfter(step / 4);
             scenario.waitUntil(() -> scenario.getJob().getAdopted());
         });
 

@@ -316,7 +316,7 @@ final class StagingGroup {
         Instant scheduledCloseTime = closeTimes.ceilingEntry(nextEpoch).getValue();
         EpochLimit limit = getCutter().getCutLimit();
         if (!offered.equals(records)) {
-            limit = staged.isMemoryExhausted() ? EpochLimit.EPOCH_LIMIT_STAGING_MEMORY : EpochLimit.EPOCH_LIMIT_FILES;
+            limit = staged.limit();
         }
         List<Report> parts = new ArrayList<>();
         List<Report> reports = new ArrayList<>();

@@ -1,6 +1,7 @@
 package io.epochsink.writer.staging;
 
 import io.epochsink.parquet.EncodedFile;
+import io.epochsink.protocol.v1.EpochLimit;
 import io.epochsink.writer.record.RowBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,6 +48,7 @@ final class EpochEncoder {
     private final Map<Integer, Long> deadLetterCounts = new HashMap<>();
     private final Queue<Optional<Set<String>>> unmatchedKeys = new ConcurrentLinkedQueue<>();
     private CompletableFuture<Void> otherDecoders = CompletableFuture.completedFuture(null);
+    private volatile EpochLimit limit = EpochLimit.EPOCH_LIMIT_FILES;
     private boolean hasFirstRecord;
     private StagedEpoch summary = StagedEpoch.EMPTY;
     private Iterator<List<FileBuilder>> batches = Collections.emptyIterator();
@@ -73,7 +75,7 @@ final class EpochEncoder {
                     recordCounts,
                     deadLetterCounts,
                     draft.takeInlineRows(),
-                    draft.getRefusedBytes() > 0,
+                    draft.getRefusedBytes() > 0 ? EpochLimit.EPOCH_LIMIT_STAGING_MEMORY : limit,
                     mergeUnmatchedKeys());
             batches = draft.listDataFileBatches().iterator();
             return encodeNextBatch();
@@ -98,6 +100,9 @@ final class EpochEncoder {
         }
         addSummary(decoder.finishDecoding());
         unmatchedKeys.addAll(decoder.listUnmatchedKeys());
+        if (decoder.hasDeferredSchemaChange()) {
+            limit = EpochLimit.EPOCH_LIMIT_SCHEMA_CHANGE;
+        }
     }
 
     /** Other threads start after the record with the highest priority, so they cannot take its file or memory. */

@@ -51,6 +51,7 @@ final class InputDecoder {
     private boolean holdsLargeRecordLock;
     private @Nullable SchemaChangeException schemaChange;
     private int schemaChangeRecordCount;
+    private boolean hasDeferredSchemaChange;
 
     InputDecoder(StagingPlan plan, StagingRequest request, EpochBuilder draft, Lock largeRecordLock) {
         this.plan = plan;
@@ -115,6 +116,10 @@ final class InputDecoder {
         return new StagedEpoch(List.of(), List.of(), eventTimes.getTimesBySlice(), recordCounts, deadLetterCounts);
     }
 
+    boolean hasDeferredSchemaChange() {
+        return hasDeferredSchemaChange;
+    }
+
     /** Returns the result of {@link RecordDecoder#getUnmatchedKeys} for each decoder. */
     List<Optional<Set<String>>> listUnmatchedKeys() {
         return decoders.values().stream().map(RecordDecoder::getUnmatchedKeys).toList();
@@ -138,6 +143,7 @@ final class InputDecoder {
             if (schemaChange == null
                     && progress.recordCount > 0
                     && request.epoch() == request.align().getResumeEpoch()) {
+                hasDeferredSchemaChange = true;
                 return false;
             }
             // Later records can extend the request, which then costs one round and not one each.

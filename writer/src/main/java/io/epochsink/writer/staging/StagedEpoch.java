@@ -1,5 +1,6 @@
 package io.epochsink.writer.staging;
 
+import io.epochsink.protocol.v1.EpochLimit;
 import io.epochsink.protocol.v1.InlineRows;
 import io.epochsink.protocol.v1.StagedFile;
 import java.util.List;
@@ -13,7 +14,7 @@ import java.util.Set;
  * @param eventTimes by slice, a summary of the job's event time column; empty if it has none
  * @param recordCounts by slice, how many of its first records are staged, as rows or dead letters; absent means 0
  * @param deadLetterCounts by slice, how many of those are dead letters; absent means 0
- * @param isMemoryExhausted whether records were omitted for lack of memory
+ * @param limit why records were omitted, if any were
  * @param unmatchedKeys the only names under which an added column would change a row; empty if they are unknown
  */
 public record StagedEpoch(
@@ -23,11 +24,18 @@ public record StagedEpoch(
         Map<Integer, Long> recordCounts,
         Map<Integer, Long> deadLetterCounts,
         List<InlineRows> inlineRows,
-        boolean isMemoryExhausted,
+        EpochLimit limit,
         Optional<Set<String>> unmatchedKeys) {
     /** The result for a request without records. */
     public static final StagedEpoch EMPTY = new StagedEpoch(
-            List.of(), List.of(), Map.of(), Map.of(), Map.of(), List.of(), false, Optional.of(Set.of()));
+            List.of(),
+            List.of(),
+            Map.of(),
+            Map.of(),
+            Map.of(),
+            List.of(),
+            EpochLimit.EPOCH_LIMIT_FILES,
+            Optional.of(Set.of()));
 
     public StagedEpoch(
             List<StagedFile> files,
@@ -45,7 +53,15 @@ public record StagedEpoch(
             Map<Integer, Long> recordCounts,
             Map<Integer, Long> deadLetterCounts,
             List<InlineRows> inlineRows) {
-        this(files, deadLetterFiles, eventTimes, recordCounts, deadLetterCounts, inlineRows, false, Optional.empty());
+        this(
+                files,
+                deadLetterFiles,
+                eventTimes,
+                recordCounts,
+                deadLetterCounts,
+                inlineRows,
+                EpochLimit.EPOCH_LIMIT_FILES,
+                Optional.empty());
     }
 
     StagedEpoch withFiles(List<StagedFile> newFiles, List<StagedFile> newDeadLetterFiles) {
@@ -56,8 +72,12 @@ public record StagedEpoch(
                 recordCounts,
                 deadLetterCounts,
                 inlineRows,
-                isMemoryExhausted,
+                limit,
                 unmatchedKeys);
+    }
+
+    public boolean isMemoryExhausted() {
+        return limit == EpochLimit.EPOCH_LIMIT_STAGING_MEMORY;
     }
 
     /** Returns what counts against {@link StagingLimits#maxFileCount}. */

@@ -50,6 +50,8 @@ final class EpochLimits {
             case EPOCH_LIMIT_STAGING_MEMORY ->
                 BlockerCause.MEMORY_LIMIT.createBlocker(
                         prefix + "has more records than its heap can stage in one epoch");
+            case EPOCH_LIMIT_SCHEMA_CHANGE ->
+                BlockerCause.ROUNDS.createBlocker(prefix + "has records that need another schema change");
             case EPOCH_LIMIT_LOG_SIZE ->
                 BlockerCause.LOG_LIMIT.createBlocker(prefix + "has a full log or disk, so records wait in the source");
             case EPOCH_LIMIT_BYTES, EPOCH_LIMIT_UNSPECIFIED, UNRECOGNIZED ->

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.epochsink.protocol.StagedFileNames;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.ColumnStatistics;
+import io.epochsink.protocol.v1.EpochLimit;
 import io.epochsink.protocol.v1.InlineRows;
 import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.protocol.v1.TableLayout;
@@ -170,7 +171,7 @@ public record SimulatedStager(
                     recordCounts,
                     deadLetters.stream().collect(Collectors.groupingBy(ObjectStore.Row::slice, Collectors.counting())),
                     inlineRows,
-                    false,
+                    EpochLimit.EPOCH_LIMIT_FILES,
                     Optional.of(rowsByPartition.values().stream()
                             .flatMap(List::stream)
                             .flatMap(row -> row.findExtraKey().stream())

@@ -3,6 +3,7 @@ package io.epochsink.table.audit;
 import com.google.common.collect.Lists;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
+import io.epochsink.storage.Prefetcher;
 import io.epochsink.table.api.Rewrite;
 import io.epochsink.table.api.SnapshotInfo;
 import io.epochsink.table.api.TableVersion;
@@ -12,6 +13,7 @@ import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.rows.DeleteFiles;
 import io.epochsink.table.rows.DeletedRows;
 import io.epochsink.table.v1.ManifestInfo;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 
@@ -26,7 +29,9 @@ import org.apache.iceberg.PartitionSpec;
  * Checks that no deleted row has returned: a delete file that a retained ancestor of the head has, and the head lacks, must
  * name no visible row of epochsink's data files.
  */
-record DroppedDeleteAuditor(LoadedTable table, ObjectStorage storage) {
+record DroppedDeleteAuditor(LoadedTable table, ObjectStorage storage, ExecutorService executor) {
+    private static final Prefetcher.Window READ_WINDOW = new Prefetcher.Window(128, 256 << 20);
+
     /** {@code deleteManifestsBySnapshotId} may lack snapshots that have expired during the audit. */
     void auditDroppedDeletes(Map<Long, List<ManifestInfo>> deleteManifestsBySnapshotId) {
         Rewrite.ManifestIndex head =
@@ -44,11 +49,20 @@ record DroppedDeleteAuditor(LoadedTable table, ObjectStorage storage) {
         DeletedRows current = readDeletes(head.deleteManifests());
         for (ManifestInfo manifest : head.dataManifests()) {
             if (dropped.values().stream().anyMatch(deletes -> Rewrite.mayDeleteFrom(deletes, manifest))) {
+                List<DataFile> files = new ArrayList<>();
                 Manifests.forEachDataFile(
                         manifest,
                         new ObjectStorageFileIO(storage),
                         table.getMetadata().specsById(),
-                        file -> checkFile(file, former, current));
+                        files::add);
+                try (Prefetcher<DataFile, Integer> counts = new Prefetcher<>(
+                        files,
+                        DataFile::fileSizeInBytes,
+                        file -> countReturnedRows(file, former, current),
+                        READ_WINDOW,
+                        executor)) {
+                    files.forEach(file -> checkFile(file, counts.takeNext()));
+                }
             }
         }
     }
@@ -71,18 +85,22 @@ record DroppedDeleteAuditor(LoadedTable table, ObjectStorage storage) {
         return ids;
     }
 
-    private void checkFile(DataFile file, DeletedRows former, DeletedRows current) {
+    private int countReturnedRows(DataFile file, DeletedRows former, DeletedRows current) {
         if (!table.getLocations().isOwnFile(file.location()) || !former.canResolve(file) || !current.canResolve(file)) {
-            return;
+            return 0;
         }
         BitSet visible = former.findPositions(file);
         if (!visible.isEmpty()) {
             visible.andNot(current.findPositions(file));
         }
-        if (!visible.isEmpty()) {
+        return visible.cardinality();
+    }
+
+    private static void checkFile(DataFile file, int returnedRowCount) {
+        if (returnedRowCount > 0) {
             throw new DiscrepancyException(
                     "%d deleted rows of data file %s are visible again, because their delete file was removed; delete them again"
-                            .formatted(visible.cardinality(), file.location()));
+                            .formatted(returnedRowCount, file.location()));
         }
     }
 

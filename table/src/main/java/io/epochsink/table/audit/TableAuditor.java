@@ -65,7 +65,7 @@ public final class TableAuditor {
         return auditTable(name, AuditOptions.DEFAULTS);
     }
 
-    private void auditBothTables(String name, AuditOptions options, Executor executor) {
+    private void auditBothTables(String name, AuditOptions options, ExecutorService executor) {
         TableClient deadLetterClient = new TableClient(catalog, storage, DeadLetterTable.getTableName(name));
         // First, because it follows the main table and so must not be the newer of the two.
         TableView deadLetters = deadLetterClient.loadTable();
@@ -164,13 +164,18 @@ public final class TableAuditor {
     }
 
     private void auditFiles(
-            TableClient client, LoadedTable table, long rolledBackRowCount, AuditOptions options, Executor executor) {
+            TableClient client,
+            LoadedTable table,
+            long rolledBackRowCount,
+            AuditOptions options,
+            ExecutorService executor) {
         LiveFileAuditor auditor = new LiveFileAuditor(table, storage, executor);
         LiveFileAuditor.Result files = auditor.auditHead();
         long unexplainedCount = RemovedRowAuditor.auditRemovedRows(
                 table, -files.externalRowCount() - rolledBackRowCount, options.deletedRowCount());
         auditor.auditRetainedSnapshots(client);
-        new DroppedDeleteAuditor(table, storage).auditDroppedDeletes(auditor.getDeleteManifestsBySnapshotId());
+        new DroppedDeleteAuditor(table, storage, executor)
+                .auditDroppedDeletes(auditor.getDeleteManifestsBySnapshotId());
         output.accept("table %s: %d rows in %d data files, which all exist; other clients account for %+d rows"
                 .formatted(table.getName(), files.rowCount(), files.fileCount(), files.externalRowCount()));
         if (unexplainedCount > 0 && options.deletedRowCount().isEmpty()) {

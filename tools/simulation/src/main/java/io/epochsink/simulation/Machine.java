@@ -17,6 +17,8 @@ abstract class Machine {
     private final List<Runnable> connectionResets = new ArrayList<>();
     private @Nullable SimulatedProcess process;
     private @Nullable ExceptionInjector loop;
+    /** Whether the process has exited by itself, and nobody has stopped the machine since. */
+    private boolean isRestartPending;
 
     Machine(World world, String name) {
         this.world = world;
@@ -44,7 +46,12 @@ abstract class Machine {
             process = new SimulatedProcess(world.scheduler, name);
             process.setOnUncaughtException(() -> {
                 kill(true);
-                world.scheduler.schedule(RESTART_DELAY, this::startIfStopped);
+                isRestartPending = true;
+                world.scheduler.schedule(RESTART_DELAY, () -> {
+                    if (isRestartPending) {
+                        startIfStopped();
+                    }
+                });
             });
             loop = new ExceptionInjector(process);
             startProgram(process);
@@ -53,6 +60,7 @@ abstract class Machine {
 
     /** Without {@code resetConnections} the machine just falls silent, as after a loss of power. */
     final void kill(boolean resetConnections) {
+        isRestartPending = false;
         getProcess().kill();
         if (resetConnections) {
             connectionResets.forEach(Runnable::run);

@@ -75,3 +75,19 @@ records/s. The audit found every row once.
 | Both processes of the job's zone are frozen, three times | Later records are saved in another zone after 1.8, 1.9 and 2.0 s |
 | The disk of the job's process is full | The job has moved after 11.3 s |
 | Ten jobs of 8 writers are submitted and deleted, in a pool of one process | Its live heap grows by 0.13 MB; with release 0.2.0 by 11.0 MB |
+
+A process with a wrong Kafka password stopped a new job after 10 s, just before it would have moved; the simulation has no such rule. In a
+pool that error is now retried, and the job saved rows on another process after 13 to 14 s.
+
+## Where a takeover's time goes
+
+`pool-loss`, shortened, on a shared machine with a load average of 34 to 85. The times are from the writers' history files, in seconds.
+
+| Warm-up | Faults | Last save to Align | Align to the last report | Report to saved | Median stall of each run |
+|---|---|---|---|---|---|
+| 3,000 records | 12 | 1.8 to 2.7 | 1.2 to 1.7 | 0.1 to 0.6 | 4.4, 4.0, 4.0 |
+| 150,000 records | 4 | 1.9 to 2.2 | 1.1 to 1.2 | 0.2 to 0.4 | 3.5 |
+
+The first epoch holds 70,000 to 80,000 rows, and a steady one of 33,000 is reported in 0.1 to 0.3 s. The longer warm-up had one run, under a
+varying load, and would cost CPU time at every start, so it was not adopted. The generic warm-up job exercises neither the source nor the
+job's column types, which may explain the rest.

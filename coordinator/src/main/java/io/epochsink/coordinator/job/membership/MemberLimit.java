@@ -18,8 +18,11 @@ import java.util.Optional;
 public final class MemberLimit {
     private static final ExponentialBackoff BACKOFF =
             new ExponentialBackoff(Duration.ofSeconds(1), Duration.ofMinutes(1));
-    /** The memory that other jobs had borrowed may be free again. */
-    private static final Duration EXPIRY = Duration.ofMinutes(10);
+    /** Other jobs may have freed their memory. The limit lasts twice as long each time that its expiry was too early. */
+    private static final ExponentialBackoff LIMIT_EXPIRY =
+            new ExponentialBackoff(Duration.ofMinutes(1), Duration.ofMinutes(10));
+
+    private static final Duration OVERFLOW_RETENTION = Duration.ofMinutes(20);
 
     private static final int SMALL_EPOCHS_PER_INCREASE = 3;
 
@@ -29,6 +32,7 @@ public final class MemberLimit {
     private long fittingBytes;
     private int consecutiveOverflowCount;
     private int smallEpochCount;
+    private int expiryCount;
     private long lastOverflowNanos;
 
     MemberLimit(JobContext context) {
@@ -38,13 +42,19 @@ public final class MemberLimit {
     /** Returns how many members the job should have. */
     public int getTargetMemberCount() {
         int writerCount = context.getJob().getSpec().getWriterCount();
-        return context.loop.getElapsed(lastOverflowNanos).compareTo(EXPIRY) > 0
+        return isLimitExpired()
                 ? writerCount
                 : (int) Math.min(
                         Math.max(maxMemberCount, context.getJob().getSpec().getMinWriterCount()), writerCount);
     }
 
     void recordOverflow(ReportMemory.Reservation reservation) {
+        if (maxMemberCount == Long.MAX_VALUE
+                || context.loop.getElapsed(lastOverflowNanos).compareTo(OVERFLOW_RETENTION) > 0) {
+            expiryCount = 0;
+        } else if (isLimitExpired()) {
+            expiryCount++;
+        }
         consecutiveOverflowCount++;
         lastOverflowNanos = context.loop.getNanoTime();
         fittingBytes = reservation.getUsedBytes();
@@ -54,7 +64,7 @@ public final class MemberLimit {
 
     /** Returns {@code report} without column statistics, if the reports of {@code min_writers} members did not fit with them. */
     public Report trimReport(Report report) {
-        omitsStatistics &= context.loop.getElapsed(lastOverflowNanos).compareTo(EXPIRY) <= 0;
+        omitsStatistics &= context.loop.getElapsed(lastOverflowNanos).compareTo(OVERFLOW_RETENTION) <= 0;
         if (!omitsStatistics) {
             return report;
         }
@@ -89,5 +99,9 @@ public final class MemberLimit {
                 : Optional.of("The reports of the last " + consecutiveOverflowCount
                         + " epochs had more files than the coordinator can hold;"
                         + " upgrade the writers to a release that obeys the file budget, or lower min_writers");
+    }
+
+    private boolean isLimitExpired() {
+        return context.loop.getElapsed(lastOverflowNanos).compareTo(LIMIT_EXPIRY.getDelay(expiryCount)) > 0;
     }
 }

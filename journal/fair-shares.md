@@ -55,7 +55,15 @@ A footer of 1,000 columns takes about 200 KB, so a lease held too few of them fo
 a batch has memory for footers. 12,000 such rows take 17 s in one process; 0.1.0 saved 4,506 in 60 s.
 
 With 25 processes a backlog was 25 to 70% slower than in 0.1.0. Its inline rows took the coordinator 0.6 s per epoch, and saved a tenth of the
-files. A process now sends none if they would save less than half of its small files.
+files. A process now sends none if they would save less than half of its small files. **That did not close the gap:** on 8 idle cores, four shapes with 25
+processes still take 4.6 to 7.9 s, against 3.6 to 5.0 s. The first large report of a process takes 1.2 s instead of 0.8 s. The SDK alone is not the cause, because
+0.1.0 took 0.86 s through it. An untested guess is that a process whose rows have all been inline has not yet warmed its encoder and uploads.
+
+With 25 processes and 1,000 buckets, one run took 30 s against 21 s. Its first epoch had 16,000 files and took 11 s to commit, probably because
+an epoch that is older than 5 s has each of its files checked. More than 25 real processes were not run.
+
+*Wrong guess:* that a report within its budget always fits. Ranges and dead-letter files are outside the budget, so a job that had reserved its whole share
+lost writers. Such a report may now exceed the share, and all together the capacity by a quarter.
 
 ## The window
 

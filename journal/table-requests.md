@@ -40,4 +40,5 @@ and 1,500 seeds passed.
 
 After a rollback of the dead-letter table its watermark is too high, and the snapshots in between may have expired. So each of its
 snapshots lists the published epoch of every job. To restore the last snapshot instead would need no ledger, but would undo deletions
-that followed the rollback.
+that followed the rollback. The rolled-back files are copied first: a simulated client expired their snapshot, and deleted them,
+while the request that added them again was in flight, which left the table unreadable.

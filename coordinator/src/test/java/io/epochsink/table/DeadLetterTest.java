@@ -137,7 +137,7 @@ class DeadLetterTest extends RewritableTableTest {
     }
 
     @Test
-    void publishesAgainWhatARollbackOfTheDeadLetterTableRemoved() {
+    void publishesRolledBackDeadLettersAgainWhileAnotherClientExpiresThem() throws Exception {
         TestJob job = startJob();
         committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
         waitForDeadLetters(1);
@@ -147,7 +147,14 @@ class DeadLetterTest extends RewritableTableTest {
 
         stopNodes();
         fixture.loadDeadLetterTable().manageSnapshots().rollbackTo(snapshotId).commit();
-        startNode(job);
+        try (var hold = fixture.simulator.addFault(Fault.hold(Target.COMMIT).forSubstring("published-epochs"))) {
+            startNode(job);
+            hold.waitUntilTriggered(1, TableFixture.TIMEOUT);
+            fixture.loadDeadLetterTable()
+                    .expireSnapshots()
+                    .expireOlderThan(Long.MAX_VALUE)
+                    .commit();
+        }
 
         waitForDeadLetters(1, 2);
     }

@@ -88,7 +88,12 @@ public sealed interface CommitIntent {
      * @param published the epoch of that table's watermark; epoch 0 if it has none with the job's UUID
      * @param retainedEpoch a rollback of that table has removed the later epochs
      */
-    record JobDeadLetters(String job, EntryReference published, long retainedEpoch, Watermark committed) {}
+    record JobDeadLetters(String job, EntryReference published, long retainedEpoch, Watermark committed) {
+        /** Another client's expiry of the rolled-back snapshots deletes such an epoch's files, so it is published from copies. */
+        public boolean isRolledBack(long epoch) {
+            return epoch > retainedEpoch && epoch <= published.getEpoch();
+        }
+    }
 
     /** One {@code replace} snapshot with the rewrites for which {@link Rewrite#isValidOn} holds, if there are any. */
     record Rewrites(List<Rewrite> rewrites) implements CommitIntent {}

@@ -1,6 +1,9 @@
 package io.epochsink.table.deadletter;
 
+import io.epochsink.protocol.StagedFileNames;
+import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.storage.ObjectStorage;
+import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.table.api.CommitIntent.JobDeadLetters;
 import io.epochsink.table.api.DeadLetterBacklog;
 import io.epochsink.table.api.Watermark;
@@ -12,19 +15,29 @@ import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.metadata.DamagedFileException;
 import io.epochsink.table.metadata.JobWatermark;
 import io.epochsink.table.metadata.JsonProperties;
+import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.metadata.SnapshotPosition;
 import io.epochsink.table.metadata.SupersededEpochs;
+import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.v1.EntryReference;
 import io.epochsink.table.v1.EpochManifest;
 import io.epochsink.table.v1.ManifestInfo;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.Executor;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.ManifestWriter;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -121,10 +134,48 @@ public final class DeadLetterAppender {
                 epochs.get(0).totalCount() - epochs.get(0).countDeadLetters(),
                 epochs.stream()
                         .filter(epoch -> hasAllFiles(base, job.job(), epoch))
-                        .map(DeadLetterLedger.Epoch::manifest)
+                        .map(epoch -> job.isRolledBack(epoch.reference().getEpoch())
+                                ? copyFiles(base, committed.jobUuid(), epoch)
+                                : epoch.manifest())
                         .toList(),
                 last.reference(),
                 last.totalCount());
+    }
+
+    private EpochManifest copyFiles(LoadedTable base, String jobUuid, DeadLetterLedger.Epoch epoch) {
+        long number = epoch.reference().getEpoch();
+        TableLocations staging = base.getLocations().getStagingLocations();
+        StagedFileNames names = new StagedFileNames(RoundId.getDefaultInstance(), number, 0);
+        ManifestInfo original = epoch.manifest().getManifest();
+        PartitionSpec spec = base.getMetadata().spec(original.getSpecId());
+        InMemoryOutputFile output = new InMemoryOutputFile(staging.createEpochManifestLocation(jobUuid, number));
+        ManifestWriter<DataFile> writer = Manifests.createWriter(spec, output);
+        try (writer) {
+            Manifests.forEachDataFile(
+                    original,
+                    new ObjectStorageFileIO(storage),
+                    base.getMetadata().specsById(),
+                    file -> {
+                        byte[] content = storage.getObject(file.location());
+                        if (content.length != file.fileSizeInBytes()) {
+                            throw new DamagedFileException(
+                                    file.location(), content, "expected " + file.fileSizeInBytes() + " bytes");
+                        }
+                        String location = StagedFileNames.getStagingLocation(staging.data(), jobUuid)
+                                + names.createName(UUID.randomUUID().getLeastSignificantBits());
+                        storage.putObject(location, content);
+                        writer.add(DataFiles.builder(spec)
+                                .copy(file)
+                                .withPath(location)
+                                .build());
+                    });
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot copy the dead letters of epoch " + number, e);
+        }
+        storage.putObject(output.location(), output.toByteArray());
+        return epoch.manifest().toBuilder()
+                .setManifest(Manifests.toInfo(writer.toManifestFile()))
+                .build();
     }
 
     private JobWatermark createWatermark(RequestBuilder request, Publication publication, Snapshot snapshot) {

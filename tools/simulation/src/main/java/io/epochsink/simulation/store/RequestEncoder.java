@@ -249,9 +249,24 @@ final class RequestEncoder {
                 .toList();
         setWatermark(job.job(), entries.isEmpty() ? last : requireNonNull(Iterables.getLast(entries)));
         return entries.stream()
-                .flatMap(entry -> entry.deadLetters().stream())
-                .filter(manifest -> manifest.streamLocations().allMatch(objects::hasObject))
+                .flatMap(entry -> entry
+                        .deadLetters()
+                        .filter(manifest -> manifest.streamLocations().allMatch(objects::hasObject))
+                        .map(manifest ->
+                                job.isRolledBack(entry.getEpochNumber()) ? copyFiles(entry, manifest) : manifest)
+                        .stream())
                 .toList();
+    }
+
+    private Manifest copyFiles(LedgerRecord entry, Manifest manifest) {
+        StoredFile.Kind kind = new StoredFile.EpochFile(entry.epoch().job().getUuid(), entry.getEpochNumber());
+        return objects.putManifest(
+                base.name,
+                kind,
+                0,
+                manifest.files().stream()
+                        .map(file -> objects.putContentFile(base.name, kind, file.rowIds(), ""))
+                        .toList());
     }
 
     private void appendRewrites(List<Rewrite> rewrites) {

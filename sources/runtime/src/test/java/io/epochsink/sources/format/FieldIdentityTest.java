@@ -328,6 +328,25 @@ class FieldIdentityTest extends RegistryTest {
                 .containsExactly(Map.of("id", 2));
     }
 
+    @Test
+    void stringColumnTakesEitherTheSymbolsOrTheNumbersOfAnEnum() throws IOException {
+        byte[] symbol = registerProtobuf("message Event { E size = 1; } enum E { A = 0; B = 1; }")
+                .encodeRecord("size: B");
+        byte[] number = registerProtobuf("message Event { int32 size = 1; }").encodeRecord("size: 1");
+        FormatFixture job = createJob("protobuf", Map.of(), "size string", "code int");
+
+        assertThat(job.stageValues(symbol, number).reasons().get(1L))
+                .contains("integer column")
+                .endsWith("[ambiguous_field]");
+        assertThat(createJob("protobuf", Map.of(), "size string")
+                        .stageValues(number, symbol)
+                        .reasons())
+                .containsOnlyKeys(1L);
+        assertThat(job.replaceSource(createSource("protobuf", Map.of("code", "value.size")))
+                        .listRows(symbol, number))
+                .containsExactly(Map.of("size", "B", "code", 1), Map.of("code", 1));
+    }
+
     private void setHistoryAvailable(boolean hasHistory) {
         if (!hasHistory) {
             registry.forbidSubjects();

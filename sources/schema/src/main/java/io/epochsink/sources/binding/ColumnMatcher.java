@@ -60,7 +60,7 @@ final class ColumnMatcher {
     Field findColumn(Member field) throws InvalidValueException {
         Field column = field.number() == 0 ? findByAliases(field) : findByNumber(field);
         if (column != null) {
-            known.checkUnit(field, column);
+            known.checkMeaning(field, column);
         }
         return column;
     }

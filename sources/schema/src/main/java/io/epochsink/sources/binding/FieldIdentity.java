@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param structName the record or message that has the field
  * @param number 0 unless it is a Protobuf field
  * @param column the name of the column that the field has filled without a mapping; null for none
- * @param meaning what its values need to be understood: the name of its Protobuf message, or the unit of its count of time; or empty
+ * @param meaning what its values need to be understood: the name of its Protobuf message, {@link #ENUM_MEANING}, or the unit of its count of time; or empty
  */
 record FieldIdentity(
         String structName,
@@ -21,6 +21,8 @@ record FieldIdentity(
         Set<String> aliases,
         @Nullable String column,
         String meaning) {
+    static final String ENUM_MEANING = "enum";
+
     FieldIdentity(String structName, Member field, @Nullable String column) {
         this(
                 structName,
@@ -45,6 +47,10 @@ record FieldIdentity(
         }
         if (type.findItem() instanceof SourceType item) {
             return describeMeaning(item, isProtobuf);
+        }
+        if (type instanceof SourceType.Scalar scalar
+                && scalar.textOrigin() == SourceType.Scalar.TextOrigin.ENUM_SYMBOL) {
+            return ENUM_MEANING;
         }
         TimeCount count = type.timeCount();
         if (count != null) {

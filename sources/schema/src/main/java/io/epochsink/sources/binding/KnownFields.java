@@ -49,12 +49,15 @@ final class KnownFields {
                 .toList();
     }
 
-    /** Throws if {@code column} takes the field's counts of time as integers, and their unit has changed. */
-    void checkUnit(Member field, Field column) throws InvalidValueException {
+    /** Throws if {@code column} would mix counts of time in two units, or an enum's symbols with its numbers. */
+    void checkMeaning(Member field, Field column) throws InvalidValueException {
         String unit = new FieldIdentity(struct.getName(), field, null).meaning();
         Field leaf = column;
         while (leaf.children.length > 0) {
             leaf = leaf.children[leaf.children.length - 1];
+        }
+        if (field.number() != 0 && leaf.kind == FieldKind.STRING) {
+            checkEnum(field, column, unit.equals(FieldIdentity.ENUM_MEANING));
         }
         if (field.number() != 0 || unit.isEmpty() || (leaf.kind != FieldKind.INT && leaf.kind != FieldKind.LONG)) {
             return;
@@ -65,6 +68,21 @@ final class KnownFields {
                     DeadLetterReason.AMBIGUOUS_FIELD,
                     "in %s, the unit of field %s is %s, but column %s counts %s; give the field a column of a date or time type with source.mapping"
                             .formatted(struct.getName(), field.name(), unit, column.getPath(), firstUnit));
+        }
+    }
+
+    private void checkEnum(Member field, Field column, boolean isEnum) throws InvalidValueException {
+        boolean wasEnum = stored.stream()
+                .filter(identity -> identity.number() == field.number()
+                        && (identity.name().equals(field.name()) || column.name.equals(identity.column())))
+                .findFirst()
+                .map(identity -> identity.meaning().equals(FieldIdentity.ENUM_MEANING))
+                .orElse(isEnum);
+        if (wasEnum != isEnum) {
+            throw new InvalidValueException(
+                    DeadLetterReason.AMBIGUOUS_FIELD,
+                    "in %s, field %s is an enum in only some versions, so column %s would mix symbols and numbers; give the field an integer column with source.mapping"
+                            .formatted(struct.getName(), field.name(), column.getPath()));
         }
     }
 

@@ -87,7 +87,8 @@ final class SchemaEdit {
         if (column.type instanceof Types.DecimalType current && wider instanceof Types.DecimalType value) {
             int precision = value.precision() - value.scale() + current.scale();
             wider = Types.DecimalType.of(Math.min(precision, Scalar.MAX_DECIMAL_PRECISION), current.scale());
-        } else if (column.type instanceof Types.DecimalType current && valueType.isUnboundedDecimal()) {
+        } else if (column.type instanceof Types.DecimalType current
+                && valueType.textOrigin() == Scalar.TextOrigin.DECIMAL_DIGITS) {
             wider = Types.DecimalType.of(Scalar.MAX_DECIMAL_PRECISION, current.scale());
         }
         if (!wider.equals(column.type)

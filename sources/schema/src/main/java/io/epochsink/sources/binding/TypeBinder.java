@@ -138,7 +138,7 @@ final class TypeBinder {
             Optional<Member> field = RouteMatcher.findField(route, known);
             field.ifPresent(found -> fieldsByRoute.put(route, found));
             if (field.isPresent() && route.names().size() == 1) {
-                known.checkUnit(field.get(), route.column());
+                known.checkMeaning(field.get(), route.column());
                 mappedNames.add(field.get().name());
             }
         }

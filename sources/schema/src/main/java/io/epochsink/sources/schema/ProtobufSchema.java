@@ -122,7 +122,7 @@ public final class ProtobufSchema implements RecordSchema {
                     ? convertMessage(field.getMessageType(), structs)
                     : createStruct(field.getMessageType(), scalarForm, structs);
         } else {
-            type = convertScalar(field);
+            type = field.getType() == FieldDescriptor.Type.ENUM ? Scalar.PROTOBUF_ENUM : convertScalar(field);
         }
         return field.isRepeated() ? new SourceType.ListOf(type) : type;
     }

@@ -19,24 +19,36 @@ public sealed interface SourceType extends JsonBinding.Declaration {
      *
      * @param columnType of a new column for it
      * @param timeCount null unless it is an integer that stands for a date or time
-     * @param isUnboundedDecimal whether it is a decimal that no decimal column holds in general, so that it is saved as text
+     * @param textOrigin what a string column holds of it
      */
-    record Scalar(Type.PrimitiveType columnType, @Nullable TimeCount timeCount, boolean isUnboundedDecimal)
+    record Scalar(Type.PrimitiveType columnType, @Nullable TimeCount timeCount, TextOrigin textOrigin)
             implements SourceType {
         public static final int MAX_DECIMAL_PRECISION = 38;
-        static final Scalar UNBOUNDED_DECIMAL = new Scalar(Types.StringType.get(), null, true);
+        static final Scalar UNBOUNDED_DECIMAL = new Scalar(Types.StringType.get(), null, TextOrigin.DECIMAL_DIGITS);
+        static final Scalar PROTOBUF_ENUM = new Scalar(Types.StringType.get(), null, TextOrigin.ENUM_SYMBOL);
+
+        public enum TextOrigin {
+            VALUE,
+            /** Of a decimal that no decimal column holds in general. */
+            DECIMAL_DIGITS,
+            /** Of a Protobuf enum, which the record has as a number. */
+            ENUM_SYMBOL
+        }
 
         static Scalar ofName(String columnType) {
-            return new Scalar(Types.fromPrimitiveString(columnType), null, false);
+            return new Scalar(Types.fromPrimitiveString(columnType), null, TextOrigin.VALUE);
         }
 
         static Scalar ofDecimal(int precision, int scale) {
             boolean fits = precision > 0 && precision <= MAX_DECIMAL_PRECISION && scale >= 0 && scale <= precision;
-            return fits ? new Scalar(Types.DecimalType.of(precision, scale), null, false) : UNBOUNDED_DECIMAL;
+            return fits
+                    ? new Scalar(Types.DecimalType.of(precision, scale), null, TextOrigin.VALUE)
+                    : UNBOUNDED_DECIMAL;
         }
 
         static Scalar ofCount(String columnType, TimeCount.Kind kind, int unitsPerSecond) {
-            return new Scalar(Types.fromPrimitiveString(columnType), new TimeCount(kind, unitsPerSecond), false);
+            return new Scalar(
+                    Types.fromPrimitiveString(columnType), new TimeCount(kind, unitsPerSecond), TextOrigin.VALUE);
         }
     }
 

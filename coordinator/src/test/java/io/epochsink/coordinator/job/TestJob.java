@@ -162,7 +162,7 @@ public final class TestJob implements Warehouse {
         second.sendJoin(1);
     }
 
-    JobState getJob() {
+    public JobState getJob() {
         return state.getJobsOrThrow("job");
     }
 

@@ -279,3 +279,33 @@ stopped the coordinators and stored that file before the audit, so that check of
 With that setup, seed 8811 had 71 faults and no violation.
 
 The two longest stalls each span about ten overlapping faults, among them faults of the catalog and of all three coordinators.
+
+## The final check of release 0.3.0
+
+Each run had an 8-core machine, at the commit "Test the expiry of a member limit". `demo` passed too.
+
+| Seed | Scenario | Faults | Longest stall | Violations |
+|---|---|---|---|---|
+| 52701 | `chaos` | 98 | 10 s | None |
+| 52702 | `chaos-maintenance` | 132 | 10 s | None |
+| 52703 | `chaos-jsonl` | 120 | 18 s | None |
+| 52704 | `chaos-kafka` | 102 | 23 s | None |
+| 52705 | `chaos-combined` | 85 | 19 s | None |
+| 52706 | `chaos-combined`, five coordinators | 121 | 61 s | None |
+| 52707 | `chaos-completeness` | 109 | 15 s | None |
+| 52708 | `chaos-completeness` | 111 | 19 s | None |
+| 52709 | `chaos-pool` | 109 | 17 s | None |
+| 52710 | `chaos-backfill` | 101 | 13 s | None |
+| 52711 | `chaos-mixed-staging` | 94 | 12 s | None |
+| 52713 | `wide-bucketed` | 0 | 1 s | One of P9 |
+| 52714 | `deletes` | 56 | 2 s | None |
+| 52715 | `restore-from-backup` | 9 | 13 s | None |
+| 52716 | `upgrade` | 3 | 15 s | None |
+| 52717 | `rolling-upgrade` | 6 | 2 s | None |
+
+In seed 52713, the job's own backlog of 120,000 rows of 100 columns was saved 12.5 s after the first alignment, and `max_event_age`
+is 10 s. No slice starved: after epoch 4, each of the 24 had saved 3,589 to 5,247 records. The limit was not raised, so this scenario
+fails in some runs; of two earlier ones, one took 12.2 s and one passed.
+
+The stall of seed 52706 spans 45 faults. Three of the five coordinators were down twice, and there was no quorum for 15 s and
+10 s, until they had restarted and passed their vote gates. Between those periods the catalog, the storage and two writers failed.

@@ -297,6 +297,7 @@ Each run had an 8-core machine, at the commit "Test the expiry of a member limit
 | 52709 | `chaos-pool` | 109 | 17 s | None |
 | 52710 | `chaos-backfill` | 101 | 13 s | None |
 | 52711 | `chaos-mixed-staging` | 94 | 12 s | None |
+| 52712 | `noisy-neighbor`; the p99 ratio is 1.04 | 3 | | None |
 | 52713 | `wide-bucketed` | 0 | 1 s | One of P9 |
 | 52714 | `deletes` | 56 | 2 s | None |
 | 52715 | `restore-from-backup` | 9 | 13 s | None |

@@ -9,7 +9,8 @@ from feeder import COLUMNS, ROWS_PER_HOUR, START_TIME, create_row
 
 
 def test_quiet_job_is_named_and_advances_once_it_is_declared_idle(cluster: Cluster) -> None:
-    settings = {"event_time_column": "event_time", "idle_slice_timeout": "1s"}
+    # The slice is idle again before the epoch of its last row closes.
+    settings = {"event_time_column": "event_time", "idle_slice_timeout": "1s", "epoch_interval": "3s"}
     cluster.append_rows("events.jsonl", [create_row(0, 0)])
     cluster.start(cluster.write_job(COLUMNS, **settings))
     table = cluster.wait_for_rows(1)

@@ -109,7 +109,8 @@ public final class LogEpoch {
             recordCount += totals.getRecordCount(index);
             if (end.offsets().getOffset(index) < snapshot.nextOffsets().getOffset(index)) {
                 waitingSlices.add(slice);
-            } else if (snapshot.idleIndexes().get(index)) {
+            } else if (snapshot.idleIndexes().get(index) && totals.getRecordCount(index) == 0) {
+                // The times of a slice's last records count, even if their epoch closes after the idle timeout.
                 idleSlices.add(slice);
             }
         }

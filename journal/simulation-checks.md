@@ -42,6 +42,21 @@ Seeds drift with every change, so each cause has a scripted test.
 | 80578670, 80593911 | A wrong check. A restore removed the watermark of a job without a saved epoch, and the check expected the job to continue. The job cannot tell that from a removed watermark, after which it would double rows. It now must stop. | `CatalogRestoreTest` |
 | 80513651, 80599079 | A wrong check. It allowed no commit after a restore, but a request from before it can wait in the catalog and be pinned to the restored head. Now only such a request may add an epoch. | `CatalogRestoreTest` |
 
+## The seeds that 0.3.0 fails
+
+Of 980,000 seeds between 95,000,000 and 96,000,000 (26.3 billion events), at the commit "Test the expiry of a member limit", 22 fail. No check was changed for them.
+The simulated grace period is a few seconds, and the default is 24 hours.
+
+| Seeds | Failure | Cause |
+|---|---|---|
+| 95220685, 95915361, 95716647, 95633635 | A sweep deletes a dead-letter file that a request in flight, or the table, references | Probably the copy of a rolled-back dead letter, whose name has a settled epoch, in a request that outlasts the grace period. A copy needs a lease, like a rewrite's output. |
+| 95346697, 95481920 | A sweep deletes a dead-letter file of a snapshot that the catalog hides | Not traced |
+| 95641877 | A request adds a deleted manifest | Probably the restoration of a reference that outlasts the grace period |
+| 95084741 | A sweep deletes a file of a restored reference | The reference already lacked a manifest, so it was unreadable. Another client's expiry ran during its restoration. |
+| 95595938, 95962459, 95529785, 95130249 | Dead letters stay unpublished | Not traced. In an earlier seed, their table was rolled back just before its last job was deleted. |
+| 95731018, 95409839, 95123670, 95177737, 95612766, 95133300, 95268573 | An orphan under a former `write.data.path` stays | Not traced. In an earlier seed, the path changed twice while maintenance was restarting. |
+| 95212838, 95395770, 95919113 | P9: a slice is left out of 7 or 8 epochs | Not traced |
+
 ## What the checks do not expect
 
 | Case | Reason |

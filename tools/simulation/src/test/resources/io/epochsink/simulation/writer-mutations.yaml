@@ -13,7 +13,7 @@
   test: 'writer.MembershipTest'
 
 - mechanism: an Align must not resume at a saved epoch
-  file: session/WriterSession
+  file: session/Membership
   guard: 'align.getResumeEpoch() <= savedEpoch'
   replacement: 'false'
   test: 'writer.MembershipTest'
@@ -44,7 +44,7 @@
 
 - mechanism: a group stops when a member gives up its round
   file: session/WriterSession
-  guard: 'membership.group.stop();'
+  guard: 'membership.stopGroup();'
   replacement: ''
   violation: 'P\d|Exception'
 
@@ -163,7 +163,7 @@
   test: 'writer.log.WriterLogTest'
 
 - mechanism: a source error counts against a pool process only if a slice is unread
-  file: session/WriterSession
+  file: session/Membership
   guard: 'readMonitor.hasUnreadSlice()'
   replacement: 'true'
   test: 'simulation.PoolTest#sourceErrorThatBlocksNoSliceMovesNoWriter'

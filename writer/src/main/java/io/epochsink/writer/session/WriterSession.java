@@ -11,15 +11,12 @@ import io.epochsink.protocol.v1.Join;
 import io.epochsink.protocol.v1.Leave;
 import io.epochsink.protocol.v1.Refusal;
 import io.epochsink.protocol.v1.RefusalCode;
-import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.RequestSchema;
 import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.protocol.v1.WriterMessage;
 import io.epochsink.runtime.EventLoop;
 import io.epochsink.runtime.Secrets;
-import io.epochsink.writer.log.LogEpoch;
-import io.epochsink.writer.log.Rewind;
 import io.epochsink.writer.log.WriterLog;
 import io.epochsink.writer.record.SchemaChangeException;
 import io.epochsink.writer.session.SessionState.Connected;
@@ -29,12 +26,9 @@ import io.epochsink.writer.session.SessionState.Member;
 import io.epochsink.writer.session.SessionState.Waiting;
 import io.epochsink.writer.staging.BadRecordException;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -121,7 +115,7 @@ public final class WriterSession {
 
     public void setSourceError(String message) {
         if (membership != null) {
-            membership.sourceError = Ascii.truncate(message, Limits.MAX_TEXT_LENGTH, "...");
+            membership.setSourceError(Ascii.truncate(message, Limits.MAX_TEXT_LENGTH, "..."));
         }
     }
 
@@ -135,10 +129,7 @@ public final class WriterSession {
         if (logWorker.isDiskFailing()) {
             return Optional.of("cannot write its log");
         }
-        return Stream.ofNullable(membership)
-                .flatMap(latest -> Stream.of(latest.stagingError, latest.getReadError()))
-                .filter(error -> !error.isEmpty())
-                .findFirst();
+        return Optional.ofNullable(membership).flatMap(Membership::findError);
     }
 
     long getJoinSequence() {
@@ -202,7 +193,11 @@ public final class WriterSession {
         if (previous != null && !previous.isContinuedBy(align)) {
             jobFailure = null;
         }
-        Membership accepted = new Membership(align, assignment, previous);
+        Membership accepted = new Membership(
+                new Membership.Owner(writerId, listener, logWorker, counters, failureBackoff, this::onStagingFailure),
+                align,
+                assignment,
+                previous);
         membership = accepted;
         setState(new Member(getOwner()));
         cancelStandbyTimer();
@@ -217,12 +212,12 @@ public final class WriterSession {
 
     /** Sets the group that stops when this writer gives up its round. */
     void setGroup(StagingGroup stagingGroup) {
-        Objects.requireNonNull(membership).group = stagingGroup;
+        Objects.requireNonNull(membership).setGroup(stagingGroup);
     }
 
     /** Returns a future that completes when the listener has been told of the revocation of every announced slice. */
     CompletableFuture<Void> revokeSlicesUnlessMember() {
-        if (isMember() || membership == null || !membership.hasAnnouncedAssignment) {
+        if (isMember() || membership == null || !membership.hasAnnouncedAssignment()) {
             return CompletableFuture.completedFuture(null);
         }
         logWorker.revokeAppenders();
@@ -287,8 +282,8 @@ public final class WriterSession {
         if (membership != null
                 && membership.isRewoundBy(align)
                 && !rewindGuard.permitRewind(membership.round, align.getRound())) {
-            return Optional.of("it resumes at epoch " + align.getResumeEpoch() + ", but epoch " + membership.savedEpoch
-                    + " is saved, and the coordinator may have lost its term");
+            return Optional.of("it resumes at epoch " + align.getResumeEpoch() + ", but epoch "
+                    + membership.getSavedEpoch() + " is saved, and the coordinator may have lost its term");
         }
         return Optional.empty();
     }
@@ -309,8 +304,8 @@ public final class WriterSession {
     /** Makes every answer to the Joins so far obsolete, and stops the writer's group. */
     private void invalidateJoinSequence() {
         sequence++;
-        if (membership != null && membership.group != null) {
-            membership.group.stop();
+        if (membership != null) {
+            membership.stopGroup();
         }
     }
 
@@ -366,6 +361,9 @@ public final class WriterSession {
     private void setState(SessionState next) {
         state.cancelTimer();
         state = next;
+        if (membership != null && !isMember()) {
+            membership.markEnded();
+        }
         counters.isMember.set(isMember());
     }
 
@@ -376,149 +374,36 @@ public final class WriterSession {
         }
     }
 
-    /** The writer's part in one round. */
-    private final class Membership implements GroupMember.Session {
-        final RoundId round;
-        final GroupMember member;
-        final String jobUuid;
-        private final long sourceTimeGeneration;
-        private final String eventTimeColumn;
-        private final boolean hasJobSlices;
-
-        @Nullable
-        StagingGroup group;
-
-        long savedEpoch;
-        String sourceError = "";
-        private volatile ReadMonitor readMonitor = new ReadMonitor(List.of());
-        /** Why staging has failed, in this round or an earlier one, since records were last reported. */
-        String stagingError;
-        /** In this round or an earlier one. */
-        boolean hasAnnouncedAssignment;
-
-        /** Starts to rewind the log. */
-        Membership(Align align, WriterAssignment assignment, @Nullable Membership previous) {
-            round = align.getRound();
-            jobUuid = align.getJobUuid();
-            hasJobSlices = align.getSlicesCount() + align.getSpec().getFixedSliceCount() > 0;
-            sourceTimeGeneration = align.getLayout().getSourceTimeGeneration();
-            eventTimeColumn = align.getSpec().getEventTimeColumn();
-            hasAnnouncedAssignment = previous != null && previous.hasAnnouncedAssignment;
-            stagingError = previous == null ? "" : previous.stagingError;
-            SourceTimes savedTimes = new SourceTimes();
-            if (previous != null && previous.isContinuedBy(align)) {
-                SourceTimes earlier = previous.member.getSavedTimes();
-                savedTimes = previous.sourceTimeGeneration == sourceTimeGeneration
-                                && previous.eventTimeColumn.equals(eventTimeColumn)
-                        ? earlier
-                        : earlier.createReset();
-            }
-            member = new GroupMember(align, assignment, logWorker.rewindLog(align, assignment), savedTimes, this);
-            setSavedEpoch(align.getResumeEpoch() - 1);
+    private void onStagingFailure(RoundId round, Throwable error) {
+        if (error instanceof BadRecordException badRecord) {
+            failJobOnBadRecord(badRecord);
+        } else if (error instanceof SchemaChangeException change) {
+            // The log is kept, and the round that follows the request stages it again.
+            sendToOwner(WriterMessage.newBuilder()
+                    .setRequestSchema(RequestSchema.newBuilder()
+                            .setWriterId(writerId)
+                            .setRound(round)
+                            .setSchemaJson(change.getSchemaJson())
+                            .setFieldIdentities(change.getFieldIdentities())));
+        } else {
+            LOG.error("Writer {} of job {} cannot stage; it reads its source again", writerId, jobName, error);
+            Objects.requireNonNull(membership).setStagingError("cannot stage: " + Secrets.redactText(error.toString()));
+            rejoinWithEmptyLog();
         }
+    }
 
-        boolean isRewoundBy(Align align) {
-            return align.getJobUuid().equals(jobUuid) && align.getResumeEpoch() <= savedEpoch;
-        }
-
-        boolean isContinuedBy(Align align) {
-            return align.getJobUuid().equals(jobUuid) && !isRewoundBy(align);
-        }
-
-        /** Returns the source error, unless it concerns input that is no slice of this writer. */
-        String getReadError() {
-            return !hasJobSlices || readMonitor.hasUnreadSlice() ? sourceError : "";
-        }
-
-        private void setSavedEpoch(long epoch) {
-            savedEpoch = epoch;
-            counters.savedEpoch.set(Math.max(0, epoch));
-        }
-
-        @Override
-        public CompletableFuture<Void> announceAssignment(Align align, WriterAssignment assignment, Rewind rewind) {
-            checkMembership(align.getRound());
-            hasAnnouncedAssignment = true;
-            readMonitor = new ReadMonitor(rewind.appenders());
-            return listener.onAssigned(align, assignment, rewind);
-        }
-
-        @Override
-        public void beforeEpochClose() {
-            listener.beforeEpochClose();
-            readMonitor.sampleSlices();
-        }
-
-        @Override
-        public String getSourceError() {
-            return sourceError;
-        }
-
-        @Override
-        public void onReported(Report report, Instant scheduledCloseTime) {
-            checkMembership(report.getRound());
-            counters.countReport(report);
-            if (report.getRangesList().stream().anyMatch(range -> range.getRecordCount() > 0)) {
-                stagingError = "";
-            }
-            listener.onReport(report, scheduledCloseTime);
-        }
-
-        @Override
-        public void onSaved(LogEpoch epoch, Report report, long deadLetterCount, Instant scheduledCloseTime) {
-            checkState(
-                    report.getEpoch() == savedEpoch + 1,
-                    "Epoch %s of writer %s is saved after epoch %s",
-                    report.getEpoch(),
-                    writerId,
-                    savedEpoch);
-            setSavedEpoch(report.getEpoch());
-            failureBackoff.reset();
-            counters.countSaved(epoch.getSummary().recordCount(), deadLetterCount);
-            logWorker.markSaved(epoch, report, scheduledCloseTime);
-        }
-
-        @Override
-        public void onFailure(Throwable error) {
-            if (error instanceof BadRecordException badRecord) {
-                failJobOnBadRecord(badRecord);
-            } else if (error instanceof SchemaChangeException change) {
-                // The log is kept, and the round that follows the request stages it again.
-                sendToOwner(WriterMessage.newBuilder()
-                        .setRequestSchema(RequestSchema.newBuilder()
-                                .setWriterId(writerId)
-                                .setRound(round)
-                                .setSchemaJson(change.getSchemaJson())
-                                .setFieldIdentities(change.getFieldIdentities())));
-            } else {
-                LOG.error("Writer {} of job {} cannot stage; it reads its source again", writerId, jobName, error);
-                stagingError = "cannot stage: " + Secrets.redactText(error.toString());
-                rejoinWithEmptyLog();
-            }
-        }
-
-        private void checkMembership(RoundId expectedRound) {
-            checkState(
-                    isMember() && isCurrentRound(expectedRound),
-                    "Writer %s is %s, but its group of round %s is running",
-                    writerId,
-                    state,
-                    expectedRound.getNumber());
-        }
-
-        private void failJobOnBadRecord(BadRecordException error) {
-            long failedSequence = sequence;
-            context.loop()
-                    .whenComplete(
-                            logWorker.describeRecord(error.getSlice(), error.getOffset()),
-                            location -> {
-                                // In a later round the replay finds the record again.
-                                if (sequence == failedSequence) {
-                                    sendFailJob("Bad record at " + location + ": " + error.getMessage());
-                                    rejoinWithEmptyLog();
-                                }
-                            },
-                            failure -> LOG.error("Cannot describe a bad record of job {}", jobName, failure));
-        }
+    private void failJobOnBadRecord(BadRecordException error) {
+        long failedSequence = sequence;
+        context.loop()
+                .whenComplete(
+                        logWorker.describeRecord(error.getSlice(), error.getOffset()),
+                        location -> {
+                            // In a later round the replay finds the record again.
+                            if (sequence == failedSequence) {
+                                sendFailJob("Bad record at " + location + ": " + error.getMessage());
+                                rejoinWithEmptyLog();
+                            }
+                        },
+                        failure -> LOG.error("Cannot describe a bad record of job {}", jobName, failure));
     }
 }

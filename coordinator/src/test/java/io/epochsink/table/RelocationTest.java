@@ -7,6 +7,7 @@ import io.epochsink.protocol.v1.Checkpoint;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,7 +32,13 @@ class RelocationTest extends MaintainedTableTest {
             update.commit();
         }
         Table copy = registerCopy();
-        SequencedTableTest.enableMaintenance(copy, "epochsink.ledger-trimming.retention-ms", "0");
+        // The catalog deletes a metadata file that leaves the log, and the copy's log starts with the original's files.
+        SequencedTableTest.enableMaintenance(
+                copy,
+                "epochsink.ledger-trimming.retention-ms",
+                "0",
+                TableProperties.METADATA_PREVIOUS_VERSIONS_MAX,
+                "3");
 
         try (PlannedStore store = new PlannedStore(COPY, fixture.warehouse.openTable(COPY))) {
             TestCommitter copyCommitter = new TestCommitter(store);
@@ -40,11 +47,15 @@ class RelocationTest extends MaintainedTableTest {
                 return copy.currentSnapshot().summary().get("total-data-files").equals("2");
             });
             waitForPasses(8, copyCommitter::commitFence);
+            IntStream.range(0, 4).forEach(index -> copyCommitter.commitFence());
             assertTableHolds(job);
 
             fixture.externalCatalog.dropTable(TableIdentifier.parse(TableFixture.TABLE), false);
             copy.updateProperties().set(OWNER_PROPERTY, COPY).commit();
             waitUntilDeleted(job.getLastStagedLocations(), copyCommitter::commitFence);
+            copyCommitter.commitFence();
+            copy.refresh();
+            assertThat(copy.properties()).containsEntry(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED, "true");
         }
     }
 

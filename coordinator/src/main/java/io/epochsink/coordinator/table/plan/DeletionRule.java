@@ -23,7 +23,7 @@ import java.util.function.Predicate;
  * @param isReferenced holds for the files that the marker or a newer one references
  */
 record DeletionRule(CollectionMarker marker, StoredFile markerFile, Duration age, Predicate<String> isReferenced) {
-    private static final String DELETE_METADATA_PROPERTY = "write.metadata.delete-after-commit.enabled";
+    static final String DELETE_METADATA_PROPERTY = "write.metadata.delete-after-commit.enabled";
 
     /** {@code mainEpochs} are those of {@link TableJobs}. */
     static CollectionMarker createMarker(TableVersion version, Map<String, Long> mainEpochs) {

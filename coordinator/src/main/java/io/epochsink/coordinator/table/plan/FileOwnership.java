@@ -3,6 +3,7 @@ package io.epochsink.coordinator.table.plan;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.v1.TableIdentity;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ final class FileOwnership {
     private static final String TABLE_PROPERTY = "epochsink.owner.table";
     private static final String CATALOG_PROPERTY = "epochsink.owner.catalog";
     private static final String CLUSTER_PROPERTY = "epochsink.owner.cluster";
+    private static final String SUSPENSION_PROPERTY = "epochsink.metadata-deletion.suspended";
 
     private final PlannerContext context;
     private final TableJobs jobs;
@@ -76,14 +78,28 @@ final class FileOwnership {
     /** Returns the values that the properties should have. */
     Map<String, String> planProperties(TableVersion base) {
         TableIdentity own = getIdentity();
-        return findOwner(base)
+        Map<String, String> properties = new HashMap<>(planMetadataDeletion(base));
+        findOwner(base)
                 .map(owner -> isSameTable(owner, own) ? own : owner)
-                .map(owner -> Map.of(
+                .ifPresent(owner -> properties.putAll(Map.of(
                         UUID_PROPERTY, base.uuid(),
                         TABLE_PROPERTY, owner.getTable(),
                         CATALOG_PROPERTY, owner.getCatalogId(),
-                        CLUSTER_PROPERTY, owner.getClusterUuid()))
-                .orElse(Map.of());
+                        CLUSTER_PROPERTY, owner.getClusterUuid())));
+        return properties;
+    }
+
+    /**
+     * Suspends the catalog's deletion of metadata files while this table is not the owner. The metadata log of a copy starts
+     * with the owner's files, so the copy's commits would make the catalog delete the owner's current one.
+     */
+    private Map<String, String> planMetadataDeletion(TableVersion base) {
+        boolean isOwner = findBlocker(base).isEmpty();
+        String enabledProperty = isOwner ? DeletionRule.DELETE_METADATA_PROPERTY : SUSPENSION_PROPERTY;
+        String disabledProperty = isOwner ? SUSPENSION_PROPERTY : DeletionRule.DELETE_METADATA_PROPERTY;
+        return Boolean.parseBoolean(base.properties().get(disabledProperty))
+                ? Map.of(enabledProperty, "true", disabledProperty, "false")
+                : Map.of();
     }
 
     private Optional<TableIdentity> findOwner(TableVersion version) {

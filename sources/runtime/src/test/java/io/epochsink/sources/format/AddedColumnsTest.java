@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -124,6 +125,29 @@ class AddedColumnsTest extends RegistryTest {
         Producer producer = registerAvro("{'name': 'v', 'type': {'type': 'int', 'logicalType': 'time-millis'}}");
         assertThat(createJob("avro", Map.of(), "id int").listRows(producer.encodeRecord("{'v': 61001}")))
                 .containsExactly(Map.of("v", "00:01:01.001"));
+    }
+
+    @Test
+    void newTableHasNoTimeColumnAtAnyDepth() throws IOException {
+        Producer producer = registerAvro("""
+                {'name': 'plain', 'type': MILLIS},
+                {'name': 'mapped', 'type': MICROS},
+                {'name': 'items', 'type': {'type': 'array', 'items': MILLIS}},
+                {'name': 'entries', 'type': {'type': 'map', 'values': MICROS}},
+                {'name': 'choice', 'type': [MILLIS, 'string']}""".replace("MILLIS", "{'type': 'int', 'logicalType': 'time-millis'}")
+                .replace("MICROS", "{'type': 'long', 'logicalType': 'time-micros'}"));
+        FormatFixture job = createJob("avro", Map.of("opens", "value.mapped"));
+
+        assertThat(job.listColumns()).hasSize(5).noneMatch(column -> column.matches(".*[ <]time\\b.*"));
+        assertThat(job.listRows(producer.encodeRecord(
+                        "{'plain': 61001, 'mapped': 1, 'items': [0], 'entries': {'a': 2}, 'choice': {'int': 3}}")))
+                .containsExactly(Map.of(
+                        "plain", "00:01:01.001",
+                        "opens", "00:00:00.000001",
+                        "items", List.of("00:00:00"),
+                        "entries", Map.of("a", "00:00:00.000002"),
+                        "choice", Map.of("as_int", "00:00:00.003")));
+        assertThat(job.table.metadata.schemas()).hasSize(1);
     }
 
     @Test

@@ -101,11 +101,19 @@ class AvroFormatTest {
                         "day",
                         LocalDate.parse("1970-01-03"),
                         "time",
-                        LocalTime.parse("00:01:01.001"),
+                        "00:01:01.001",
                         "id",
                         id,
                         "price",
                         new BigDecimal("-2.56")));
+    }
+
+    @Test
+    void timeOfDayFillsAnExistingTimeColumn() throws IOException {
+        Schema schema = parseRecord("""
+                {"name": "opens", "type": {"type": "int", "logicalType": "time-millis"}}""");
+        assertThat(createFixture(schema, Map.of(), "opens time").listRows(encodeFields(schema, 61_001)))
+                .containsExactly(Map.of("opens", LocalTime.parse("00:01:01.001")));
     }
 
     @Test

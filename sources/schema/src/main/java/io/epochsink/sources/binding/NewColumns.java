@@ -64,10 +64,8 @@ final class NewColumns {
 
     Type defineType(SourceType type, List<Struct> enclosing) {
         if (type instanceof Scalar scalar) {
-            // Spark cannot read a table with a time column, so an existing table does not get one.
-            return !isNewTable && scalar.columnType().typeId() == Type.TypeID.TIME
-                    ? Types.StringType.get()
-                    : scalar.columnType();
+            // Spark cannot read a table with a time column.
+            return scalar.columnType().typeId() == Type.TypeID.TIME ? Types.StringType.get() : scalar.columnType();
         }
         if (type instanceof SourceType.ListOf list) {
             return Types.ListType.ofOptional(allocateId(), defineType(list.element(), enclosing));

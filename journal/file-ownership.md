@@ -21,6 +21,15 @@ A copy still stores markers, and the owner does not sweep while one is in its wi
 A table property would be lost in a restore of the catalog, and would lead a replica in another bucket to the original's
 directories. So the ledger records each prefix. Directories that 0.2.0 left are found through the files that are still referenced there.
 
+Maintenance first did that in the background. Seven of 980,000 seeds, such as 95177737 at commit f96931c1, then left an orphan. In each,
+maintenance was waiting 10 s to restart after an exception, the path changed, and a second change or a restore took it away again.
+
+| Option | Result |
+|---|---|
+| Keep the unrecorded prefixes over a restart of maintenance | A failover loses them too. |
+| Make the loader wait for the record | An unwritable ledger would also block the table request that repairs it. |
+| No layout, rewrite or snapshot uses a custom directory before its record is stored | Chosen. It is one PUT with no listing, in each term of a table that has such a directory. |
+
 ## Leases on an idle table
 
 A compacted file stayed for 10,000 commits, with any rows that were erased since. A lease in time would let a paused committer

@@ -1,6 +1,8 @@
 package io.epochsink.table;
 
+import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.storage.ObjectStorage;
+import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.MaintenanceStore;
 import io.epochsink.table.api.MaintenanceStore.CommitAttempt;
 import io.epochsink.table.api.MaintenanceStore.FilePage;
@@ -24,6 +26,7 @@ import io.epochsink.table.maintenance.RewriteFiles;
 import io.epochsink.table.maintenance.SharedResources;
 import io.epochsink.table.maintenance.TableFiles;
 import io.epochsink.table.metadata.MarkerFiles;
+import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.v1.CollectionMarker;
 import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.RewriteResult;
@@ -33,9 +36,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Runs the storage operations of one table's maintenance on the warehouse's threads. */
 final class IcebergMaintenanceStore implements MaintenanceStore {
@@ -140,12 +146,60 @@ final class IcebergMaintenanceStore implements MaintenanceStore {
     }
 
     @Override
+    public Set<String> getCustomDirectories(TableView view) {
+        return findCustomLocations((LoadedTable) view).values().stream()
+                .flatMap(locations -> Stream.of(locations.data(), locations.metadata()))
+                .collect(Collectors.toSet());
+    }
+
+    @Override
+    public CompletableFuture<?> recordCustomDirectories(TableView view) {
+        Map<String, TableLocations> locationsByTable = findCustomLocations((LoadedTable) view);
+        return calls.submitCall(() -> {
+            locationsByTable.forEach((table, locations) -> MarkerFiles.writePrefixRecord(
+                    storage,
+                    locations.getPrefixRecordDirectory(),
+                    TableFiles.getPrefixes(locations),
+                    getPrefixScope(table)));
+            return locationsByTable;
+        });
+    }
+
+    private Map<String, TableLocations> findCustomLocations(LoadedTable table) {
+        Map<String, TableLocations> locationsByTable = new TreeMap<>();
+        TableLocations own = table.getLocations();
+        if (!own.equals(own.withDefaultDirectories(table.getMetadata().location()))) {
+            locationsByTable.put(client.getName(), own);
+        }
+        // The link lacks the table's location, which is the parent of both default directories.
+        findLinkedLocations(table)
+                .filter(linked -> !linked.equals(
+                        linked.withDefaultDirectories(linked.data().replaceFirst("/[^/]*$", ""))))
+                .ifPresent(linked -> locationsByTable.put(DeadLetterTable.getTableName(client.getName()), linked));
+        return locationsByTable;
+    }
+
+    /** No dead letter is staged by an unreadable link, and the jobs that need it report it. */
+    private static Optional<TableLocations> findLinkedLocations(LoadedTable table) {
+        try {
+            return Optional.ofNullable(table.getMetadata().properties().get(TableLocations.DEAD_LETTER_PROPERTY))
+                    .map(json -> TableLocations.parseJson(TableLocations.DEAD_LETTER_PROPERTY, json));
+        } catch (InvalidJobException unreadableLink) {
+            return Optional.empty();
+        }
+    }
+
+    private String getPrefixScope(String table) {
+        return table + " " + getCatalogId();
+    }
+
+    @Override
     public CompletableFuture<Set<String>> recordFilePrefixes(TableView view, Set<String> prefixes, boolean isOwner) {
         return calls.submitCall(() -> MarkerFiles.recordPrefixes(
                 storage,
                 ((LoadedTable) view).getLocations().getPrefixRecordDirectory(),
                 prefixes,
-                client.getName() + " " + getCatalogId(),
+                getPrefixScope(client.getName()),
                 isOwner));
     }
 

@@ -23,6 +23,7 @@ final class CommitContext {
     final Alarm alarm;
     final TableStore store;
     final TableLoader loader;
+    final DirectoryRecorder directories;
     final BuiltRequests builtRequests = new BuiltRequests();
 
     /** False while a node of release 0.2.0 may apply the log. */
@@ -36,6 +37,7 @@ final class CommitContext {
         this.alarm = alarm;
         store = environment.warehouse().openTable(table);
         loader = new TableLoader(table, store, loop, alarm);
+        directories = new DirectoryRecorder(createPlannerContext());
     }
 
     PlannerContext createPlannerContext() {

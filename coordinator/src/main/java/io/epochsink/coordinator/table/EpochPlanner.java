@@ -2,6 +2,7 @@ package io.epochsink.coordinator.table;
 
 import io.epochsink.coordinator.state.Proposer;
 import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.JobUpdate;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.table.api.BuildResult;
@@ -96,8 +97,11 @@ final class EpochPlanner implements DataPlanner {
         List<CommitIntent.Change> waiting =
                 new ArrayList<>(requests.planChanges(view, reconcilers.keySet(), plan.getLocalRequests()));
         waiting.addAll(schemas.planChanges(view, jobStates, plan));
-        if (!plan.getUpdates().isEmpty()) {
-            proposer.proposeRecord(context.createRecord(plan.getUpdates()));
+        List<JobUpdate> updates = plan.getUpdates().stream()
+                .filter(update -> context.directories.isComplete() || !setsLayout(update))
+                .toList();
+        if (!updates.isEmpty()) {
+            proposer.proposeRecord(context.createRecord(updates));
         }
 
         deletionBlocker = jobError.isEmpty() ? plan.getRollback() : jobError;
@@ -176,6 +180,10 @@ final class EpochPlanner implements DataPlanner {
                 .filter(delay -> !delay.isEmpty())
                 .findFirst()
                 .orElse("");
+    }
+
+    private static boolean setsLayout(JobUpdate update) {
+        return update.hasChangeLayout() || update.hasAdoptWatermark();
     }
 
     private void onMissingFile(CommitIntent.JobEpochs job, String location) {

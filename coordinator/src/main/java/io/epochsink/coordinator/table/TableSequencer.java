@@ -62,13 +62,17 @@ final class TableSequencer {
     void advanceState() {
         TableView view = context.loader.getView();
         if (view != null) {
+            context.directories.advanceState(view);
             sendNextRequest(view, planIntents(view));
         }
     }
 
     /** Builds the request for an intent that the planner is expected to have soon. It is sent only if that happens. */
     void prebuildRequest(TableView view, CommitIntent expected) {
-        calls.prebuildRequest(view, expected, composer.composeDataRequest(view, expected));
+        context.directories.advanceState(view);
+        if (context.directories.isComplete()) {
+            calls.prebuildRequest(view, expected, composer.composeDataRequest(view, expected));
+        }
     }
 
     /** Starts the load that a planner has requested, or that is due to notice changes by other clients. */
@@ -98,11 +102,15 @@ final class TableSequencer {
         String pause = maintenance.isExternalCommitWaiting()
                 ? "Commits to table %s pause until another client's commit has landed".formatted(context.table)
                 : "";
-        return status.setBlockedBy(
-                Stream.of(status.getBlockedBy(), context.loader.describeDelay(), pause, planner.describeDelay())
-                        .filter(reason -> !reason.isEmpty())
-                        .findFirst()
-                        .orElse(""));
+        return status.setBlockedBy(Stream.of(
+                        status.getBlockedBy(),
+                        context.loader.describeDelay(),
+                        context.directories.getError(),
+                        pause,
+                        planner.describeDelay())
+                .filter(reason -> !reason.isEmpty())
+                .findFirst()
+                .orElse(""));
     }
 
     void close() {
@@ -118,6 +126,10 @@ final class TableSequencer {
             headChangeNanos = context.loop.getNanoTime();
         }
         Optional<CommitIntent> data = planner.planIntent(view);
+        if (!context.directories.isComplete()) {
+            // A change of table properties may be what makes the ledger writable again.
+            return data.filter(CommitIntent.Change.class::isInstance);
+        }
         if (planner.allowsMaintenance()) {
             maintenance.advanceState(view, getDeletionBlocker());
         }

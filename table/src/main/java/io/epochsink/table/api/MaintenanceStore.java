@@ -77,6 +77,12 @@ public interface MaintenanceStore {
     /** Returns prefixes that cover the files in the view's directories and in the default ones. It performs no I/O. */
     Set<String> getFilePrefixes(TableView view);
 
+    /** Returns the directories of the table and of its linked dead-letter table that are not default ones. It performs no I/O. */
+    Set<String> getCustomDirectories(TableView view);
+
+    /** Adds their prefixes to those that the ledgers record. Unlike {@link #recordFilePrefixes}, it neither lists nor reads. */
+    CompletableFuture<?> recordCustomDirectories(TableView view);
+
     /** Adds {@code prefixes} to those that the table's ledger records, and returns all of them. The owner of the files never gets those of a copy. */
     CompletableFuture<Set<String>> recordFilePrefixes(TableView view, Set<String> prefixes, boolean isOwner);
 

@@ -70,14 +70,18 @@ public record TableFiles(ObjectStorage storage, TableLocations locations) {
         return entries;
     }
 
-    /** Also covers the default directories of a table at {@code tableLocation}. The names of metadata files start with a digit. */
+    /** Also covers the default directories of a table at {@code tableLocation}. */
     public Set<String> getPrefixes(String tableLocation) {
-        Set<String> prefixes = new TreeSet<>();
-        for (TableLocations directories : List.of(locations, locations.withDefaultDirectories(tableLocation))) {
-            prefixes.add(directories.getOwnDataDirectory());
-            prefixes.add(directories.getOwnMetadataDirectory());
-            IntStream.range(0, 10).forEach(digit -> prefixes.add(directories.metadata() + "/" + digit));
-        }
+        Set<String> prefixes = getPrefixes(locations);
+        prefixes.addAll(getPrefixes(locations.withDefaultDirectories(tableLocation)));
+        return prefixes;
+    }
+
+    /** The names of metadata files start with a digit. */
+    public static Set<String> getPrefixes(TableLocations directories) {
+        Set<String> prefixes =
+                new TreeSet<>(List.of(directories.getOwnDataDirectory(), directories.getOwnMetadataDirectory()));
+        IntStream.range(0, 10).forEach(digit -> prefixes.add(directories.metadata() + "/" + digit));
         return prefixes;
     }
 

@@ -60,17 +60,20 @@ public final class MarkerFiles {
                 .filter(stored -> !isOwner || stored.getScope().isEmpty())
                 .forEach(stored -> stored.getPrefixesList().forEach(missing::remove));
         if (!missing.isEmpty()) {
-            writeObject(
-                    storage,
-                    directory,
-                    PrefixRecord.newBuilder()
-                            .setFormatVersion(StoredMessages.FORMAT_VERSION)
-                            .setScope(isOwner ? "" : scope)
-                            .addAllPrefixes(missing)
-                            .build()
-                            .toByteArray());
+            writePrefixRecord(storage, directory, missing, isOwner ? "" : scope);
         }
         return all;
+    }
+
+    /** A repeated call replaces the record. An empty {@code scope} applies to every table. */
+    public static void writePrefixRecord(ObjectStorage storage, String directory, Set<String> prefixes, String scope) {
+        byte[] content = PrefixRecord.newBuilder()
+                .setFormatVersion(StoredMessages.FORMAT_VERSION)
+                .setScope(scope)
+                .addAllPrefixes(new TreeSet<>(prefixes))
+                .build()
+                .toByteArray();
+        storage.putObject(directory + UUID.nameUUIDFromBytes(content) + computeSuffix(content), content);
     }
 
     private static String writeObject(ObjectStorage storage, String directory, byte[] content) {

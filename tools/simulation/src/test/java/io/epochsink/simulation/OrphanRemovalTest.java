@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.protocol.v1.AlterJob;
 import io.epochsink.protocol.v1.BadRecordPolicy;
-import io.epochsink.simulation.check.TableSettings;
 import io.epochsink.simulation.store.SimulatedTable;
 import io.epochsink.simulation.store.Snapshot;
 import io.epochsink.simulation.store.TableState;
@@ -25,17 +24,8 @@ class OrphanRemovalTest {
     private final Scenario.Builder cluster = new Scenario.Builder();
 
     OrphanRemovalTest() {
-        cluster.tableProperties.putAll(Map.of(
-                TableSettings.GRACE_PERIOD,
-                "8000",
-                TableSettings.MAX_SNAPSHOTS,
-                "1",
-                TableSettings.HISTORY_RETENTION,
-                "0",
-                "epochsink.ledger-trimming.retention-ms",
-                "0",
-                "epochsink.rewrite.interval-ms",
-                "1000"));
+        cluster.shortenMaintenanceIntervals();
+        cluster.tableProperties.put("epochsink.ledger-trimming.retention-ms", "0");
     }
 
     /** The files of the first submission carry a job UUID that no watermark has any more. */
@@ -130,6 +120,21 @@ class OrphanRemovalTest {
             assertThat(listLocations(scenario, "table0-moved/")).isNotEmpty();
 
             scenario.runSeconds(90);
+
+            assertThat(listLocations(scenario, "table0-moved/")).isEmpty();
+        });
+    }
+
+    @Test
+    void noFileIsStagedInADataPathUntilTheLedgerRecordsIt() {
+        cluster.run(scenario -> {
+            scenario.world.objects.setRefusingPrefixRecords(true);
+            scenario.getTable().getExternalClient().changeDataPath();
+            scenario.runSeconds(6);
+            scenario.world.coordinators.forEach(machine -> machine.kill(true));
+            scenario.getTable().getExternalClient().changeDataPath();
+            scenario.world.objects.setRefusingPrefixRecords(false);
+            scenario.world.coordinators.forEach(Machine::startIfStopped);
 
             assertThat(listLocations(scenario, "table0-moved/")).isEmpty();
         });

@@ -8,6 +8,7 @@ import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobStatus;
+import io.epochsink.simulation.check.TableSettings;
 import io.epochsink.simulation.store.SimulatedTable;
 import io.epochsink.simulation.store.StoreProfile;
 import io.epochsink.writer.WriterStatistics;
@@ -48,6 +49,14 @@ final class Scenario {
         String pool = "";
         boolean autoscale;
         long maxLogBytes = 1 << 20;
+
+        /** Makes compaction, expiry and orphan removal happen within seconds. */
+        void shortenMaintenanceIntervals() {
+            tableProperties.put(TableSettings.GRACE_PERIOD, "8000");
+            tableProperties.put(TableSettings.MAX_SNAPSHOTS, "1");
+            tableProperties.put(TableSettings.HISTORY_RETENTION, "0");
+            tableProperties.put("epochsink.rewrite.interval-ms", "1000");
+        }
 
         /** Runs {@code script} on a cluster that has been saving epochs for a few seconds. */
         Simulation.Result run(Consumer<Scenario> script) {

@@ -65,6 +65,7 @@ public final class ObjectStore {
 
     private final Map<String, Long> ledgerFloorsByDirectory = new HashMap<>();
     private final SortedSetMultimap<String, String> recordedPrefixesByTable = TreeMultimap.create();
+    private boolean isRefusingPrefixRecords;
     private long nextId = 1;
 
     public ObjectStore(Scheduler scheduler) {
@@ -150,7 +151,14 @@ public final class ObjectStore {
         ledgerFloorsByDirectory.merge(getDirectory(entryLocation), firstEpoch, Math::max);
     }
 
+    public void setRefusingPrefixRecords(boolean isRefusing) {
+        isRefusingPrefixRecords = isRefusing;
+    }
+
     Set<String> recordPrefixes(String table, Set<String> prefixes) {
+        if (isRefusingPrefixRecords) {
+            throw new UncheckedIOException(new IOException("simulated storage error"));
+        }
         recordedPrefixesByTable.putAll(table, prefixes);
         return new TreeSet<>(recordedPrefixesByTable.get(table));
     }

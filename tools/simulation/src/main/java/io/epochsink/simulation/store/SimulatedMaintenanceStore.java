@@ -113,6 +113,17 @@ record SimulatedMaintenanceStore(StoreConnection connection, ObjectStore objects
     }
 
     @Override
+    public Set<String> getCustomDirectories(TableView view) {
+        String directory = view.getVersion().locations();
+        return directory.endsWith(TableState.MOVED_DIRECTORY_SUFFIX) ? Set.of(directory + "/") : Set.of();
+    }
+
+    @Override
+    public CompletableFuture<?> recordCustomDirectories(TableView view) {
+        return recordFilePrefixes(view, getCustomDirectories(view), false);
+    }
+
+    @Override
     public CompletableFuture<Set<String>> recordFilePrefixes(TableView view, Set<String> prefixes, boolean isOwner) {
         return callStorage(() -> objects.recordPrefixes(table.getName(), prefixes));
     }

@@ -9,7 +9,7 @@ import org.apache.iceberg.types.Type;
  *
  * @param valueWidth the bytes of one buffered value; 0 for {@link PhysicalType#BYTE_ARRAY}
  */
-record LeafColumn(
+public record LeafColumn(
         int fieldId,
         List<String> path,
         Type icebergType,

@@ -4,13 +4,13 @@ import io.epochsink.storage.ByteSink;
 import java.nio.ByteBuffer;
 
 /** Parquet's hybrid of run-length encoding and bit packing, for values that are buffered as one byte each. */
-final class LevelCodec {
+public final class LevelCodec {
     private static final int GROUP_SIZE = 8;
 
     private LevelCodec() {}
 
     /** Writes the levels with the length prefix of a version 1 data page. */
-    static void encodeLevels(byte[] levels, int count, int maxLevel, ByteSink target) {
+    public static void encodeLevels(byte[] levels, int count, int maxLevel, ByteSink target) {
         int prefixOffset = target.allocate(Integer.BYTES);
         int index = 0;
         while (index < count) {
@@ -32,7 +32,7 @@ final class LevelCodec {
     }
 
     /** Appends {@code count} levels to {@code target}, and moves the little-endian {@code source} past them. */
-    static void decodeLevels(ByteBuffer source, int count, int maxLevel, ByteSink target) {
+    public static void decodeLevels(ByteBuffer source, int count, int maxLevel, ByteSink target) {
         int byteCount = source.getInt();
         int end = source.position() + byteCount;
         int remaining = count;
@@ -51,7 +51,7 @@ final class LevelCodec {
     }
 
     /** Packs from the least significant bit, and pads the last group of eight values with zeros. */
-    static void packBits(byte[] values, int start, int end, int bitWidth, ByteSink target) {
+    public static void packBits(byte[] values, int start, int end, int bitWidth, ByteSink target) {
         for (int groupStart = start; groupStart < end; groupStart += GROUP_SIZE) {
             long group = 0;
             for (int index = Math.min(end, groupStart + GROUP_SIZE) - 1; index >= groupStart; index--) {
@@ -63,7 +63,7 @@ final class LevelCodec {
         }
     }
 
-    static void unpackBits(ByteBuffer source, int count, int bitWidth, ByteSink target) {
+    public static void unpackBits(ByteBuffer source, int count, int bitWidth, ByteSink target) {
         for (int remaining = count; remaining > 0; remaining -= GROUP_SIZE) {
             long group = 0;
             for (int byteIndex = 0; byteIndex < bitWidth; byteIndex++) {

@@ -19,7 +19,7 @@ import org.apache.iceberg.util.PropertyUtil;
 import org.apache.parquet.format.CompressionCodec;
 
 /** Compresses and decompresses pages; the levels apply to zstd. Creating a zstd context costs more than a small page, so threads keep theirs. */
-record PageCodec(CompressionCodec thriftCodec, int level, int smallPageLevel, int minChunkBytes) {
+public record PageCodec(CompressionCodec thriftCodec, int level, int smallPageLevel, int minChunkBytes) {
     /** On plain-encoded pages, level 3 is slower and no smaller; see journal/parquet-encoding.md. */
     private static final int DEFAULT_ZSTD_LEVEL = 1;
 
@@ -37,7 +37,7 @@ record PageCodec(CompressionCodec thriftCodec, int level, int smallPageLevel, in
     private static final ThreadLocal<SnappyCompressor> SNAPPY_COMPRESSOR =
             ThreadLocal.withInitial(() -> new SnappyCompressor());
 
-    static PageCodec parseProperties(Map<String, String> properties) {
+    public static PageCodec parseProperties(Map<String, String> properties) {
         String name = properties.getOrDefault(
                 TableProperties.PARQUET_COMPRESSION, TableProperties.PARQUET_COMPRESSION_DEFAULT_SINCE_1_4_0);
         String levelKey = TableProperties.PARQUET_COMPRESSION_LEVEL;
@@ -63,7 +63,7 @@ record PageCodec(CompressionCodec thriftCodec, int level, int smallPageLevel, in
     }
 
     /** Replaces the content of {@code target}. */
-    void compressPage(ByteSink page, ByteSink target) throws IOException {
+    public void compressPage(ByteSink page, ByteSink target) throws IOException {
         byte[] source = page.getArray();
         int length = page.getSize();
         target.truncate(0);
@@ -92,8 +92,8 @@ record PageCodec(CompressionCodec thriftCodec, int level, int smallPageLevel, in
         }
     }
 
-    static byte[] decompressPage(CompressionCodec codec, byte[] source, int offset, int length, int expectedLength)
-            throws IOException {
+    public static byte[] decompressPage(
+            CompressionCodec codec, byte[] source, int offset, int length, int expectedLength) throws IOException {
         byte[] page = new byte[expectedLength];
         int actualLength = switch (codec) {
             case ZSTD -> {

@@ -59,7 +59,7 @@ public final class ParquetLayout {
         return convertedSchema.elements();
     }
 
-    List<LeafColumn> getColumns() {
+    public List<LeafColumn> getColumns() {
         return convertedSchema.columns();
     }
 

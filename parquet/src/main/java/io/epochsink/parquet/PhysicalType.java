@@ -7,7 +7,7 @@ import java.util.Arrays;
 import org.apache.parquet.format.Type;
 
 /** A Parquet physical type together with its sort order. */
-enum PhysicalType {
+public enum PhysicalType {
     BOOLEAN(Type.BOOLEAN),
     INT32(Type.INT32),
     INT64(Type.INT64),

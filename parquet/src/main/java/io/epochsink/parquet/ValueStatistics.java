@@ -5,7 +5,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The counts and exact bounds of a column's values. Bounds are plain-encoded, and exclude null and NaN. */
-final class ValueStatistics {
+public final class ValueStatistics {
     private final LeafColumn column;
     private long valueCount;
     private long nullCount;
@@ -13,33 +13,33 @@ final class ValueStatistics {
     private byte @Nullable [] minimum;
     private byte @Nullable [] maximum;
 
-    ValueStatistics(LeafColumn column) {
+    public ValueStatistics(LeafColumn column) {
         this.column = column;
     }
 
     /** Includes nulls and NaNs. */
-    long getValueCount() {
+    public long getValueCount() {
         return valueCount;
     }
 
-    long getNullCount() {
+    public long getNullCount() {
         return nullCount;
     }
 
-    long getNanCount() {
+    public long getNanCount() {
         return nanCount;
     }
 
-    byte @Nullable [] getMinimum() {
+    public byte @Nullable [] getMinimum() {
         return minimum;
     }
 
-    byte @Nullable [] getMaximum() {
+    public byte @Nullable [] getMaximum() {
         return maximum;
     }
 
     /** Adds a page of {@code levelCount} entries whose non-null values are the first {@code length} bytes. */
-    void addPage(int levelCount, byte[] values, int length) {
+    public void addPage(int levelCount, byte[] values, int length) {
         int presentCount = switch (column.physicalType()) {
             case INT32, INT64, FLOAT, DOUBLE -> scanNumbers(values, length);
             case BOOLEAN, BYTE_ARRAY, FIXED, SIGNED_FIXED -> scanByteStrings(values, length);
@@ -48,7 +48,7 @@ final class ValueStatistics {
         nullCount += levelCount - presentCount;
     }
 
-    void addStatistics(ValueStatistics other) {
+    public void addStatistics(ValueStatistics other) {
         valueCount += other.valueCount;
         nullCount += other.nullCount;
         nanCount += other.nanCount;

@@ -43,7 +43,7 @@ class ArchitectureTest {
             compaction          | table storage parquet
             coordinator.state   | ''
             coordinator.job     | coordinator.state table.api sources.options
-            coordinator.table   | coordinator.state table.api table.v1
+            coordinator.table   | coordinator.state table.api table.v1 sources.options
             coordinator.pool    | coordinator.state
             coordinator.node    | coordinator.pool coordinator.job coordinator.table coordinator.state table.api
             coordinator.raft    | coordinator.state

@@ -115,13 +115,15 @@ final class TestNode implements AutoCloseable {
                 .join();
     }
 
-    void deleteJob(TestJob job) {
+    void alterJob(TestJob job, AlterJob.Builder alteration) {
         appendRecord(ClusterTransitions.newRecord()
-                        .setAlterJob(AlterJob.newBuilder()
-                                .setJob(job.getName())
-                                .setDelete(job.getState().getUuid()))
+                        .setAlterJob(alteration.setJob(job.getName()))
                         .build())
                 .join();
+    }
+
+    void deleteJob(TestJob job) {
+        alterJob(job, AlterJob.newBuilder().setDelete(job.getState().getUuid()));
     }
 
     @Override

@@ -209,7 +209,6 @@ final class TestJob {
                 .setSourceTimeMicros(epoch * 1_000_000)
                 .setCompleteness(Completeness.newBuilder()
                         .setSavedThroughUnixMs(epoch * 60_000)
-                        .setInputDigest(7)
                         .setFirstCloseUnixMs(1));
         List<Report> reports = new ArrayList<>();
         lastStagedLocations = new ArrayList<>();

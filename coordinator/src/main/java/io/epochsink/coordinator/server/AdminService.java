@@ -222,6 +222,10 @@ final class AdminService extends AdminGrpc.AdminImplBase {
     private CompletableFuture<?> updateJob(AlterJob request) {
         CompletableFuture<LogRecord> record =
                 status.getStateWithJob(request.getJob()).thenCompose(state -> submitter.prepareUpdate(state, request));
-        return request.getReplaceSpec().getDryRun() ? record : record.thenCompose(this::appendRecord);
+        return request.getReplaceSpec().getDryRun()
+                ? record
+                : record.thenCompose(this::appendRecord)
+                        .thenCompose(appended -> submitter.awaitTimeReset(
+                                request.getReplaceSpec().getSpec(), member::getState));
     }
 }

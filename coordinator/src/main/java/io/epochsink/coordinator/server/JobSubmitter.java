@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.epochsink.coordinator.node.CoordinatorNode;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.FormatVersions;
+import io.epochsink.coordinator.table.InputChanges;
 import io.epochsink.monitoring.ErrorMessages;
 import io.epochsink.protocol.v1.AlterJob;
 import io.epochsink.protocol.v1.BadRecordPolicy;
@@ -12,6 +13,7 @@ import io.epochsink.protocol.v1.CheckJobRequest;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobCheck;
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.LogRecord;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.SubmitJob;
@@ -27,9 +29,11 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +44,10 @@ final class JobSubmitter {
     private static final int MAX_SPEC_BYTES = 1 << 20;
     /** Below the client's timeout for one attempt, so that the client learns the cause. */
     private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(12);
+
+    private static final Duration RESET_TIMEOUT = Duration.ofSeconds(8);
+    private static final Executor POLL_EXECUTOR =
+            CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
 
     private final Warehouse warehouse;
     private final RequestSubmitter requests;
@@ -71,7 +79,12 @@ final class JobSubmitter {
     CompletableFuture<LogRecord> prepareUpdate(ClusterState state, AlterJob request) {
         JobSpec spec = request.getReplaceSpec().getSpec();
         checkSpec(spec);
-        LogRecord record = ClusterTransitions.newRecord().setAlterJob(request).build();
+        AlterJob.Builder update = request.toBuilder();
+        update.getReplaceSpecBuilder()
+                .setChangesInput(SourceSpecs.computeInputDigest(spec)
+                        != SourceSpecs.computeInputDigest(
+                                request.getReplaceSpec().getExpected()));
+        LogRecord record = ClusterTransitions.newRecord().setAlterJob(update).build();
         checkAcceptance(state, record);
         SourceChecks.checkSource(state, spec);
         Predicate<String> isRead = SourceSpecs.parseOptions(spec.getSource()).createSliceFilter();
@@ -91,6 +104,14 @@ final class JobSubmitter {
                 .thenCompose(settings -> applySettings(isDryRun ? Optional.empty() : settings, record));
     }
 
+    /** Completes once the table has no time of an earlier input of the job. Fails with {@code UNAVAILABLE} after {@link #RESET_TIMEOUT}. */
+    CompletableFuture<Void> awaitTimeReset(JobSpec spec, Supplier<ClusterState> state) {
+        TableStore store = warehouse.openTable(spec.getTable());
+        Supplier<JobState> job = () -> state.get().getJobsOrDefault(spec.getName(), JobState.getDefaultInstance());
+        return pollTimeReset(store, job, System.nanoTime() + RESET_TIMEOUT.toNanos())
+                .whenComplete((done, error) -> store.close());
+    }
+
     /** Returns what the job would find, without creating or changing anything. */
     CompletableFuture<JobCheck> checkJob(ClusterState state, CheckJobRequest request) {
         JobSpec spec = request.getSpec();
@@ -108,6 +129,30 @@ final class JobSubmitter {
                             .forEach(pool -> check.setPoolProcessCount(pool.processCount()));
                     return check.build();
                 });
+    }
+
+    private static CompletableFuture<Void> pollTimeReset(TableStore store, Supplier<JobState> job, long deadlineNanos) {
+        JobState current = job.get();
+        if (!InputChanges.hasPreviousTimes(current)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return awaitCatalog(current.getSpec(), store.loadTable())
+                .thenComposeAsync(
+                        view -> {
+                            if (!InputChanges.isResetPending(current, view)) {
+                                return CompletableFuture.completedFuture(null);
+                            }
+                            if (System.nanoTime() - deadlineNanos >= 0) {
+                                throw Status.UNAVAILABLE
+                                        .withDescription(
+                                                "the job is updated, but table %s keeps the source time of its previous input until the catalog applies a commit"
+                                                        .formatted(current.getSpec()
+                                                                .getTable()))
+                                        .asRuntimeException();
+                            }
+                            return pollTimeReset(store, job, deadlineNanos);
+                        },
+                        POLL_EXECUTOR);
     }
 
     /** Returns the layout of the job's table, if that exists, once the table has accepted the job. */

@@ -174,8 +174,11 @@ public final class ClusterTransitions {
         }
         require(job.getSpec().equals(change.getExpected()), "The job was changed meanwhile; repeat the update");
         JobDefinitions.validateUpdate(job.getSpec(), change.getSpec());
-        ClusterState updated =
-                putJob(state, job.toBuilder().setSpec(change.getSpec()).build());
+        JobState.Builder next = job.toBuilder().setSpec(change.getSpec());
+        if (change.getChangesInput()) {
+            next.setPreviousInputEpoch(Jobs.getLastPrepared(job).getEpoch());
+        }
+        ClusterState updated = putJob(state, next.build());
         return job.getOwner().getNodeId().isEmpty()
                 ? updated
                 : Placement.endTerm(updated, job.getOwner().getTerm());

@@ -210,6 +210,15 @@ final class JobTransitions {
                         .equals(job.getLayout().getFieldIdentities())) {
             next.clearRequestedSchemaJson().clearRequestedFieldIdentities();
         }
+        if (adoption.getLacksTimes()) {
+            next.clearPreviousInputEpoch();
+        } else if (adoption.getHasPreviousInput()) {
+            next.setPreviousInputEpoch(adoption.getCheckpoint().getEpoch());
+        } else {
+            // The numbers of the discarded epochs are used again.
+            next.setPreviousInputEpoch(Math.min(
+                    job.getPreviousInputEpoch(), adoption.getCheckpoint().getEpoch()));
+        }
         // Slices discovered since the watermark keep their start offsets, which the source may no longer have.
         int sliceCount = adoption.getSlicesCount();
         if (sliceCount > job.getSlicesCount()

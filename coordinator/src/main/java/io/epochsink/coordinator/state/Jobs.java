@@ -52,6 +52,13 @@ public final class Jobs {
                         .build());
     }
 
+    /** Returns whether the checkpoint has a source time or a saved-through time from before a change of the job's input. */
+    public static boolean hasPreviousInputTimes(JobState job, Checkpoint checkpoint) {
+        return job.getPreviousInputEpoch() >= Math.max(1, checkpoint.getEpoch())
+                && (checkpoint.hasSourceTimeMicros()
+                        || checkpoint.getCompleteness().hasSavedThroughUnixMs());
+    }
+
     public static boolean isFailed(JobState job) {
         return !job.getFailure().isEmpty();
     }

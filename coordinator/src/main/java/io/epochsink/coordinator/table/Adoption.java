@@ -189,6 +189,8 @@ final class Adoption {
                         .setExpectedDigest(job.getCommitted().getDigest())
                         .setJobUuid(watermark.jobUuid())
                         .setCheckpoint(checkpoint)
+                        .setHasPreviousInput(InputChanges.hasPreviousInput(job, checkpoint))
+                        .setLacksTimes(!InputChanges.hasTimes(view, job))
                         .addAllSlices(position.slices())
                         .setLayout(context.getLayout(view, job)));
         step = Step.RECORD;

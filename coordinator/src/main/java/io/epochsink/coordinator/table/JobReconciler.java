@@ -126,6 +126,10 @@ final class JobReconciler {
         Comparison comparison = Comparison.compare(job, view);
         if (comparison instanceof Comparison.Consistent consistent) {
             recordCommit(consistent.inTable(), plan);
+            if (consistent.inTable().getEpoch() <= job.getPreviousInputEpoch()
+                    && InputChanges.isResetPending(job, view)) {
+                plan.addLocalRequest(InputChanges.createResetRequest(job, view));
+            }
         } else if (comparison instanceof Comparison.TableBehind behind) {
             plan.setRollback(behind.reason());
         }

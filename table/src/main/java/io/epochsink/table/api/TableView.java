@@ -41,6 +41,11 @@ public interface TableView {
         return Optional.empty();
     }
 
+    /** Returns whether the job's watermark has a saved-through time. */
+    default boolean hasSavedThroughTime(String job) {
+        return false;
+    }
+
     /** Returns, for a dead-letter table, the job's last epoch that no proven rollback has removed; empty if a rollback left no record of it. */
     default OptionalLong findPublishedEpoch(String job) {
         return OptionalLong.of(

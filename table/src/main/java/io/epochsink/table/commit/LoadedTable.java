@@ -142,6 +142,13 @@ public final class LoadedTable implements TableView {
     }
 
     @Override
+    public boolean hasSavedThroughTime(String job) {
+        return Optional.ofNullable(watermarks.get(job))
+                .flatMap(JobWatermark::parseSavedThrough)
+                .isPresent();
+    }
+
+    @Override
     public OptionalLong findPublishedEpoch(String job) {
         JobWatermark watermark = watermarks.get(job);
         if (watermark != null

@@ -66,8 +66,10 @@ public record RequestAppender(TableClient client, ReplayAppender replays, Loaded
             commit.getSourceTime().retireJob(job, watermark.epoch());
         } else {
             Optional<Instant> time = JobSourceTime.findResetTime(edit);
-            commit.getSourceTime().resetJobTime(job, time);
-            commit.setWatermark(job, watermark.withSourceTime(time));
+            Optional<Instant> savedThrough =
+                    edit.getReset().getRemovesSavedThrough() ? Optional.empty() : watermark.parseSavedThrough();
+            commit.getSourceTime().resetJobTimes(job, time, savedThrough);
+            commit.setWatermark(job, watermark.withTimes(time, savedThrough));
         }
     }
 }

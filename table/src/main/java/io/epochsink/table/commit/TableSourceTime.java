@@ -67,9 +67,13 @@ final class TableSourceTime {
         changedEdits.put(job, new SourceTimeEdits(readEdits(job).generation() + 1, lastEpoch));
     }
 
-    void resetJobTime(String job, Optional<Instant> time) {
+    void resetJobTimes(String job, Optional<Instant> time, Optional<Instant> savedThrough) {
         JobTimes onMain = readTimesOnMain(job);
-        timesByJob.replace(job, new JobTimes(onMain.sourceTime().flatMap(previous -> time), onMain.savedThrough()));
+        timesByJob.replace(
+                job,
+                new JobTimes(
+                        onMain.sourceTime().flatMap(previous -> time),
+                        onMain.savedThrough().flatMap(previous -> savedThrough)));
         SourceTimeEdits edits = readEdits(job);
         changedEdits.put(job, new SourceTimeEdits(edits.generation() + 1, edits.retiredEpoch()));
     }

@@ -74,7 +74,7 @@ public record JobWatermark(
         }
     }
 
-    public JobWatermark withSourceTime(Optional<Instant> time) {
+    public JobWatermark withTimes(Optional<Instant> newSourceTime, Optional<Instant> newSavedThrough) {
         return new JobWatermark(
                 jobUuid,
                 epoch,
@@ -84,8 +84,8 @@ public record JobWatermark(
                 ledger,
                 rowCount,
                 deadLetterCount,
-                time.map(Instant::toString).orElse(null),
-                savedThrough);
+                newSourceTime.map(Instant::toString).orElse(null),
+                newSavedThrough.map(Instant::toString).orElse(null));
     }
 
     public ByteString decodeDigest() {

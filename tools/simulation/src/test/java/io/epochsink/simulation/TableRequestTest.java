@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.coordinator.state.TableRequests;
 import io.epochsink.protocol.v1.AlterJob;
+import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.ReplaceSpec;
 import io.epochsink.protocol.v1.RequestOutcome;
 import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.simulation.runtime.Network;
@@ -64,6 +66,30 @@ class TableRequestTest {
             reconnectStore(scenario, node);
 
             assertThat(scenario.getJob().getLayout().getSourceTimeGeneration()).isEqualTo(laterRequestCount + 1);
+        });
+    }
+
+    @Test
+    void changedInputResetsTheTimesOfAPausedJobOnce() {
+        new Scenario.Builder().runEachStep(4, (scenario, step) -> {
+            scenario.getTable().setDroppingAll(true);
+            scenario.runSeconds(step);
+            scenario.world.alterJob(AlterJob.newBuilder().setJob(Scenario.JOB).setPaused(true));
+            JobSpec spec = scenario.getJob().getSpec();
+            scenario.world.alterJob(AlterJob.newBuilder()
+                    .setJob(Scenario.JOB)
+                    .setReplaceSpec(ReplaceSpec.newBuilder()
+                            .setExpected(spec)
+                            .setSpec(spec.toBuilder().setEventTimeColumn("time"))
+                            .setChangesInput(true)));
+            scenario.runSeconds(1);
+            reconnectStore(scenario, cutOffCommitter(scenario));
+
+            JobState job = scenario.getJob();
+            assertThat(job.getLayout().getSourceTimeGeneration()).isOne();
+            assertThat(job.getPreparedList()).isEmpty();
+            assertThat(job.getPreviousInputEpoch()).isZero();
+            scenario.world.alterJob(AlterJob.newBuilder().setJob(Scenario.JOB).setPaused(false));
         });
     }
 

@@ -29,3 +29,9 @@
   guard: 'previous.getCompleteness().getInputDigest() != inputDigest'
   replacement: 'false'
   test: 'coordinator.job.epoch.EpochTimesTest'
+
+- mechanism: a changed input removes the times of a job that saves no epoch
+  file: table/JobReconciler
+  guard: 'InputChanges.isResetPending(job, view)'
+  replacement: 'false'
+  test: simulation.TableRequestTest#changedInputResetsTheTimesOfAPausedJobOnce

@@ -32,8 +32,9 @@ final class EpochTimes {
         this.reports = reports;
         this.closedUnixMillis = closedUnixMillis;
         inputDigest = SourceSpecs.computeInputDigest(job.getSpec());
-        boolean hasOtherInput =
-                previous.hasCompleteness() && previous.getCompleteness().getInputDigest() != inputDigest;
+        boolean hasOtherInput = previous.hasCompleteness()
+                ? previous.getCompleteness().getInputDigest() != inputDigest
+                : Jobs.hasPreviousInputTimes(job, previous);
         this.previous = hasOtherInput
                 ? previous.toBuilder()
                         .clearCompleteness()

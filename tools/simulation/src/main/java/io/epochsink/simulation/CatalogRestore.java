@@ -9,6 +9,7 @@ import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.simulation.store.SimulatedTable;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +57,18 @@ final class CatalogRestore {
             world.checkers.values().forEach(JobChecker::onLossAccepted);
             world.replaceClusterState(ClusterTransitions.INITIAL_STATE);
             startMachines();
+        }
+        restored.forEach(CatalogRestore::enableDeletion);
+    }
+
+    /** The backup can be from a time when a fault had disabled deletion. */
+    private static void enableDeletion(SimulatedTable table) {
+        Map<String, String> properties = table.getState().getVersion().properties();
+        if (!properties.getOrDefault(TableSettings.GC_ENABLED, "true").equals("true")) {
+            table.getExternalClient().setProperty(TableSettings.GC_ENABLED, "true");
+        }
+        if (TableSettings.FOREIGN_OWNER.equals(properties.get(TableSettings.OWNER))) {
+            table.getExternalClient().setProperty(TableSettings.OWNER, table.getName());
         }
     }
 

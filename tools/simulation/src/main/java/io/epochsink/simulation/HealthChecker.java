@@ -4,7 +4,6 @@ import com.google.common.collect.EvictingQueue;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobStatus;
 import io.epochsink.protocol.v1.Ownership;
-import io.epochsink.simulation.writer.SimulatedDisk;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,15 +14,14 @@ import java.util.Optional;
 final class HealthChecker {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
-    /** The 10 s of P10, and the time in which a writer reads a record and reports its next epoch. */
-    private static final Duration MAX_UNEXPLAINED_WAIT = Duration.ofSeconds(13);
+    private static final Duration MAX_UNEXPLAINED_WAIT = Duration.ofSeconds(10);
 
     private static final Duration MAX_STARVATION_TIME = Duration.ofSeconds(10);
 
     /** A slice may be omitted from this many epochs with rows, plus one for each slice, as an epoch may have only one file. */
     private static final int MAX_OMITTED_EPOCH_COUNT = 4;
 
-    /** The first unsaved record of a slice, with the time and the count of epochs with rows at which it became the first. */
+    /** The first record of a slice that the table lacks, with the time and the count of epochs with rows at which it became the first. */
     private record WaitingRecord(long offset, long sinceNanos, long nonEmptyEpochCount) {}
 
     private final World world;
@@ -45,9 +43,8 @@ final class HealthChecker {
 
     void pollStatus() {
         world.scheduler.schedule(POLL_INTERVAL, this::pollStatus);
-        Map<Integer, JobChecker.UnsavedRecord> records = checker.findOldestUnsavedRecords();
-        checkStatus(records);
-        checkStarvation(records);
+        checkStatus(checker.findOldestUnsavedRecords());
+        checkStarvation(checker.findOldestRecordsOutsideTable());
     }
 
     private void checkStatus(Map<Integer, JobChecker.UnsavedRecord> records) {
@@ -77,10 +74,9 @@ final class HealthChecker {
         waitingRecordsBySlice.keySet().retainAll(records.keySet());
         records.forEach((slice, record) -> {
             WaitingRecord waiting = waitingRecordsBySlice.get(slice);
-            if (waiting == null || waiting.offset() != record.offset() || hasFullDisk()) {
+            if (waiting == null || waiting.offset() != record.offset() || hasFullDisk(slice)) {
                 // The prepared epochs were cut before now.
-                long cutEpochCount =
-                        checker.getNonEmptyEpochCount() + world.getJob(jobName).getPreparedCount();
+                long cutEpochCount = checker.getNonEmptyEpochCount() + checker.countPreparedEpochsOutsideTable();
                 waitingRecordsBySlice.put(slice, new WaitingRecord(record.offset(), nowNanos, cutEpochCount));
                 return;
             }
@@ -95,11 +91,9 @@ final class HealthChecker {
         });
     }
 
-    /** A writer with a full disk can append no record, whatever the other slices do. */
-    private boolean hasFullDisk() {
-        return world.writers.stream()
-                .flatMap(machine -> machine.getDisks().stream())
-                .anyMatch(SimulatedDisk::isFull);
+    /** A writer with a full disk can append no record, whatever the other writers do. */
+    private boolean hasFullDisk(int slice) {
+        return world.writers.stream().anyMatch(machine -> machine.hasFullDisk(jobName, slice));
     }
 
     private Optional<JobStatus> findStatus(JobState job) {

@@ -188,10 +188,24 @@ final class JobChecker {
 
     /** Returns the first unsaved record of each slice that has one. */
     Map<Integer, UnsavedRecord> findOldestUnsavedRecords() {
+        return findFirstRecordsAfter(highestRecordedEpoch);
+    }
+
+    /** Returns the first record of each slice that no epoch in the table has. */
+    Map<Integer, UnsavedRecord> findOldestRecordsOutsideTable() {
+        return findFirstRecordsAfter(tableEpochs.size());
+    }
+
+    long countPreparedEpochsOutsideTable() {
+        return job.getPreparedList().stream()
+                .filter(epoch -> epoch.getCheckpoint().getEpoch() > tableEpochs.size())
+                .count();
+    }
+
+    private Map<Integer, UnsavedRecord> findFirstRecordsAfter(long epoch) {
         Map<Integer, UnsavedRecord> recordsBySlice = new TreeMap<>();
         for (int slice = 0; slice < source.getSliceCount(); slice++) {
-            Map.Entry<Long, Long> record =
-                    source.getRecords(slice).ceilingEntry(getEndOffset(highestRecordedEpoch, slice));
+            Map.Entry<Long, Long> record = source.getRecords(slice).ceilingEntry(getEndOffset(epoch, slice));
             if (record != null) {
                 recordsBySlice.put(slice, new UnsavedRecord(record.getKey(), record.getValue()));
             }

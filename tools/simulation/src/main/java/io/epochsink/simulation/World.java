@@ -239,7 +239,8 @@ final class World {
                         .getSlices()
                         .forEach(slice -> checker.checkSavedOffset(slice, application.getAssignedNanos()));
                 long logBytes = application.getWriter().getStatistics().logBytes();
-                if (logBytes > configuration.maxLogBytes() * MAX_RECOVERED_LOG_FACTOR) {
+                int maxFactor = application.getSlices().isEmpty() ? MAX_RECOVERED_LOG_FACTOR : 1;
+                if (logBytes > configuration.maxLogBytes() * maxFactor) {
                     scheduler.reportViolation("P7: a log of " + machine.name + " has " + logBytes + " bytes");
                 }
             }

@@ -44,6 +44,15 @@ final class WriterMachine extends Machine {
         return disks.values();
     }
 
+    /** Returns whether a writer whose latest assignment has {@code slice} of job {@code jobName} has a full disk. */
+    boolean hasFullDisk(String jobName, int slice) {
+        return applications.stream()
+                .filter(application -> application.getWriter().getJobName().equals(jobName)
+                        && application.getSlices().stream().anyMatch(assigned -> assigned.getSlice() == slice))
+                .anyMatch(application ->
+                        getDisk(jobName, application.getWriter().getWriterId()).isFull());
+    }
+
     List<SimulatedApplication> getApplications() {
         return applications;
     }
@@ -64,13 +73,7 @@ final class WriterMachine extends Machine {
                         () -> encodingTime),
                 task -> runLogOperation(process, task),
                 world.scheduler.splitRandom());
-        WriterEnvironment environment = new WriterEnvironment(
-                session,
-                (job, writerId) ->
-                        disks.computeIfAbsent(job + "/" + writerId, key -> new SimulatedDisk(world.scheduler)),
-                process,
-                process,
-                () -> {});
+        WriterEnvironment environment = new WriterEnvironment(session, this::getDisk, process, process, () -> {});
         List<String> seeds = world.scheduler.drawChance(0.5)
                 ? world.coordinators.stream().map(machine -> machine.name).toList()
                 : List.of(world.scheduler.drawElement(world.coordinators).name);
@@ -91,6 +94,10 @@ final class WriterMachine extends Machine {
 
     String getZone() {
         return "z" + Math.floorMod(writerIdPrefix.hashCode(), 3);
+    }
+
+    private SimulatedDisk getDisk(String jobName, String writerId) {
+        return disks.computeIfAbsent(jobName + "/" + writerId, key -> new SimulatedDisk(world.scheduler));
     }
 
     private void runLogOperation(SimulatedProcess process, Runnable task) {

@@ -22,7 +22,7 @@ public record TablePair(ObjectStore objects, SimulatedTable main, SimulatedTable
     }
 
     /**
-     * Returns whether both tables are intact, allow deletion as they do now, and lack no file, once {@code restored} are back
+     * Returns whether both tables are intact and lack no file, once {@code restored} are back
      * at their versions of {@code nanos}.
      */
     public boolean isRestorable(List<SimulatedTable> restored, long nanos) {
@@ -49,19 +49,10 @@ public record TablePair(ObjectStore objects, SimulatedTable main, SimulatedTable
                                     .allMatch(entry -> objects.hasObject(entry.location()));
                 });
         return hasLedger
-                && listTables().stream().allMatch(table -> {
-                    TableState backup = getBackup.apply(table);
-                    return isDeletionEnabled(backup) == isDeletionEnabled(table.getState())
-                            && backup.getSnapshots().values().stream()
-                                    .flatMap(Snapshot::streamLocations)
-                                    .allMatch(objects::hasObject);
-                });
-    }
-
-    private static boolean isDeletionEnabled(TableState state) {
-        Map<String, String> properties = state.getVersion().properties();
-        return properties.getOrDefault(TableSettings.GC_ENABLED, "true").equals("true")
-                && !TableSettings.FOREIGN_OWNER.equals(properties.get(TableSettings.OWNER));
+                && listTables().stream()
+                        .flatMap(table -> getBackup.apply(table).getSnapshots().values().stream())
+                        .flatMap(Snapshot::streamLocations)
+                        .allMatch(objects::hasObject);
     }
 
     Map<String, Watermark> getWatermarks() {

@@ -154,8 +154,10 @@ def test_refuses_an_unsupported_format_version_at_submit(cluster: Cluster) -> No
     new_job = cluster.write_job(
         {"id": "long"}, name="new", table="analytics.new", table_properties={"format-version": "3"}
     )
+    valid_job = cluster.write_job({"id": "long"}, name="valid", table="analytics.valid")
     with pytest.raises(LauncherError, match="format-version is 3"):
-        cluster.run_job_command("submit", new_job)
+        cluster.run_job_command("submit", valid_job, new_job)
+    assert cluster.load_catalog().table_exists("analytics.valid")
     assert not cluster.load_catalog().table_exists("analytics.new")
 
 

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -20,43 +21,63 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** The {@code job} commands. */
-@Command(name = "job", description = "Administer jobs.")
+@Command(
+        name = "job",
+        description = "Administer jobs.",
+        footer = "%nTo save the dead letters that now fit, see: epochsink job replay-dead-letters --help")
 public final class JobCommand {
     @Spec
     @SuppressWarnings("NullAway.Init") // picocli injects it.
     private CommandSpec command;
 
-    @Command(name = "submit", description = "Create a job, and its table if that is missing. Repeating it is harmless.")
-    void submitJob(
-            @Parameters(paramLabel = "FILE") Path file,
-            @Option(names = "--dry-run", description = "Only check the job, its table, its topics and its pool.")
+    @Command(
+            name = "submit",
+            description = "Create jobs, and their tables if those are missing. Repeating it is harmless.")
+    void submitJobs(
+            @Parameters(paramLabel = "FILE", arity = "1..*") List<Path> files,
+            @Option(names = "--dry-run", description = "Only check each job, its table, its topics and its pool.")
                     boolean isDryRun,
             @Mixin KafkaPropertiesOption kafka,
             @Mixin ConnectionOptions connection)
             throws IOException {
         Map<String, String> kafkaProperties = kafka.loadProperties();
-        JobFile jobFile = JobFile.read(file);
-        int writerCountInFile = jobFile.buildSpec(Instant.now()).getWriterCount();
+        List<JobFile> jobFiles = new ArrayList<>();
+        for (Path file : files) {
+            JobFile jobFile = JobFile.read(file);
+            // An invalid file is refused before any job is submitted.
+            jobFile.buildSpec(Instant.now());
+            jobFiles.add(jobFile);
+        }
         try (AdminClient client = connection.openForChange()) {
-            if (isDryRun) {
-                JobSpec spec = jobFile.buildSpec(Instant.now());
-                JobCheck check = client.checkJob(jobFile, /* isUpdate= */ false);
-                new DryRun(kafkaProperties, getOut()).checkJob(spec, check);
-                getOut().printf(
-                                "Job %s would write to the %s table %s.%n",
-                                spec.getName(), check.hasLayout() ? "existing" : "new", spec.getTable());
-                return;
+            for (JobFile jobFile : jobFiles) {
+                if (isDryRun) {
+                    checkJob(client, jobFile, kafkaProperties);
+                } else {
+                    submitJob(client, jobFile, kafkaProperties);
+                }
             }
-            BindingCheck.checkSubmission(jobFile.buildSpec(Instant.EPOCH), kafkaProperties, getOut());
-            JobStatus job = client.submitJob(jobFile, kafkaProperties).getStatus();
+        }
+    }
+
+    private void checkJob(AdminClient client, JobFile jobFile, Map<String, String> kafkaProperties) throws IOException {
+        JobSpec spec = jobFile.buildSpec(Instant.now());
+        JobCheck check = client.checkJob(jobFile, /* isUpdate= */ false);
+        new DryRun(kafkaProperties, getOut()).checkJob(spec, check);
+        getOut().printf(
+                        "Job %s would write to the %s table %s.%n",
+                        spec.getName(), check.hasLayout() ? "existing" : "new", spec.getTable());
+    }
+
+    private void submitJob(AdminClient client, JobFile jobFile, Map<String, String> kafkaProperties)
+            throws IOException {
+        JobSpec spec = jobFile.buildSpec(Instant.EPOCH);
+        BindingCheck.checkSubmission(spec, kafkaProperties, getOut());
+        JobStatus job = client.submitJob(jobFile, kafkaProperties).getStatus();
+        getOut().printf("Job %s writes to %s, after epoch %d.%n", job.getName(), job.getTable(), job.getSavedEpoch());
+        if (job.getTargetWriterCount() != spec.getWriterCount()) {
             getOut().printf(
-                            "Job %s writes to %s, after epoch %d.%n",
-                            job.getName(), job.getTable(), job.getSavedEpoch());
-            if (job.getTargetWriterCount() != writerCountInFile) {
-                getOut().printf(
-                                "It keeps its %d writers. To change that, run: epochsink job rescale %s --writers %d%n",
-                                job.getTargetWriterCount(), job.getName(), writerCountInFile);
-            }
+                            "It keeps its %d writers. To change that, run: epochsink job rescale %s --writers %d%n",
+                            job.getTargetWriterCount(), job.getName(), spec.getWriterCount());
         }
     }
 

@@ -41,7 +41,7 @@ tests:
       - {series: 'epochsink_job_writers{job_name="a"}', values: 350x30}
       - {series: 'epochsink_job_target_writers{job_name="a"}', values: 400x30}
       - {series: 'epochsink_rounds_total{job_name="a"}', values: 0+5x30}
-      - {series: 'epochsink_writer_log_utilization_ratio{job_name="a"}', values: 0.9x30}
+      - {series: 'epochsink_writer_log_utilization_ratio{job_name="a"}', values: 0.74x30}
       - {series: 'epochsink_job_dead_letters{job_name="a"}', values: 0+1x30}
       - {series: 'epochsink_commit_call_duration_seconds_count{table="t", outcome="failed"}', values: 0+20x30}
       - {series: 'epochsink_commit_call_duration_seconds_count{table="t", outcome="acknowledged"}', values: 0+60x30}

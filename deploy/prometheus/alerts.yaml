@@ -68,12 +68,13 @@ groups:
           summary: "Job {{ $labels.job_name }} realigns more than twice a minute."
 
       - alert: EpochsinkWriterLogFilling
-        expr: max by (job_name) (epochsink_writer_log_utilization_ratio) > 0.8
+        # A log refuses records at 0.75, because the rest is reserved for closing epochs.
+        expr: max by (job_name) (epochsink_writer_log_utilization_ratio) > 0.6
         for: 5m
         labels:
           severity: ticket
         annotations:
-          summary: "A writer log of job {{ $labels.job_name }} is over 80% full."
+          summary: "A writer log of job {{ $labels.job_name }} is nearly full."
 
       - alert: EpochsinkDeadLetters
         expr: >-

@@ -150,6 +150,16 @@ final class StatusText {
                                         formatBytes(writer.getLogBytes()),
                                         formatBytes(writer.getMaxLogBytes()),
                                         writer.getWriterId())));
+        job.getWritersList().stream()
+                .filter(writer -> writer.getReportDelayMs() > 0)
+                .max(Comparator.comparingLong(WriterStatus::getReportDelayMs))
+                .ifPresent(writer -> table.addRow(
+                        "Slowest report",
+                        "%s, writer %s on %s"
+                                .formatted(
+                                        formatMillis(writer.getReportDelayMs()),
+                                        writer.getWriterId(),
+                                        writer.getProcess())));
         table.addRow(
                 "Owner",
                 "%s, term %d, round %d".formatted(replaceEmpty(job.getOwner(), "none"), job.getTerm(), job.getRound()));

@@ -53,19 +53,25 @@ import org.slf4j.LoggerFactory;
 public final class MonitoringServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MonitoringServer.class);
     private static final Set<Role> READER_ROLES = EnumSet.of(Role.ADMIN, Role.MONITOR);
-    private static final int MAX_THREAD_COUNT = 32;
+    /** Each connection can have a thread, so that no request is dropped and slow requests do not delay a probe. */
+    private static final int MAX_CONNECTION_COUNT = 256;
     /** The JDK's server has no other way to keep slow clients from holding its threads. The times are in seconds. */
     private static final Map<String, String> SERVER_PROPERTIES = Map.of(
             "sun.net.httpserver.maxReqTime", "10",
             "sun.net.httpserver.maxRspTime", "30",
             "sun.net.httpserver.nodelay", "true",
-            "jdk.httpserver.maxConnections", "256");
+            "jdk.httpserver.maxConnections", Integer.toString(MAX_CONNECTION_COUNT));
 
     private final HttpServer server;
     private final Monitored monitored;
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final ExecutorService executor = new ThreadPoolExecutor(
-            0, MAX_THREAD_COUNT, 1, TimeUnit.MINUTES, new SynchronousQueue<>(), DaemonThreads.createFactory("http"));
+            0,
+            MAX_CONNECTION_COUNT,
+            1,
+            TimeUnit.MINUTES,
+            new SynchronousQueue<>(),
+            DaemonThreads.createFactory("http"));
 
     private MonitoringServer(HttpServer server, Monitored monitored) {
         this.server = server;

@@ -8,6 +8,7 @@ import io.epochsink.coordinator.job.epoch.EpochContext;
 import io.epochsink.coordinator.job.epoch.EpochPipeline;
 import io.epochsink.coordinator.job.membership.JobMembership;
 import io.epochsink.coordinator.job.membership.LoadAssigner;
+import io.epochsink.coordinator.job.membership.MissingReports;
 import io.epochsink.coordinator.job.membership.RegisteredWriter;
 import io.epochsink.coordinator.job.membership.RegisteredWriter.Role;
 import io.epochsink.coordinator.job.membership.SliceAssigner;
@@ -26,6 +27,7 @@ import io.epochsink.protocol.v1.RoundSummary;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,6 +123,7 @@ final class Alignment implements Phase {
 
     @Override
     public void populateStatus(JobStatus.Builder status) {
+        status.setWriterCount(membership.sessions.listWithRole(Role.JOINED).size());
         Blockers.appendBlocker(status, getBlocker());
     }
 
@@ -129,20 +132,35 @@ final class Alignment implements Phase {
         int joinedCount = membership.sessions.listWithRole(Role.JOINED).size();
         if (joinedCount < job.getSpec().getMinWriterCount()) {
             return BlockerCause.MISSING_WRITERS.createBlocker(
-                    "%d writers have joined, and the job needs %d (min_writers)"
-                            .formatted(joinedCount, job.getSpec().getMinWriterCount()));
+                    "%d writers have joined, and the job needs %d (min_writers)%s"
+                            .formatted(joinedCount, job.getSpec().getMinWriterCount(), describeMissingMembers()));
         } else if (job.getPreparedCount() > 0) {
             return EpochPipeline.describeUncommittedEpoch(job);
         } else if (!Jobs.isVerified(job)) {
             return BlockerCause.CATALOG.createBlocker(
                     "Table " + job.getSpec().getTable() + " has not been read since this node took the job");
         } else if (decision == null && Jobs.isInRound(job, round, RoundStatus.ROUND_STATUS_OPEN)) {
-            return BlockerCause.MISSING_WRITERS.createBlocker("%d of %d writers have joined"
-                    .formatted(joinedCount, job.getSpec().getWriterCount()));
+            return BlockerCause.MISSING_WRITERS.createBlocker("%d of %d writers have joined%s"
+                    .formatted(joinedCount, job.getSpec().getWriterCount(), describeMissingMembers()));
         } else {
             return BlockerCause.REPLICATED_LOG.createBlocker(
                     "The replicated log has not recorded round " + round.getNumber());
         }
+    }
+
+    private String describeMissingMembers() {
+        Set<String> joinedIds = membership.sessions.listWithRole(Role.JOINED).stream()
+                .map(session -> session.writerId)
+                .collect(Collectors.toSet());
+        List<String> missingIds = context.getJob().getMembersList().stream()
+                .filter(writerId -> !joinedIds.contains(writerId))
+                .toList();
+        List<String> processes = missingIds.stream()
+                .flatMap(writerId -> context.history.findProcess(writerId).stream())
+                .toList();
+        return missingIds.isEmpty()
+                ? ""
+                : ". Missing since the last round: " + MissingReports.describeWriters(missingIds, processes);
     }
 
     private @Nullable Decision decideMembers() {
@@ -218,7 +236,10 @@ final class Alignment implements Phase {
         context.history.recordAlignment(
                 summary.setMemberCount(decision.members().size())
                         .setMovedSliceCount(decision.assignment().movedSliceCount())
-                        .setResumeEpoch(context.getJob().getCommitted().getEpoch() + 1));
+                        .setResumeEpoch(context.getJob().getCommitted().getEpoch() + 1),
+                decision.members().stream()
+                        .collect(Collectors.toMap(
+                                session -> session.writerId, session -> session.stream.getDescription())));
         return running;
     }
 }

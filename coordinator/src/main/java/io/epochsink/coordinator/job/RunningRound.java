@@ -122,6 +122,7 @@ public final class RunningRound implements Phase {
             return;
         }
 
+        group.reportDelay = context.loop.getElapsed(epoch.closedNanos);
         membership.storageChecker.checkReport(session.stream, alignedJob, report);
         membership.lagDetector.recordReport();
         if (epoch.isComplete()) {
@@ -191,6 +192,7 @@ public final class RunningRound implements Phase {
             Member member = membersByWriterId.get(writer.getWriterId());
             if (member != null) {
                 member.populateStatus(writer);
+                writer.setReportDelayMs(getGroup(member.session).reportDelay.toMillis());
             }
         }
         PendingEpoch incomplete = pipeline.findIncompleteEpoch();

@@ -2,16 +2,19 @@ package io.epochsink.coordinator.server;
 
 import com.google.common.collect.Sets;
 import io.epochsink.coordinator.node.NodeObserver;
+import io.epochsink.coordinator.state.DeadLetterDrains;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.EpochTimeline;
 import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.RoundSummary;
+import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.table.api.CallOutcome;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Counters and histograms of the events on this node. A job's series continue on its next owner. */
@@ -33,6 +36,7 @@ final class EventMetrics implements NodeObserver {
     private final Histogram closeToSaved;
     private final Histogram commitCallDuration;
     private ClusterState previousState = ClusterState.getDefaultInstance();
+    private Set<String> mainTables = Set.of();
 
     EventMetrics(PrometheusRegistry registry) {
         this.registry = registry;
@@ -79,6 +83,10 @@ final class EventMetrics implements NodeObserver {
 
     @Override
     public void onCommitCallEnded(String table, CallOutcome outcome, Duration latency) {
+        if (!hasCommitter(table)) {
+            // The call has outlived the table's last job.
+            return;
+        }
         commitCallDuration
                 .labelValues(table, outcome.getClass().getSimpleName().toLowerCase(Locale.ROOT))
                 .observe(latency.toNanos() / 1e9);
@@ -97,11 +105,17 @@ final class EventMetrics implements NodeObserver {
             Stream.of(rounds, refusals, savedRows, savedFiles, inlineBytes, roundDuration, freshness, closeToSaved)
                     .forEach(metric -> metric.removeIf(labels -> labels.get(0).equals(job)));
         }
-        for (String table : Sets.difference(
-                previousState.getTablesMap().keySet(), state.getTablesMap().keySet())) {
-            commitCallDuration.removeIf(labels -> labels.get(0).equals(table));
+        Set<String> previousTables = mainTables;
+        mainTables = DeadLetterDrains.listCommittedTables(state);
+        if (!mainTables.containsAll(previousTables)) {
+            commitCallDuration.removeIf(labels -> !hasCommitter(labels.get(0)));
         }
         previousState = state;
+    }
+
+    private boolean hasCommitter(String table) {
+        return mainTables.contains(table)
+                || mainTables.stream().map(DeadLetterTable::getTableName).anyMatch(table::equals);
     }
 
     private Counter addCounter(String name, String help, String... labelNames) {

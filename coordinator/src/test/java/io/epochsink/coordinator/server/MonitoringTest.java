@@ -9,14 +9,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.io.Closer;
 import com.sun.security.auth.module.UnixSystem;
 import io.epochsink.admin.AdminClient;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.CoordinatorMessage;
 import io.epochsink.protocol.v1.JobStatus;
+import io.epochsink.table.api.CallOutcome;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -81,7 +88,7 @@ class MonitoringTest {
                 .contains("billing")
                 .doesNotContain("parcels");
         assertThat(job.get("session_count").numberValue()).isEqualTo(2);
-        assertThat(job.get("blocked_by").textValue()).contains("Epoch 2 lacks reports", "w-0");
+        assertThat(job.get("blocked_by").textValue()).contains("Epoch 2 lacks reports", "w-0", "on " + MARKUP);
         assertThat(job.at("/blockers/0/cause").textValue()).isEqualTo("missing_reports");
     }
 
@@ -90,6 +97,43 @@ class MonitoringTest {
     void answersNotFoundForOtherPaths(String path) throws Exception {
         assertThat(TestHttp.fetchPath(servers.getPorts(0).http(), path).statusCode())
                 .isEqualTo(404);
+    }
+
+    @Test
+    void answersAllOfManyConcurrentRequests() throws Exception {
+        List<Socket> sockets = new ArrayList<>();
+        try (Closer closer = Closer.create()) {
+            // A request holds a thread of the server until its headers are complete.
+            for (int index = 0; index < 60; index++) {
+                Socket socket = closer.register(new Socket(
+                        InetAddress.getLoopbackAddress(), servers.getPorts(0).http()));
+                socket.getOutputStream().write("GET /api/jobs/parcels HTTP/1.0\r\n".getBytes(StandardCharsets.UTF_8));
+                sockets.add(socket);
+            }
+            assertThat(fetchBody("/healthz")).startsWith("healthy");
+
+            for (Socket socket : sockets) {
+                socket.getOutputStream().write("\r\n".getBytes(StandardCharsets.UTF_8));
+            }
+            for (Socket socket : sockets) {
+                assertThat(socket.getInputStream())
+                        .asString(StandardCharsets.UTF_8)
+                        .startsWith("HTTP/1.1 200");
+            }
+        }
+    }
+
+    @Test
+    void commitCallThatOutlivesItsTableAddsNoSeries() {
+        PrometheusRegistry registry = new PrometheusRegistry();
+        EventMetrics metrics = new EventMetrics(registry);
+
+        metrics.onCommitCallEnded("db.deleted", new CallOutcome.Throttled(Duration.ZERO), Duration.ofSeconds(1));
+
+        assertThat(registry.scrape())
+                .filteredOn(metric -> metric.getMetadata().getName().contains("commit_call"))
+                .singleElement()
+                .satisfies(metric -> assertThat(metric.getDataPoints()).isEmpty());
     }
 
     @Test
@@ -189,7 +233,8 @@ class MonitoringTest {
     void pageShowsWhatBlocksAJobAndKeepsWritersTextAsText() throws Exception {
         Document page = renderPage("/#/jobs/parcels");
 
-        assertThat(page.select("#blocked-by").text()).contains("Epoch 2 lacks reports", "4 slices missing");
+        assertThat(page.select("#blocked-by").text())
+                .contains("Epoch 2 lacks reports", "4 slices missing", "UTC are unsaved");
         assertThat(page.select("#freshness polyline")).hasSize(1);
         assertThat(page.select("#timeline .epoch")).hasSize(1);
         assertThat(page.select("#timeline .round-marker")).hasSize(1);

@@ -30,7 +30,7 @@ public final class JobContext {
         loop = environment.loop();
         alarm = new Alarm(loop, advanceState);
 
-        history = new JobHistory(name, loop, environment.observer());
+        history = new JobHistory(job, loop, environment.observer());
         proposer = new Proposer(environment.log(), loop, alarm);
     }
 

@@ -1,7 +1,9 @@
 package io.epochsink.coordinator.job.context;
 
 import com.google.common.collect.EvictingQueue;
+import io.epochsink.protocol.v1.Completeness;
 import io.epochsink.protocol.v1.EpochTimeline;
+import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobStatus;
 import io.epochsink.protocol.v1.Refusal;
 import io.epochsink.protocol.v1.RefusalSummary;
@@ -10,7 +12,11 @@ import io.epochsink.protocol.v1.RoundSummary;
 import io.epochsink.runtime.EventLoop;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,16 +34,31 @@ public final class JobHistory {
     private final Queue<RoundSummary.Builder> rounds = EvictingQueue.create(20);
     private final Queue<RefusalSummary> refusals = EvictingQueue.create(20);
     private final Queue<EpochTimeline> epochs = EvictingQueue.create(120);
+    private Map<String, String> processesByWriterId = Map.of();
     private long refusalSecondNanos;
     private int refusalCountInSecond;
     private long lastSavedCloseNanos;
 
-    JobHistory(String job, EventLoop loop, JobObserver observer) {
-        this.job = job;
+    JobHistory(JobState state, EventLoop loop, JobObserver observer) {
+        job = state.getSpec().getName();
         this.loop = loop;
         this.observer = observer;
         refusalSecondNanos = loop.getNanoTime();
-        lastSavedCloseNanos = loop.getNanoTime();
+        long nowMillis = loop.getUnixMillis();
+        long ageMillis = Math.max(0, nowMillis - estimateSavedCloseMillis(state).orElse(nowMillis));
+        lastSavedCloseNanos = loop.getNanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
+    }
+
+    /** Lets a stall that began on an earlier owner keep its duration. */
+    private static OptionalLong estimateSavedCloseMillis(JobState state) {
+        if (state.getPreparedCount() > 0) {
+            return OptionalLong.of(
+                    state.getPrepared(0).getClosedAtUnixMs() - state.getSpec().getEpochIntervalMs());
+        }
+        Completeness completeness = state.getCommitted().getCompleteness();
+        return completeness.hasSavedThroughUnixMs()
+                ? OptionalLong.of(completeness.getSavedThroughUnixMs())
+                : OptionalLong.empty();
     }
 
     /** Returns the round's entry, which its alignment completes and passes to {@link #recordAlignment}. */
@@ -50,7 +71,13 @@ public final class JobHistory {
         return summary;
     }
 
-    public void recordAlignment(RoundSummary.Builder summary) {
+    /** Returns the description of the process of a member of this owner's last aligned round. */
+    public Optional<String> findProcess(String writerId) {
+        return Optional.ofNullable(processesByWriterId.get(writerId));
+    }
+
+    public void recordAlignment(RoundSummary.Builder summary, Map<String, String> processesByWriterId) {
+        this.processesByWriterId = processesByWriterId;
         summary.setAlignedUnixMs(loop.getUnixMillis());
         LOG.info(
                 "Job {}: round {} aligned {} writers at epoch {}, {} ms after it opened and {} ms after the last Join;"

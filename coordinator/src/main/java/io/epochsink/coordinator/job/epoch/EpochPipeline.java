@@ -197,7 +197,7 @@ public final class EpochPipeline {
         state = State.ENDED;
     }
 
-    /** Returns what delays the oldest unsaved epoch once it is complete; empty if that is less than an interval. */
+    /** Returns what delays the oldest unsaved epoch once it is complete; empty unless it is overdue. */
     public Optional<Blocker> findBlocker() {
         if (isWaitingForSlices()) {
             return Optional.of(
@@ -214,8 +214,10 @@ public final class EpochPipeline {
     }
 
     public boolean isOverdue(PendingEpoch epoch) {
-        return context.loop.getElapsed(epoch.closedNanos).toMillis()
-                > Math.min(alignedJob.getSpec().getEpochIntervalMs(), 1_000);
+        // A healthy catalog's commit call can take 2 s.
+        long maxMillis =
+                epoch.isPrepared() ? 3_000 : Math.min(alignedJob.getSpec().getEpochIntervalMs(), 1_000);
+        return context.loop.getElapsed(epoch.closedNanos).toMillis() > maxMillis;
     }
 
     private Blocker describeOverdueStep(PendingEpoch epoch) {

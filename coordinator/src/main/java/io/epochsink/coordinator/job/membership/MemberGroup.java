@@ -12,6 +12,7 @@ import io.epochsink.protocol.v1.SliceRange;
 import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.protocol.v1.StagingStatus;
 import io.epochsink.protocol.v1.StagingStep;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -37,6 +38,8 @@ public final class MemberGroup {
 
     private List<Member> blockedMembers = List.of();
     private long lastAdvanceNanos;
+    /** The time from the close of the reported epoch until its report arrived. */
+    public Duration reportDelay = Duration.ZERO;
 
     public MemberGroup(WriterStream stream, List<Member> members, boolean isDeclared, JobState job, long nowNanos) {
         this.stream = stream;

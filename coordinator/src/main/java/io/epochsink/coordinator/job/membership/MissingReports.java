@@ -7,9 +7,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** Describes the groups that have not reported an epoch. */
+/** Describes the writers that an epoch or a round waits for. */
 public final class MissingReports {
-    private static final int MAX_NAMED_WRITERS = 5;
+    private static final int MAX_NAME_COUNT = 5;
 
     private MissingReports() {}
 
@@ -29,18 +29,36 @@ public final class MissingReports {
                 .map(MissingReports::getCause)
                 .orElse(BlockerCause.MISSING_REPORTS);
         return cause.createBlocker("Epoch " + epoch + " lacks reports from " + joinWriterIds(groups)
+                + describeProcesses(groups.stream()
+                        .map(group -> group.stream.getDescription())
+                        .toList())
                 + (steps.isEmpty() ? "" : " (" + steps + ")"));
     }
 
+    /** Returns a text such as "w-0, w-1 on host:17". {@code processes} can be empty. */
+    public static String describeWriters(List<String> writerIds, List<String> processes) {
+        return joinNames(writerIds, "writers") + describeProcesses(processes);
+    }
+
     static String joinWriterIds(List<MemberGroup> groups) {
-        List<Member> members =
-                groups.stream().flatMap(group -> group.listSuspects().stream()).toList();
-        String writerIds = members.stream()
-                .limit(MAX_NAMED_WRITERS)
-                .map(member -> member.session.writerId)
-                .collect(Collectors.joining(", "));
-        int omittedCount = members.size() - MAX_NAMED_WRITERS;
-        return omittedCount > 0 ? writerIds + " and " + omittedCount + " more writers" : writerIds;
+        return joinNames(
+                groups.stream()
+                        .flatMap(group -> group.listSuspects().stream())
+                        .map(member -> member.session.writerId)
+                        .toList(),
+                "writers");
+    }
+
+    private static String describeProcesses(List<String> processes) {
+        return processes.isEmpty()
+                ? ""
+                : " on " + joinNames(processes.stream().distinct().toList(), "processes");
+    }
+
+    private static String joinNames(List<String> names, String pluralNoun) {
+        String text = names.stream().limit(MAX_NAME_COUNT).collect(Collectors.joining(", "));
+        int omittedCount = names.size() - MAX_NAME_COUNT;
+        return omittedCount > 0 ? text + " and " + omittedCount + " more " + pluralNoun : text;
     }
 
     private static BlockerCause getCause(StagingStep step) {

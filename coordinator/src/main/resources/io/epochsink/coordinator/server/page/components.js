@@ -5,8 +5,8 @@ export function createBadge({ label, severity }) {
   return createHtml("span", { class: `badge ${severity}` }, label);
 }
 
-export function createTile(label, value, detail) {
-  return createHtml("div", { class: "tile" },
+export function createTile(label, value, detail, severity = "") {
+  return createHtml("div", { class: `tile ${severity}` },
     createHtml("div", { class: "label" }, label),
     createHtml("div", { class: "value" }, value),
     createHtml("div", { class: "detail" }, detail));
@@ -24,7 +24,7 @@ export function createLegend(entries) {
     createHtml("span", { class: "legend" }, createHtml("i", { class: `swatch ${name}` }), label));
 }
 
-/** Each of `columns` has a `title`, a function `render` from a row to a cell's content, and an optional CSS `kind`. */
+/** Each of `columns` has a `title`, a function `render` from a row to a cell's content, and optional CSS classes in `kind`. */
 export function createTable(columns, rows, emptyText) {
   if (rows.length === 0) {
     return createHtml("p", { class: "empty" }, emptyText);

@@ -1,6 +1,8 @@
 // Values derived from a job's status.
 import { formatMillis } from "./format.js";
 
+const MAX_HEALTHY_COMMIT_MILLIS = 3_000;
+
 /** Without a saved-through time, the lag is a lower bound. */
 export function formatSourceLag(job) {
   if (typeof job.source_lag_ms !== "number") return "–";
@@ -15,12 +17,15 @@ export function classifyJob(job) {
   return job.blocked_by ? { label: "blocked", severity: "warn" } : { label: "running", severity: "good" };
 }
 
-/** The rate over the last saved epochs, or 0 if the job is not saving any. */
+/** The rate over the last saved epochs. It falls during a stall, because the time since then counts. */
 export function computeRowsPerSecond(job) {
   const epochs = job.recent_epochs.slice(-10);
-  if (epochs.length < 2 || classifyJob(job).severity !== "good") return 0;
-  const millis = epochs.at(-1).scheduled_close_unix_ms - epochs[0].scheduled_close_unix_ms;
-  return millis > 0 ? (1_000 * epochs.slice(1).reduce((sum, epoch) => sum + epoch.row_count, 0)) / millis : 0;
+  if (epochs.length < 2 || job.phase === "paused" || job.phase === "failed") return 0;
+  const spanMillis = epochs.at(-1).scheduled_close_unix_ms - epochs[0].scheduled_close_unix_ms;
+  const stallMillis = Math.max(0, job.freshness_ms - job.epoch_interval_ms - MAX_HEALTHY_COMMIT_MILLIS);
+  const startMillis = epochs[0].scheduled_close_unix_ms + stallMillis;
+  const rowCount = epochs.filter((epoch) => epoch.scheduled_close_unix_ms > startMillis).reduce((sum, epoch) => sum + epoch.row_count, 0);
+  return spanMillis > 0 ? (1_000 * rowCount) / spanMillis : 0;
 }
 
 export function getSavedUnixMillis(epoch) {

@@ -19,6 +19,12 @@ const ROUND_COLUMNS = [
   { title: "Reason", kind: "wrap", render: (round) => round.reason },
 ];
 
+const SLOWEST_COLUMNS = [
+  { title: "Last report after", kind: "number", render: (writer) => formatMillis(writer.report_delay_ms) },
+  { title: "First writer", render: (writer) => writer.writer_id },
+  { title: "Process", kind: "wrap", render: (writer) => writer.process },
+];
+
 const REFUSAL_COLUMNS = [
   { title: "Time", render: (refusal) => formatTime(refusal.unix_ms) },
   { title: "Writer", render: (refusal) => refusal.writer_id },
@@ -34,7 +40,7 @@ export function renderJob(job, history, nowMillis, chartWidth) {
   const getLatest = (rows) => rows.slice(-TABLE_ROW_COUNT).reverse();
   return [
     createHeading(job),
-    createBanner(job),
+    createBanner(job, nowMillis),
     createTiles(job),
     createCard("freshness", "Freshness", describeFreshness(epochs), createFreshnessChart(epochs, job, range)),
     createCard("timeline", "Rounds and commits: from each epoch's close until it is saved",
@@ -42,6 +48,7 @@ export function renderJob(job, history, nowMillis, chartWidth) {
     createWriterCard(job),
     createTableCard([job]),
     createHtml("div", { class: "columns" },
+      createCard("slowest", "Slowest processes", "", createTable(SLOWEST_COLUMNS, listSlowestWriters(job), "No report yet.")),
       createCard("rounds", "Recent rounds", "", createTable(ROUND_COLUMNS, getLatest(rounds), "None on this owner.")),
       createCard("refusals", "Recent refusals", "", createTable(REFUSAL_COLUMNS, getLatest(job.recent_refusals), "None on this owner."))),
   ];
@@ -57,13 +64,15 @@ function createHeading(job) {
       ` · committer ${owner || "none"}${policy ? `, ${policy}` : ""}`));
 }
 
-function createBanner(job) {
+function createBanner(job, nowMillis) {
   const missing = job.missing_slices.length > 0 ? ` (${formatQuantity(job.missing_slices.length, "slice")} missing)` : "";
   const waiting = job.waiting_slices.length > 0 ? ` (${formatQuantity(job.waiting_slices.length, "slice")} waiting)` : "";
   const causes = [...new Set(job.blockers.map((blocker) => blocker.cause.replaceAll("_", " ")))];
+  const duration = job.freshness_ms
+    ? `. Records since ${formatTime(nowMillis - job.freshness_ms)} UTC are unsaved, for ${formatMillis(job.freshness_ms)}.` : "";
   return createHtml("p", { id: "blocked-by", class: `banner ${classifyJob(job).severity}` },
     createHtml("strong", {}, job.blocked_by ? `Blocked: ${causes.join(", ")}` : "Not blocked"),
-    job.blocked_by ? job.blocked_by + missing + waiting : "No report or commit is overdue.");
+    job.blocked_by ? job.blocked_by + missing + waiting + duration : "No report or commit is overdue.");
 }
 
 function createTiles(job) {
@@ -74,10 +83,19 @@ function createTiles(job) {
     createTile("Saved epoch", formatCount(job.saved_epoch), `backlog of ${formatQuantity(Math.max(0, job.closed_epoch - job.saved_epoch), "epoch")}`),
     createTile("Rows per second", formatCount(computeRowsPerSecond(job)), `${formatCount(job.saved_row_count)} saved`),
     createTile("Writers", `${job.writer_count} / ${job.target_writer_count}`,
-      `${formatQuantity(job.slice_count, "slice")}, ${formatQuantity(job.standby_count, "standby")}`),
+      `${formatQuantity(job.slice_count, "slice")}, ${formatQuantity(job.standby_count, "standby")}`,
+      job.writer_count < Math.min(job.target_writer_count, job.slice_count) ? "warn" : ""),
     createTile("Fullest log", fullest ? `${(100 * getLogFraction(fullest)).toFixed(1)}%` : "–",
       fullest ? `${formatBytes(fullest.log_bytes)} on ${fullest.writer_id}` : "no report yet"),
     createTile("Dead letters", formatCount(job.dead_letter_count), "since the first epoch"));
+}
+
+/** The writers of a process share a report, so this returns one of each. */
+function listSlowestWriters(job) {
+  return job.writers.filter((writer) => writer.report_delay_ms > 0)
+    .sort((a, b) => b.report_delay_ms - a.report_delay_ms)
+    .filter((writer, index, writers) => writers.findIndex((other) => other.process === writer.process) === index)
+    .slice(0, TABLE_ROW_COUNT);
 }
 
 function describeFreshness(epochs) {

@@ -39,7 +39,7 @@ async function fetchStatus(path) {
   try {
     const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
     if (!response.ok) {
-      return { error: `The coordinator answered: ${await response.text()}` };
+      return { error: `The coordinator answered: ${await response.text()}`, isMissing: response.status === 404 };
     }
     // The header is truncated to whole seconds, so this is its upper bound.
     return { status: await response.json(), nowMillis: Date.parse(response.headers.get("Date")) + 1_000 };
@@ -48,19 +48,27 @@ async function fetchStatus(path) {
   }
 }
 
-function showResult(view, { status, nowMillis, error }) {
+function showResult(view, { status, nowMillis, error, isMissing }) {
   errorBanner.hidden = !error;
   errorBanner.textContent = error ?? "";
   document.body.classList.toggle("stale", Boolean(error));
+  if (isMissing) {
+    content.replaceChildren();
+  }
   if (error) {
     return;
   }
+  const focusedLink = content.contains(document.activeElement) ? document.activeElement.href : undefined;
   document.getElementById("connection").textContent = `updated ${formatTime(nowMillis)} UTC`;
   if (view.jobName) {
     view.history.addStatus(status);
     updateChildren(content, renderJob(status, view.history, nowMillis, content.clientWidth - CHART_INSET_PIXELS));
   } else {
     updateChildren(content, renderOverview(status));
+  }
+  // Rows are updated by index, so after a change of their order the focused element is another job's link.
+  if (focusedLink && document.activeElement.href !== focusedLink) {
+    [...content.querySelectorAll("a")].find((link) => link.href === focusedLink)?.focus({ preventScroll: true });
   }
 }
 

@@ -8,18 +8,18 @@ import { createTableCard } from "./tables.js";
 const SEVERITY_ORDER = ["bad", "warn", "good", "idle"];
 
 const JOB_COLUMNS = [
-  { title: "Job", render: (job) => createHtml("a", { href: `#/jobs/${encodeURIComponent(job.name)}` }, job.name) },
+  { title: "Job", kind: "name", render: (job) => createHtml("a", { href: `#/jobs/${encodeURIComponent(job.name)}` }, job.name) },
   { title: "State", render: (job) => createBadge(classifyJob(job)) },
-  { title: "Table", render: (job) => job.table },
+  { title: "Freshness", kind: "number", render: (job) => (job.freshness_ms ? formatMillis(job.freshness_ms) : "–") },
+  { title: "Blocked by", kind: "wrap", render: (job) => job.blocked_by },
+  { title: "Table", kind: "name", render: (job) => job.table },
   { title: "Owner", render: (job) => job.owner || "none" },
   { title: "Writers", kind: "number", render: (job) => `${job.writer_count} / ${job.target_writer_count}` },
   { title: "Saved epoch", kind: "number", render: (job) => formatCount(job.saved_epoch) },
   { title: "Rows/s", kind: "number", render: (job) => formatCount(computeRowsPerSecond(job)) },
-  { title: "Freshness", kind: "number", render: (job) => (job.freshness_ms ? formatMillis(job.freshness_ms) : "–") },
   { title: "Source lag", kind: "number", render: formatSourceLag },
   { title: "Dead letters", kind: "number", render: (job) => formatCount(job.dead_letter_count) },
   { title: "Last epochs", render: createSparkline },
-  { title: "Blocked by", kind: "wrap", render: (job) => job.blocked_by },
 ];
 
 const NODE_COLUMNS = [
@@ -58,14 +58,14 @@ function createTiles({ jobs, nodes }) {
   const leader = nodes.find((node) => node.raft_role === "leader");
   return createHtml("div", { class: "tiles" },
     createTile("Jobs running", `${countJobs("good")} / ${jobs.length}`,
-      `${countJobs("bad", "warn")} with a problem, ${countJobs("idle")} paused`),
+      `${countJobs("bad", "warn")} with a problem, ${countJobs("idle")} paused`, countJobs("bad", "warn") > 0 ? "warn" : ""),
     createTile("Worst freshness", stalest ? formatMillis(stalest.freshness_ms) : "–", stalest?.name ?? "no active job"),
     createTile("Rows per second", formatCount(sumOver(computeRowsPerSecond)),
       `${formatCount(sumOver((job) => job.saved_row_count))} saved`),
     createTile("Writers", formatCount(sumOver((job) => job.session_count)),
       formatQuantity(sumOver((job) => job.standby_count), "standby")),
     createTile("Nodes live", `${nodes.filter((node) => node.live).length} / ${nodes.length}`,
-      leader ? `${leader.id} is the leader` : "election in progress"));
+      leader ? `${leader.id} is the leader` : "election in progress", nodes.every((node) => node.live) ? "" : "bad"));
 }
 
 function classifyNode(node, hasQuorum) {

@@ -4,14 +4,14 @@ import { createHtml } from "./dom.js";
 import { formatBytes, formatQuantity } from "./format.js";
 import { getLogFraction } from "./health.js";
 
-const LOG_WARNING_FRACTION = 0.75;
+const LOG_WARNING_FRACTION = 0.6;
 /** Below this many writers per process, labels would take more space than the cells. */
 const MIN_GROUP_SIZE = 8;
 
 const LABELS_BY_STATE = {
   reporting: "reporting",
   lagging: "late",
-  "log-filling": "log over 75%",
+  "log-filling": "log nearly full",
   joined: "joined",
   standby: "standby",
   excluded: "excluded",

@@ -50,7 +50,7 @@ class Cluster:
     def write_job(self, columns: Mapping[str, str], **settings: object) -> str:
         """Write a job file, as JSON, which is a subset of YAML. `settings` override its top-level keys."""
         job = {"name": JOB, "table": TABLE, "columns": columns, "writers": 4}
-        path = self.directory / "job.yaml"
+        path = self.directory / f"{settings.get('name', 'job')}.yaml"
         path.write_text(json.dumps(job | {"source": {"type": "jsonl", "path": "events"}} | settings))
         return str(path)
 

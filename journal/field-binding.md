@@ -53,7 +53,10 @@ later version without the alias fills the column of its own name.
 - A message that was renamed together with a field lost its identities, since they are kept by message name. Keeping them by position alone would
   mix the event types of one topic. A message that replaces another now makes such a field ambiguous.
 - `Time` that became `MicroTime` put two units into one integer column. The unit is now part of an Avro field's identity.
-- A check per record for a misspelled mapping made dead letters of good records, because a cached history lacked a version that had just been registered. Only commands check it now.
+- A check per record for a misspelled mapping made dead letters of good records, because a cached history lacked a version that had just been registered. Only commands checked it then,
+  which missed a command without access to the registry, and a subject that did not exist yet. Writers now also check, once per topic. If the record's schema
+  and its cached history lack the field, they fetch every subject again, and stop the job. Refusing in the command was rejected: only writers need the registry.
+- A JSON Schema had the same change of unit. JSON keys have no identity, so only the paths of declared times in integer columns are stored.
 
 ## Speed
 

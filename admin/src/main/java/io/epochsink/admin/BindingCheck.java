@@ -33,7 +33,7 @@ final class BindingCheck {
         report = BindingReport.readSchemas(spec, kafkaProperties);
     }
 
-    /** Refuses a misspelled mapping. Only writers need to reach the registry, so its failure is only printed. */
+    /** Refuses a misspelled mapping. Only writers need to reach the registry, and they repeat the check, so its failure is only printed. */
     static void checkSubmission(JobSpec spec, Map<String, String> kafkaProperties, PrintWriter out) {
         if (SourceSpecs.parseOptions(spec.getSource()).format().mappings().stream()
                 .anyMatch(mapping -> mapping.origin() == ColumnMapping.Origin.VALUE)) {
@@ -51,7 +51,7 @@ final class BindingCheck {
     void checkMappings() {
         report.findRegistryError()
                 .ifPresent(error -> out.printf(
-                        "The source's fields were not checked; if the registry needs credentials, pass --kafka-properties: %s%n",
+                        "The source's fields were not checked, so a misspelled mapping will stop the job. If the registry needs credentials, pass --kafka-properties: %s%n",
                         error.getMessage()));
         refuseIfPresent(report.findMappingError());
     }

@@ -40,7 +40,7 @@ public record JsonBinding(
         return new JsonBinding(Target.createRoot(root, List.of(), ignoresUnknown), names, Set.of(), null);
     }
 
-    Target resolveKey(Target object, String name) throws InvalidValueException {
+    public Target resolveKey(Target object, String name) throws InvalidValueException {
         Field struct = object.findStruct();
         Field column = struct == null ? null : names.findColumn(struct, name);
         return object.enterField(

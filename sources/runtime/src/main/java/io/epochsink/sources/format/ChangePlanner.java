@@ -70,9 +70,9 @@ final class ChangePlanner {
         try {
             trial.row.restartRow();
             trial.reader.setTopic(topic);
-            RecordBinding binding = trial.reader.readPayload(bytes, offset, length);
+            Optional<TableLayout> nextLayout = trial.reader.readPayload(bytes, offset, length);
             trial.row.endRow();
-            return binding == null ? Optional.empty() : binding.findNextLayout();
+            return nextLayout;
         } catch (InvalidValueException failure) {
             if (!isRemediable(failure)) {
                 throw failure;

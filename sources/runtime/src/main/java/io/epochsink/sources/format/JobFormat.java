@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 record JobFormat(
         SourceOptions source,
         @Nullable SchemaRegistry registry,
-        @Nullable RegisteredSchema fileSchema) {
+        @Nullable RegisteredSchema fileSchema,
+        MappingCheck mappingCheck) {
     FormatOptions options() {
         return source.format();
     }

@@ -1,7 +1,9 @@
 package io.epochsink.sources.format;
 
+import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import io.epochsink.sources.binding.Binding;
+import io.epochsink.sources.binding.JsonUnits;
 import io.epochsink.sources.binding.RecordBinding;
 import io.epochsink.sources.format.JobBindings.WriterSchema;
 import io.epochsink.sources.options.ColumnMapping;
@@ -34,11 +36,13 @@ final class PayloadReader {
      *
      * @param binding null for JSON, whose keys are resolved as they occur
      * @param jsonType null unless a JSON Schema declares it
+     * @param nextLayout the next step to the layout that every row of the schema needs
      */
     private record CompiledValue(
             ValueReader reader,
             @Nullable RecordBinding binding,
-            @Nullable SourceType jsonType) {}
+            @Nullable SourceType jsonType,
+            Optional<TableLayout> nextLayout) {}
 
     /** {@code metadata} has a reader for each item before the value. */
     private record TopicReaders(ReaderSelector<CompiledValue> values, List<ValueReader> metadata) {}
@@ -70,9 +74,8 @@ final class PayloadReader {
         return unmatchedKeys;
     }
 
-    /** Returns the binding of the record's schema, or null for JSON. */
-    @Nullable
-    RecordBinding readPayload(byte[] bytes, int offset, int length) throws InvalidValueException {
+    /** Returns the next step to the layout that the record's schema needs, if the table lacks one. */
+    Optional<TableLayout> readPayload(byte[] bytes, int offset, int length) throws InvalidValueException {
         try {
             return readItems(bytes, offset, offset + length);
         } catch (InvalidValueException e) {
@@ -104,7 +107,7 @@ final class PayloadReader {
                 .map(type -> bindings.binder.bindRecord(type, topic, SchemaHistory.UNKNOWN));
     }
 
-    private @Nullable RecordBinding readItems(byte[] bytes, int start, int end) throws InvalidValueException {
+    private Optional<TableLayout> readItems(byte[] bytes, int start, int end) throws InvalidValueException {
         if (readers == null) {
             readers = readersByTopic.computeIfAbsent(topic, this::createReaders);
         }
@@ -125,7 +128,7 @@ final class PayloadReader {
         CompiledValue value = current.values.selectReader(input);
         lastValue = value;
         value.reader.readValue();
-        return value.binding;
+        return value.nextLayout;
     }
 
     private TopicReaders createReaders(String topicName) {
@@ -139,15 +142,25 @@ final class PayloadReader {
     private CompiledValue compileValue(@Nullable WriterSchema schema) {
         if (schema == null || bindings.format.isJson()) {
             // A schema that declares no properties leaves every key to inference.
-            SourceType declared =
-                    schema != null && schema.deriveType() instanceof SourceType.Struct object ? object : null;
-            return new CompiledValue(compileJson(bindings.binder.bindJsonValue(declared)), null, declared);
+            return schema != null && schema.deriveType() instanceof SourceType.Struct declared
+                    ? compileDeclaredJson(declared, schema.topic())
+                    : new CompiledValue(compileJson(bindings.binder.bindJsonValue(null)), null, null, Optional.empty());
         }
         RecordBinding binding = bindings.getBinding(schema);
         if (binding.hasInexactName()) {
             unmatchedKeys.markUnknown();
         }
-        return new CompiledValue(compileBinary(schema, binding.getRoot()), binding, null);
+        return new CompiledValue(compileBinary(schema, binding.getRoot()), binding, null, binding.findNextLayout());
+    }
+
+    private CompiledValue compileDeclaredJson(SourceType declared, String topicName) {
+        JsonUnits units = bindings.binder.bindJsonUnits(declared, topicName);
+        ValueReader json = compileJson(units.createBinding());
+        ValueReader reader = () -> {
+            json.readValue();
+            units.checkRecord(input.bytes, input.start, input.end - input.start);
+        };
+        return new CompiledValue(reader, null, declared, bindings.binder.findLayoutWithUnits(topicName, units));
     }
 
     private ValueReader compileMetadata(ColumnMapping mapping) {

@@ -1,5 +1,7 @@
 package io.epochsink.sources.format;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.Descriptor;
 import io.epochsink.sources.format.JobBindings.WriterSchema;
@@ -13,6 +15,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -131,6 +134,19 @@ final class ReaderSelector<T> {
                     "schema " + id.text() + " is " + registered.schema().getFormat() + ", but source.format is "
                             + format.options().format());
         }
+        if (part == RecordPart.VALUE) {
+            checkMappings(registered);
+        }
         return registered;
+    }
+
+    /** The log can hold records from before an update of the mappings. The writer reads them again, and its source stops the job. */
+    private void checkMappings(RegisteredSchema schema) {
+        Optional<String> error = format.mappingCheck()
+                .requestCheck(topic, schema)
+                .copy()
+                .orTimeout(REGISTRY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+        checkState(error.isEmpty(), "%s", error.orElse(""));
     }
 }

@@ -86,6 +86,6 @@ public final class RecordFormats implements RecordDecoderFactory {
                 ? null
                 : new RegisteredSchema(
                         RecordSchema.parseSchema(options.format(), options.schemaTexts()), SchemaHistory.UNKNOWN);
-        return new JobFormat(source, registry, fileSchema);
+        return new JobFormat(source, registry, fileSchema, new MappingCheck(source, registry));
     }
 }

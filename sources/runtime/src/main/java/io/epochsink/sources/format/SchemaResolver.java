@@ -1,15 +1,20 @@
 package io.epochsink.sources.format;
 
+import io.epochsink.runtime.Futures;
+import io.epochsink.sources.schema.RegisteredSchema;
 import io.epochsink.sources.schema.SchemaException;
 import io.epochsink.sources.schema.SchemaId;
 import io.epochsink.sources.schema.SchemaRegistry;
+import io.epochsink.sources.spi.SourceException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
 
 /** Fetches the schema of each key or value of one partition before its record is logged, so that staging need not wait. */
 final class SchemaResolver {
@@ -33,6 +38,7 @@ final class SchemaResolver {
     private byte[] resolvedHeader = {};
     private String resolvedTopic = "";
     private boolean isWaiting;
+    private @Nullable CompletableFuture<Optional<String>> pendingMappingCheck;
     /** A record from before this time was in the partition during a whole lag in which the registry lacked an id. */
     private long verifiedUntilUnixMs = Long.MIN_VALUE;
 
@@ -51,7 +57,7 @@ final class SchemaResolver {
         return registryError;
     }
 
-    /** If it {@code blocks}, it takes the registry's first answer, and throws if there is none. */
+    /** If it {@code blocks}, it takes the registry's first answer, and throws if there is none. A misspelled mapping causes a {@link SourceException}. */
     Outcome resolveSchema(ByteBuffer content, ConsumerRecord<?, ?> record, boolean blocks) {
         SchemaRegistry registry = format.registry();
         byte[] bytes = content.array();
@@ -66,6 +72,11 @@ final class SchemaResolver {
         SchemaId id = SchemaId.readId(bytes, start, end - start);
         SchemaRegistry.Request request = registry.requestSchema(format.createRegistryKey(id, record.topic(), part));
         boolean isResolved = awaitSchema(request, blocks);
+        if (isResolved
+                && part == RecordPart.VALUE
+                && !tryCheckMappings(record.topic(), request.schema().join(), blocks)) {
+            return new Outcome(true, Optional.empty());
+        }
         Optional<SchemaException> failure =
                 isResolved ? Optional.empty() : findPermanentFailure(request, record.timestamp(), blocks);
         isWaiting = !isResolved && failure.isEmpty();
@@ -84,6 +95,31 @@ final class SchemaResolver {
             return Outcome.RESOLVED;
         }
         return new Outcome(isWaiting, failure.map(error -> "schema " + id.text() + ": " + error.getMessage()));
+    }
+
+    /** Returns false if the registry has not answered yet. */
+    private boolean tryCheckMappings(String topic, RegisteredSchema schema, boolean blocks) {
+        CompletableFuture<Optional<String>> check =
+                pendingMappingCheck == null ? format.mappingCheck().requestCheck(topic, schema) : pendingMappingCheck;
+        if (!blocks && !check.isDone()) {
+            pendingMappingCheck = check;
+            return false;
+        }
+        pendingMappingCheck = null;
+        try {
+            check.join().ifPresent(error -> {
+                throw new SourceException("In the registry, " + error
+                        + ". Correct the mapping with job update, or register the field, and resume the job");
+            });
+            return true;
+        } catch (CompletionException e) {
+            if (blocks) {
+                throw e;
+            }
+            registryError = Optional.of(
+                    "Cannot check source.mapping: " + Futures.unwrapError(e).getMessage());
+            return false;
+        }
     }
 
     private boolean awaitSchema(SchemaRegistry.Request request, boolean blocks) {

@@ -1,6 +1,6 @@
 package io.epochsink.sources.format;
 
-import io.epochsink.sources.binding.RecordBinding;
+import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.storage.DeadLetterReason;
 import io.epochsink.writer.record.Field;
 import io.epochsink.writer.record.FieldKind;
@@ -41,9 +41,9 @@ final class SourceDecoder implements RecordDecoder {
 
     @Override
     public void decodeRecord(byte[] bytes, int offset, int length, RowBuilder row) throws InvalidValueException {
-        RecordBinding binding;
+        Optional<TableLayout> nextLayout;
         try {
-            binding = reader.readPayload(bytes, offset, length);
+            nextLayout = reader.readPayload(bytes, offset, length);
         } catch (InvalidValueException failure) {
             if (!planner.isRemediable(failure) || isWrongValue(failure)) {
                 throw failure;
@@ -56,7 +56,7 @@ final class SourceDecoder implements RecordDecoder {
             }
             throw request;
         }
-        if (binding != null && binding.findNextLayout().isPresent() && schemaRefusal.isEmpty()) {
+        if (nextLayout.isPresent() && schemaRefusal.isEmpty()) {
             throw planner.planChange(topic, bytes, offset, length);
         }
     }

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Resources;
 import io.epochsink.protocol.v1.UnknownFieldPolicy;
+import io.epochsink.sources.spi.SourceException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import org.apache.iceberg.types.Types;
+import org.apache.kafka.clients.producer.Producer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,6 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A field keeps its column while schemas change, and never takes another field's. */
 class FieldIdentityTest extends RegistryTest {
+    private static final String JSON_TIMESTAMP = "{'type': 'integer', 'title': 'io.debezium.time.Timestamp'}";
+
     private static final String CARD =
             "{'type': 'record', 'name': 'Card', 'fields': [{'name': 'cents', 'type': 'int'}]}";
     private static final String BANK = CARD.replace("Card", "Bank");
@@ -171,14 +176,6 @@ class FieldIdentityTest extends RegistryTest {
         job.table.updateSchema(update -> update.addColumn("mass", Types.IntegerType.get()));
 
         assertThat(job.listRows(value)).containsExactly(Map.of("weight", 4));
-    }
-
-    @Test
-    void mappedFieldThatNoVersionHasYetIsNull() throws IOException {
-        byte[] value = registerAvro("{'name': 'id', 'type': 'int'}").encodeRecord("{'id': 1}");
-        assertThat(createJob("avro", Map.of("grams", "value.weight"), "id int", "grams int")
-                        .listRows(value))
-                .containsExactly(Map.of("id", 1));
     }
 
     @ParameterizedTest
@@ -345,6 +342,76 @@ class FieldIdentityTest extends RegistryTest {
         assertThat(job.replaceSource(createSource("protobuf", Map.of("code", "value.size")))
                         .listRows(symbol, number))
                 .containsExactly(Map.of("size", "B", "code", 1), Map.of("code", 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"at", "mapped"})
+    void integerColumnTakesJsonCountsOfOneUnit(String column) throws IOException {
+        String schema = "{'type': 'object', 'properties': {'id': {'type': 'integer'}, 'at': " + JSON_TIMESTAMP + "}}";
+        Map<String, String> mapping = column.equals("at") ? Map.of() : Map.of(column, "value.at");
+        FormatFixture job = createJob("json", mapping, "id long", column + " long", "instant timestamptz");
+        byte[] millis = registerJson(schema).encodeRecord("{'at': 1000}");
+        assertThat(job.listRows(millis)).containsExactly(Map.of(column, 1000L));
+        Producer micros = registerJson(schema.replace("Timestamp", "MicroTimestamp"));
+        FormatFixture restarted = job.replaceSource(createSource("json", mapping));
+
+        assertThat(restarted.getReason(micros.encodeRecord("{'at': 1000000}")))
+                .contains("unit")
+                .endsWith("[ambiguous_field]");
+        assertThat(restarted.listRows(micros.encodeRecord("{'id': 1, 'at': null}"), millis))
+                .containsExactly(Map.of("id", 1L), Map.of(column, 1000L));
+        assertThat(job.replaceSource(createSource("json", Map.of("instant", "value.at")))
+                        .listRows(micros.encodeRecord("{'at': 1000000}")))
+                .hasToString("[{instant=1970-01-01T00:00:01Z}]");
+    }
+
+    @Test
+    void addedColumnInAListTakesTheJsonUnitOfItsFirstRecord() throws IOException {
+        String schema = "{'type': 'object', 'properties': {'stops': {'type': 'array', 'items':"
+                + " {'type': 'object', 'properties': {'at': " + JSON_TIMESTAMP + "}}}}}";
+
+        FormatFixture.Result result = createJob("json", Map.of(), "id long")
+                .stageValues(
+                        registerJson(schema.replace("Timestamp", "Time")).encodeRecord("{'stops': [{'at': 1}]}"),
+                        registerJson(schema.replace("Timestamp", "MicroTime"))
+                                .encodeRecord("{'stops': [{'at': 1000}]}"));
+
+        assertThat(result.rows()).hasToString("[{stops=[{at=1}]}]");
+        assertThat(result.reasons().get(1L)).contains("stops.at").endsWith("[ambiguous_field]");
+    }
+
+    @Test
+    void misspelledMappingStopsTheJobUntilAVersionHasTheField() throws IOException {
+        String field = "{'name': 'amount', 'type': 'int'}";
+        byte[] value = registerAvro(field).encodeRecord("{'amount': 5}");
+        FormatFixture job = createJob("avro", Map.of("cents", "value.amout"), "cents int", "amount int");
+
+        assertThatThrownBy(() -> job.stageValues(value))
+                .isInstanceOf(SourceException.class)
+                .hasMessageContainingAll("no field amout", "source.mapping.cents");
+
+        registerAvro(field + ", {'name': 'amout', 'type': 'int', 'default': 0}");
+        assertThat(job.listRows(value)).containsExactly(Map.of("amount", 5));
+    }
+
+    @Test
+    void recordThatWasLoggedBeforeAMisspelledMappingIsNotStaged() throws IOException {
+        byte[] value = registerAvro("{'name': 'amount', 'type': 'int'}").encodeRecord("{'amount': 5}");
+        FormatFixture job = createJob("avro", Map.of("cents", "value.amout"), "cents int", "amount int");
+        job.loggedSource = createJob("avro", Map.of()).loggedSource;
+
+        assertThatThrownBy(() -> job.stageValues(value)).isInstanceOf(CompletionException.class);
+        assertThat(job.table.requestCount).isZero();
+    }
+
+    @Test
+    void mappedFieldMayBelongToATopicWithoutASchemaSoFar() throws IOException {
+        byte[] value = registerAvro("{'name': 'id', 'type': 'int'}").encodeRecord("{'id': 5}");
+        Map<String, Object> source = createSource("avro", Map.of("cents", "value.amount"));
+        source.put("topic", List.of("parcels", "invoices"));
+
+        assertThat(new FormatFixture(directory, source, "id int", "cents int").listRows(value))
+                .containsExactly(Map.of("id", 5));
     }
 
     private void setHistoryAvailable(boolean hasHistory) {

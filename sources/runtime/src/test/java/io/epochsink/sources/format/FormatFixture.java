@@ -62,6 +62,8 @@ final class FormatFixture {
     final EvolvingTable table;
     /** Of the records that are staged. */
     String topic;
+    /** The options under which the source has logged those records. */
+    KafkaOptions loggedSource;
 
     private int epoch;
 
@@ -85,6 +87,7 @@ final class FormatFixture {
         }
         table = existingTable == null ? new EvolvingTable(spec.build()) : existingTable;
         topic = options.topics().get(0);
+        loggedSource = options;
     }
 
     /** Returns a job in another process, with the same table and policies. */
@@ -163,7 +166,7 @@ final class FormatFixture {
                         .setDataLocation(directory.toString())
                         .setDeadLetterDataLocation(directory.toString()))
                 .build();
-        PayloadEncoder encoder = formats.createEncoder(options, align.getLayout());
+        PayloadEncoder encoder = formats.createEncoder(loggedSource, align.getLayout());
         List<Payload> payloads = records.stream()
                 .map(record -> Objects.requireNonNullElseGet(
                         encoder.tryEncodeRecord(record),

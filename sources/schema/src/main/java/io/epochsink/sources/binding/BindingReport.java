@@ -4,6 +4,7 @@ import io.epochsink.protocol.v1.ColumnTimestampUnit;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.sources.options.ColumnMapping;
+import io.epochsink.sources.options.FormatOptions;
 import io.epochsink.sources.options.KafkaOptions;
 import io.epochsink.sources.options.SourceOptions;
 import io.epochsink.sources.options.SourceSpecs;
@@ -11,6 +12,7 @@ import io.epochsink.sources.schema.RegisteredSchema;
 import io.epochsink.sources.schema.SchemaException;
 import io.epochsink.sources.schema.SourceType;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -56,12 +58,17 @@ public final class BindingReport {
                 || schemasByTopic.size() < kafka.topics().size()) {
             return Optional.empty();
         }
+        return findMappingError(source.format(), schemasByTopic.values());
+    }
+
+    /** Returns the first mapping of a field that neither {@code schemas} nor their histories have. */
+    public static Optional<String> findMappingError(FormatOptions format, Collection<RegisteredSchema> schemas) {
         List<SourceType> types = new ArrayList<>();
-        for (RegisteredSchema latest : schemasByTopic.values()) {
-            types.addAll(latest.schema().listRecordTypes());
-            latest.history().versions().forEach(types::addAll);
+        for (RegisteredSchema schema : schemas) {
+            types.addAll(schema.schema().listRecordTypes());
+            schema.history().versions().forEach(types::addAll);
         }
-        return source.format().mappings().stream()
+        return format.mappings().stream()
                 .flatMap(mapping -> SourceSchemas.findMissingField(mapping, types).stream())
                 .findFirst();
     }

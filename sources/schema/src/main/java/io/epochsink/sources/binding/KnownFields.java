@@ -51,7 +51,8 @@ final class KnownFields {
 
     /** Throws if {@code column} would mix counts of time in two units, or an enum's symbols with its numbers. */
     void checkMeaning(Member field, Field column) throws InvalidValueException {
-        String unit = new FieldIdentity(struct.getName(), field, null).meaning();
+        FieldIdentity identity = new FieldIdentity(struct.getName(), field, null);
+        String unit = identity.meaning();
         Field leaf = column;
         while (leaf.children.length > 0) {
             leaf = leaf.children[leaf.children.length - 1];
@@ -64,11 +65,16 @@ final class KnownFields {
         }
         String firstUnit = listMeanings(field).stream().findFirst().orElse(unit);
         if (!firstUnit.equals(unit)) {
-            throw new InvalidValueException(
-                    DeadLetterReason.AMBIGUOUS_FIELD,
-                    "in %s, the unit of field %s is %s, but column %s counts %s; give the field a column of a date or time type with source.mapping"
-                            .formatted(struct.getName(), field.name(), unit, column.getPath(), firstUnit));
+            throw createUnitFailure(struct.getName(), identity, column, firstUnit);
         }
+    }
+
+    static InvalidValueException createUnitFailure(
+            String schemaName, FieldIdentity field, Field column, String columnUnit) {
+        return new InvalidValueException(
+                DeadLetterReason.AMBIGUOUS_FIELD,
+                "in %s, the unit of field %s is %s, but column %s counts %s; give the field a column of a date or time type with source.mapping"
+                        .formatted(schemaName, field.name(), field.meaning(), column.getPath(), columnUnit));
     }
 
     private void checkEnum(Member field, Field column, boolean isEnum) throws InvalidValueException {

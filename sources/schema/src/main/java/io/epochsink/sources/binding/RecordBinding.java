@@ -16,14 +16,14 @@ public final class RecordBinding {
     private final boolean hasInexactName;
     private final Optional<TableLayout> nextLayout;
 
-    /** {@code fieldIdentities} are the job's, with those of this binding. */
-    RecordBinding(Binding root, TableLayout layout, TypeBinder binder, String fieldIdentities) {
+    /** {@code layoutWithIdentities} is present if the table lacks identities of this binding. */
+    RecordBinding(Binding root, TableLayout layout, TypeBinder binder, Optional<TableLayout> layoutWithIdentities) {
         this.root = root;
         this.layout = layout;
         edit = binder.edit;
         hasInexactName = binder.hasInexactName();
         // An identity names its column, so it is stored once the column exists.
-        nextLayout = changeSchema(null).or(() -> storeIdentities(fieldIdentities));
+        nextLayout = changeSchema(null).or(() -> layoutWithIdentities);
     }
 
     public Binding getRoot() {
@@ -55,13 +55,5 @@ public final class RecordBinding {
                 .map(SchemaParser::toJson)
                 .filter(json -> Utf8.encodedLength(json) <= Limits.MAX_SCHEMA_BYTES)
                 .map(json -> layout.toBuilder().setSchemaJson(json).build());
-    }
-
-    private Optional<TableLayout> storeIdentities(String json) {
-        return layout.getStoresFieldIdentities()
-                        && !json.equals(layout.getFieldIdentities())
-                        && Utf8.encodedLength(json) <= Limits.MAX_SCHEMA_BYTES
-                ? Optional.of(layout.toBuilder().setFieldIdentities(json).build())
-                : Optional.empty();
     }
 }

@@ -1,6 +1,8 @@
 package io.epochsink.sources.binding;
 
+import com.google.common.base.Utf8;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.protocol.v1.UnknownFieldPolicy;
@@ -13,6 +15,7 @@ import io.epochsink.writer.record.Field;
 import io.epochsink.writer.record.JsonBinding;
 import io.epochsink.writer.record.Target;
 import io.epochsink.writer.record.Target.Route;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,12 +87,20 @@ public final class TableBinder {
                 source.format().registryUrl().isEmpty());
         TypeBinder binder = new TypeBinder(table, fields, mappedColumns, addsColumns);
         Binding root = binder.bindValue(type, valueTarget);
-        StoredIdentities identities = storedIdentities.addIdentities(topic, binder.identities);
-        return new RecordBinding(
-                root,
-                table.layout,
-                binder,
-                identities.equals(storedIdentities) ? table.layout.getFieldIdentities() : identities.encodeJson());
+        return new RecordBinding(root, table.layout, binder, findLayoutWithIdentities(topic, binder.identities));
+    }
+
+    /** Returns the units of the counts of time that a JSON Schema of {@code topic} declares. */
+    public JsonUnits bindJsonUnits(SourceType declaredType, String topic) {
+        return new JsonUnits(
+                bindJsonValue(declaredType),
+                declaredType,
+                storedIdentities.identitiesByTopic().get(topic));
+    }
+
+    /** Returns the layout that also stores {@code units}; nothing if the table has them, or cannot store them. */
+    public Optional<TableLayout> findLayoutWithUnits(String topic, JsonUnits units) {
+        return findLayoutWithIdentities(topic, units.getIdentities());
     }
 
     /** Binds the keys of {@code type}. A primitive column takes the only field of a record, as Debezium writes keys. */
@@ -121,6 +132,15 @@ public final class TableBinder {
                         && !struct.getName().isEmpty()
                 ? List.of(struct.getFields().get(0).name())
                 : List.of();
+    }
+
+    private Optional<TableLayout> findLayoutWithIdentities(String topic, Collection<FieldIdentity> identities) {
+        return Optional.of(storedIdentities.addIdentities(topic, identities))
+                .filter(all -> table.layout.getStoresFieldIdentities() && !all.equals(storedIdentities))
+                .map(StoredIdentities::encodeJson)
+                .filter(json -> !json.equals(table.layout.getFieldIdentities())
+                        && Utf8.encodedLength(json) <= Limits.MAX_SCHEMA_BYTES)
+                .map(json -> table.layout.toBuilder().setFieldIdentities(json).build());
     }
 
     private static Target createKeyTarget(Route route) {

@@ -82,4 +82,9 @@ public final class SchemaRegistry {
         requests.put(key, request);
         return request;
     }
+
+    /** Does not block, and caches nothing. The future fails with a {@link SchemaException}. */
+    public CompletableFuture<RegisteredSchema> requestLatestSchema(String subject) {
+        return CompletableFuture.supplyAsync(() -> client.fetchLatestSchema(subject), executor);
+    }
 }

@@ -1,0 +1,78 @@
+package io.epochsink.sources.format;
+
+import com.google.common.collect.Lists;
+import io.epochsink.runtime.Futures;
+import io.epochsink.sources.binding.BindingReport;
+import io.epochsink.sources.options.KafkaOptions;
+import io.epochsink.sources.options.SourceOptions;
+import io.epochsink.sources.schema.RegisteredSchema;
+import io.epochsink.sources.schema.SchemaException;
+import io.epochsink.sources.schema.SchemaRegistry;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a misspelled mapping, whose column would be null in every row. The submission misses it if its command cannot read the
+ * registry, or the subject does not exist yet. It is thread-safe.
+ */
+final class MappingCheck {
+    private static final CompletableFuture<Optional<String>> PASSED =
+            CompletableFuture.completedFuture(Optional.empty());
+
+    private final SourceOptions source;
+    private final @Nullable SchemaRegistry registry;
+    private final Map<String, CompletableFuture<Optional<String>>> checksByTopic = new HashMap<>();
+
+    MappingCheck(SourceOptions source, @Nullable SchemaRegistry registry) {
+        this.source = source;
+        this.registry = registry;
+    }
+
+    /**
+     * Returns a future of the error, for a record of {@code topic} with {@code schema}. It fails with a {@link SchemaException}
+     * if the registry is unavailable. Only a check that has passed is not repeated.
+     */
+    synchronized CompletableFuture<Optional<String>> requestCheck(String topic, RegisteredSchema schema) {
+        CompletableFuture<Optional<String>> check = checksByTopic.get(topic);
+        if (check == null
+                || check.handle((error, failure) -> failure != null || error.isPresent())
+                        .getNow(false)) {
+            // The cached history of the schema can lack a version that was registered since.
+            check = registry != null
+                            && source instanceof KafkaOptions kafka
+                            && !source.format().mappings().isEmpty()
+                            && BindingReport.findMappingError(source.format(), List.of(schema))
+                                    .isPresent()
+                    ? checkLatestSchemas(kafka, registry, schema)
+                    : PASSED;
+            checksByTopic.put(topic, check);
+        }
+        return check;
+    }
+
+    /** A subject that is missing, or that this process may not read, can have any field. */
+    private static CompletableFuture<Optional<String>> checkLatestSchemas(
+            KafkaOptions kafka, SchemaRegistry registry, RegisteredSchema recordSchema) {
+        List<CompletableFuture<RegisteredSchema>> schemas =
+                new ArrayList<>(List.of(CompletableFuture.completedFuture(recordSchema)));
+        kafka.topics().forEach(topic -> schemas.add(registry.requestLatestSchema(kafka.getValueSubject(topic))));
+        return CompletableFuture.allOf(schemas.toArray(CompletableFuture<?>[]::new))
+                .handle((unused, error) -> {
+                    if (error == null) {
+                        return BindingReport.findMappingError(
+                                kafka.format(), Lists.transform(schemas, CompletableFuture::join));
+                    }
+                    if (Futures.unwrapError(error) instanceof SchemaException failure
+                            && failure.getReason() != SchemaException.Reason.UNAVAILABLE) {
+                        return Optional.empty();
+                    }
+                    throw new CompletionException(Futures.unwrapError(error));
+                });
+    }
+}

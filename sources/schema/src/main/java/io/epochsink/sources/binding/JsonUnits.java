@@ -1,0 +1,134 @@
+package io.epochsink.sources.binding;
+
+import com.google.common.collect.ImmutableList;
+import io.epochsink.sources.schema.JsonTypes;
+import io.epochsink.sources.schema.SourceType;
+import io.epochsink.writer.record.Field;
+import io.epochsink.writer.record.FieldKind;
+import io.epochsink.writer.record.InvalidValueException;
+import io.epochsink.writer.record.JsonBinding;
+import io.epochsink.writer.record.JsonDecoder;
+import io.epochsink.writer.record.Target;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the counts of time in one integer column to one unit, for the records of one JSON Schema. The unit of a field's first
+ * record is stored with the job's field identities.
+ */
+public final class JsonUnits {
+    /** Under this name, the stored identities list the paths of the JSON values that are counts of time. */
+    private static final String STRUCT_NAME = "#json";
+
+    private final JsonBinding initialBinding;
+    private final Collection<FieldIdentity> stored;
+    private final List<FieldIdentity> identities = new ArrayList<>();
+    private final Set<Field> excludedColumns;
+    private final Map<List<String>, InvalidValueException> failuresByPath = new LinkedHashMap<>();
+
+    JsonUnits(JsonBinding binding, SourceType declaredType, Collection<FieldIdentity> storedOfTopic) {
+        initialBinding = binding;
+        stored = storedOfTopic;
+        excludedColumns = new HashSet<>(binding.mappedColumns());
+        visitValue(declaredType, binding.root(), List.of(), false);
+    }
+
+    public JsonBinding createBinding() {
+        return new JsonBinding(
+                initialBinding.root(), initialBinding.names(), excludedColumns, initialBinding.declaration());
+    }
+
+    /** Throws if the JSON text has a value whose unit differs from that of its column. */
+    public void checkRecord(byte[] bytes, int start, int length) throws InvalidValueException {
+        if (failuresByPath.isEmpty()) {
+            return;
+        }
+        int prefixLength = JsonDecoder.measurePrefix(bytes, start, length);
+        SourceType type = JsonTypes.inferType(bytes, start + prefixLength, length - prefixLength)
+                .orElse(null);
+        for (Map.Entry<List<String>, InvalidValueException> failure : failuresByPath.entrySet()) {
+            if (type == null || hasValue(type, failure.getKey())) {
+                throw failure.getValue();
+            }
+        }
+    }
+
+    List<FieldIdentity> getIdentities() {
+        return identities;
+    }
+
+    private static boolean hasValue(@Nullable SourceType type, List<String> path) {
+        if (type == null || path.isEmpty()) {
+            return type != null;
+        }
+        return type instanceof SourceType.ListOf list
+                ? hasValue(list.element(), path)
+                : type instanceof SourceType.Struct object
+                        && hasValue(object.findProperty(path.get(0)), path.subList(1, path.size()));
+    }
+
+    /** {@code path} has the keys that lead to the value, up to the first map. */
+    private void visitValue(SourceType type, Target target, List<String> path, boolean isInMap) {
+        List<Target> parts = target.splitByColumn();
+        for (Target part : parts) {
+            Field column = part.column();
+            FieldKind kind = column == null ? null : column.kind;
+            if (type instanceof SourceType.Struct object) {
+                object.getFields().forEach(field -> visitField(field, part, path, isInMap));
+            } else if (column != null && kind == FieldKind.LIST && type instanceof SourceType.ListOf list) {
+                visitValue(list.element(), part.enterItem(column.children[0]), path, isInMap);
+            } else if (column != null && kind == FieldKind.MAP && type instanceof SourceType.MapOf map) {
+                visitValue(map.value(), part.enterItem(column.children[0].children[1]), path, true);
+            } else if (column != null
+                    && type.timeCount() != null
+                    && (kind == FieldKind.INT || kind == FieldKind.LONG)) {
+                addCount(
+                        new FieldIdentity(STRUCT_NAME, new SourceType.Member(part.path(), type), column.getPath()),
+                        column,
+                        path,
+                        parts.size() > 1);
+            }
+        }
+    }
+
+    private void visitField(SourceType.Member field, Target object, List<String> path, boolean isInMap) {
+        try {
+            visitValue(
+                    field.type(),
+                    initialBinding.resolveKey(object, field.name()),
+                    isInMap
+                            ? path
+                            : ImmutableList.<String>builder()
+                                    .addAll(path)
+                                    .add(field.name())
+                                    .build(),
+                    isInMap);
+        } catch (InvalidValueException ambiguity) {
+            // The decoder throws it for each record that has the key.
+        }
+    }
+
+    /** A mapping settles the conflict in a field's own column, which the field then does not fill. */
+    private void addCount(FieldIdentity count, Field column, List<String> path, boolean isMapped) {
+        String firstUnit = stored.stream()
+                .filter(identity -> identity.structName().equals(STRUCT_NAME))
+                .filter(identity ->
+                        identity.name().equals(count.name()) || column.getPath().equals(identity.column()))
+                .map(FieldIdentity::meaning)
+                .findFirst()
+                .orElse(count.meaning());
+        if (firstUnit.equals(count.meaning())) {
+            identities.add(count);
+        } else if (isMapped && !initialBinding.mappedColumns().contains(column)) {
+            excludedColumns.add(column);
+        } else {
+            failuresByPath.put(path, KnownFields.createUnitFailure("the JSON Schema", count, column, firstUnit));
+        }
+    }
+}

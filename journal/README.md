@@ -56,6 +56,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Events per core of each source](source-throughput.md)
 - [Avro, Protobuf and mapping](record-formats.md)
 - [Binding fields to columns](field-binding.md)
+- [Two jobs with the same input](repeated-input.md)
 - [A record that uses a new column](added-columns.md)
 - [Implausible event times](source-time.md)
 - [One source time for a table](table-source-time.md)

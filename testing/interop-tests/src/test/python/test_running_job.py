@@ -1,5 +1,6 @@
 """PyIceberg reads and alters a table while its job runs."""
 
+import contextlib
 import time
 from datetime import datetime, timedelta
 
@@ -161,3 +162,26 @@ def test_idle_job_commits_nothing_until_a_record_arrives(cluster: Cluster) -> No
 
     # One empty epoch follows each epoch that has a record.
     assert get_watermark(cluster.wait_for_rows(2))["epoch"] - first_epoch <= 3
+
+
+def test_job_stops_before_it_saves_the_records_of_a_deleted_job_again(cluster: Cluster) -> None:
+    cluster.append_rows("a.jsonl", [{"id": 1}])
+    cluster.start(cluster.write_job({"id": "long"}, name="earlier"))
+    table = cluster.load_table()
+    wait_until(lambda: table.refresh().scan().to_arrow().num_rows == 1, "the first row is saved")
+    cluster.run_job_command("delete", "earlier")
+    cluster.append_rows("a.jsonl", [{"id": 2}])
+
+    # The command fails if the job has stopped by then.
+    with contextlib.suppress(LauncherError):
+        cluster.start(cluster.write_job({"id": "long"}))
+    wait_until(
+        lambda: get_watermark(table.refresh()).get("row_count") or cluster.get_status()["phase"] == "failed",
+        "the job has failed or saved a row",
+    )
+    assert table.scan().to_arrow()["id"].to_pylist() == [1]
+    assert "The deleted job earlier" in cluster.wait_for_failure()
+
+    cluster.run_job_command("update", cluster.write_job({"id": "long"}, repeats_input_of=["earlier"]))
+    cluster.run_job_command("resume", JOB)
+    assert sorted(cluster.wait_for_rows(2).scan().to_arrow()["id"].to_pylist()) == [1, 1, 2]

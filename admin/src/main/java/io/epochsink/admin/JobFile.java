@@ -58,7 +58,8 @@ public final class JobFile {
             "max_snapshots_per_request",
             "event_time_column",
             "idle_slice_timeout",
-            "advance_when_idle");
+            "advance_when_idle",
+            "repeats_input_of");
     private static final Duration DEFAULT_EPOCH_INTERVAL = Duration.ofSeconds(1);
     private static final Duration DEFAULT_IDLE_SLICE_TIMEOUT = Duration.ofMinutes(5);
 
@@ -138,6 +139,10 @@ public final class JobFile {
         find("truncate_timestamps")
                 .ifPresent(value -> spec.setTruncateTimestamps(value.parseText(JobFile::parseBoolean)));
         readSource(spec, defaultStartTime);
+        find("repeats_input_of")
+                .map(YamlValue::asList)
+                .orElse(List.of())
+                .forEach(job -> spec.addRepeatsInputOf(job.parseText(JobFile::checkName)));
         resolveUnknownFieldPolicy(spec);
         find("pool").ifPresent(pool -> {
             if (SourceSpecs.parseOptions(spec.getSource()) instanceof ApplicationOptions) {

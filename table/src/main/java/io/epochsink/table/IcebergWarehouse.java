@@ -3,6 +3,7 @@ package io.epochsink.table;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.epochsink.protocol.Limits;
+import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
@@ -12,6 +13,7 @@ import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.CompletedEpoch;
 import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.RewriteExecutor;
 import io.epochsink.table.api.TableStore;
 import io.epochsink.table.api.TableVersion;
@@ -23,6 +25,7 @@ import io.epochsink.table.commit.TableClient;
 import io.epochsink.table.definition.TableChecks;
 import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.ledger.EpochWriter;
+import io.epochsink.table.ledger.PositionReader;
 import io.epochsink.table.maintenance.SharedResources;
 import io.epochsink.table.metadata.DamagedFileException;
 import io.epochsink.table.metadata.MetadataUploader;
@@ -30,6 +33,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -37,9 +43,13 @@ import java.util.function.Supplier;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** An Iceberg catalog and its object storage. */
 public final class IcebergWarehouse implements Warehouse, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(IcebergWarehouse.class);
+
     private final CatalogClient catalog;
     private final ObjectStorage storage;
     private final BlockingCalls calls = new BlockingCalls();
@@ -112,6 +122,39 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
     @Override
     public CompletableFuture<Boolean> hasSchemaChanged(JobState job) {
         return calls.submitCall(() -> isSchemaOutdated(job));
+    }
+
+    @Override
+    public CompletableFuture<SortedMap<String, JobPosition>> readPositions(String table, Set<String> excludedJobs) {
+        return calls.submitCall(() -> {
+            ObjectStorage tableStorage = getTableResources(table).storage();
+            SortedMap<String, JobPosition> positions = new TreeMap<>();
+            new TableClient(catalog, tableStorage, table)
+                    .loadTable()
+                    .findVersion()
+                    .map(TableVersion::watermarks)
+                    .orElse(Map.of())
+                    .forEach((job, watermark) -> {
+                        if (watermark.lastEpochOnMain() == 0 || excludedJobs.contains(job)) {
+                            return;
+                        }
+                        try {
+                            positions.put(
+                                    job,
+                                    PositionReader.readPosition(
+                                            tableStorage, watermark, Checkpoint.getDefaultInstance()));
+                        } catch (InvalidJobException e) {
+                            // Otherwise a job's lost ledger would keep every other job of the table from adding a
+                            // slice.
+                            LOG.warn(
+                                    "Table {}: cannot tell which records job {} has saved: {}",
+                                    table,
+                                    job,
+                                    e.getMessage());
+                        }
+                    });
+            return positions;
+        });
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.epochsink.writer;
 
+import com.google.protobuf.ByteString;
 import io.epochsink.protocol.SliceLists;
 import io.epochsink.protocol.v1.AddSlices;
 import io.epochsink.protocol.v1.IdentityChange;
@@ -14,6 +15,7 @@ import io.epochsink.writer.session.WriterSession;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -51,13 +53,15 @@ final class DefaultWriter implements Writer {
 
     @Override
     public void addSlices(List<Slice> slices) {
-        List<Slice> copy = List.copyOf(slices);
+        addSlices(slices, Map.of());
+    }
+
+    @Override
+    public void addSlices(List<Slice> slices, Map<String, ByteString> filePrefixes) {
+        AddSlices.Builder message = AddSlices.newBuilder().addAllSlices(slices).putAllFilePrefixes(filePrefixes);
         // A list past the limits may not even fit a message.
-        SliceLists.findExceededLimit(copy)
-                .ifPresentOrElse(
-                        this::failJob,
-                        () -> loop.execute(
-                                () -> session.addSlices(AddSlices.newBuilder().addAllSlices(copy))));
+        SliceLists.findExceededLimit(slices)
+                .ifPresentOrElse(this::failJob, () -> loop.execute(() -> session.addSlices(message)));
     }
 
     @Override

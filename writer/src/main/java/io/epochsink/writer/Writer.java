@@ -1,9 +1,11 @@
 package io.epochsink.writer;
 
+import com.google.protobuf.ByteString;
 import io.epochsink.protocol.v1.Slice;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** One writer of one job. It joins, reconnects and rejoins by itself until it is closed. It is thread-safe. */
@@ -19,6 +21,11 @@ public interface Writer {
      * request is lost if the writer is not a member at that time, so repeat it until an assignment lists the slices.
      */
     void addSlices(List<Slice> slices);
+
+    /** For the {@code jsonl} source. {@code filePrefixes} are the first bytes of some of the files, by slice name. */
+    default void addSlices(List<Slice> slices, Map<String, ByteString> filePrefixes) {
+        addSlices(slices);
+    }
 
     /**
      * States that at {@code time} the source had no slice that the {@link Assignment#jobSlices} of {@code assignment}

@@ -30,6 +30,7 @@ import io.epochsink.protocol.v1.StagingStatus;
 import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import io.epochsink.protocol.v1.WriterMessage;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -92,6 +93,11 @@ public final class JobCoordinator {
             membership.sliceLoads.recordCheckpoint(job.getCommitted());
             context.alarm.wakeNow();
         }
+    }
+
+    /** {@code jobs} are all jobs of this job's table, in the order of their names. */
+    public void onTableJobs(List<JobState> jobs) {
+        membership.discoveredSlices.siblingJobs.onTableJobs(jobs);
     }
 
     /** Sets what receives each epoch that is about to be prepared, although it may never be. */

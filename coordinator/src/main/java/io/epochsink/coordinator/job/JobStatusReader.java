@@ -70,6 +70,10 @@ public final class JobStatusReader {
                     .or(membership.exclusions::findProcessReason)
                     .ifPresent(
                             error -> Blockers.prependBlocker(status, BlockerCause.OBJECT_STORAGE.createBlocker(error)));
+            membership
+                    .discoveredSlices
+                    .findError()
+                    .ifPresent(error -> Blockers.prependBlocker(status, BlockerCause.CATALOG.createBlocker(error)));
             delayMonitor.populateStatus(status);
         }
         return status.build();

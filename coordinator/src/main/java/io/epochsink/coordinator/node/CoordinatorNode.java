@@ -99,7 +99,7 @@ public final class CoordinatorNode {
         }
         jobsByTable.forEach((table, jobs) -> {
             updateCommitter(state, table, DeadLetterDrains.getTableOwner(state, table), jobs);
-            jobs.forEach(job -> updateCoordinator(state, job, jobs.size() > 1));
+            jobs.forEach(job -> updateCoordinator(state, job, jobs));
         });
         updatePools(current -> current.onClusterState(state));
         storeAccessMonitor.onClusterState(state);
@@ -226,7 +226,7 @@ public final class CoordinatorNode {
                 .forEach(supervisor -> supervisor.runTask(coordinator -> coordinator.onStreamClosed(stream)));
     }
 
-    private void updateCoordinator(ClusterState state, JobState job, boolean tableShared) {
+    private void updateCoordinator(ClusterState state, JobState job, List<JobState> tableJobs) {
         String name = job.getSpec().getName();
         if (!isOwner(job.getOwner())) {
             closeCoordinator(name);
@@ -244,7 +244,10 @@ public final class CoordinatorNode {
                         job.getOwner().getTerm(),
                         FormatVersions.hasVersion(state, 2),
                         loop -> createCoordinator(loop, state, job),
-                        coordinator -> coordinator.onJobState(job, tableShared)));
+                        coordinator -> {
+                            coordinator.onTableJobs(tableJobs);
+                            coordinator.onJobState(job, tableJobs.size() > 1);
+                        }));
     }
 
     /** The committer of a table with one job runs on that job's node, so it can hear of an epoch before the log does. */

@@ -5,11 +5,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
 import io.epochsink.coordinator.state.Jobs;
+import io.epochsink.coordinator.state.RepeatedInput;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.Slice;
-import io.epochsink.sources.options.ColumnMapping;
 import io.epochsink.sources.options.JsonlOptions;
 import io.epochsink.sources.options.KafkaOptions;
 import io.epochsink.sources.options.SourceOptions;
@@ -44,8 +44,8 @@ final class SourceChecks {
                     listSharedInput(source, other),
                     current.map(options -> listSharedInput(options, other)).orElse(Set.of()));
             checkArgument(
-                    sharedInput.isEmpty() || other.getSpec().getName().equals(spec.getName()),
-                    "job %s already writes %s to table %s, so each record would be saved twice. To change that job, update it under its own name",
+                    sharedInput.isEmpty() || !RepeatedInput.needDistinctInput(spec, other.getSpec()),
+                    "job %s already writes %s to table %s, so each record would be saved twice. To change that job, update it under its own name. If both should save a row for each record, name it in repeats_input_of",
                     other.getSpec().getName(),
                     String.join(", ", sharedInput),
                     spec.getTable());
@@ -54,10 +54,6 @@ final class SourceChecks {
 
     private static Set<String> listSharedInput(SourceOptions source, JobState otherJob) {
         SourceOptions otherSource = SourceSpecs.parseOptions(otherJob.getSpec().getSource());
-        if (!listValueMappings(source).equals(listValueMappings(otherSource))) {
-            // The two jobs derive different rows from one record.
-            return Set.of();
-        }
         if (source instanceof KafkaOptions kafka
                 && otherSource instanceof KafkaOptions other
                 && mayShareCluster(kafka, other)) {
@@ -74,12 +70,6 @@ final class SourceChecks {
             return sharesFiles ? Set.of("files of " + jsonl.directory()) : Set.of();
         }
         return Set.of();
-    }
-
-    private static Set<ColumnMapping> listValueMappings(SourceOptions source) {
-        return Sets.difference(
-                Set.copyOf(source.format().mappings()),
-                Set.copyOf(source.format().listMetadataMappings()));
     }
 
     /** A job without {@code bootstrap_servers} may read any cluster. */

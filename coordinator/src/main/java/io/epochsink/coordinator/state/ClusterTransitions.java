@@ -191,7 +191,8 @@ public final class ClusterTransitions {
                 record.getRound().getClusterUuid().equals(state.getClusterUuid())
                         && record.getRound().getTerm() == job.getOwner().getTerm(),
                 "The job coordinator's term has ended");
-        return putJob(state, JobTransitions.applyCoordinatorRecord(job, record));
+        return putJob(
+                state, JobTransitions.applyCoordinatorRecord(job, RepeatedInput.replaceIfRepeated(state, job, record)));
     }
 
     private static ClusterState applyCommitterRecord(ClusterState state, CommitterRecord record)

@@ -47,14 +47,12 @@ final class JobDefinitions {
 
     /** A node compares sources more closely before it appends a submission, but does not see a concurrent one. */
     static void requireDistinctSource(ClusterState state, JobSpec spec) throws RejectedRecordException {
-        if (Set.of("kafka", "jsonl").contains(spec.getSource().getType())) {
-            for (JobState other : Jobs.listJobs(state)) {
-                require(
-                        !other.getSpec().getTable().equals(spec.getTable())
-                                || !other.getSpec().getSource().equals(spec.getSource()),
-                        "Job " + other.getSpec().getName()
-                                + " has the same source and table, so each record would be saved twice");
-            }
+        for (JobState other : Jobs.listJobs(state)) {
+            require(
+                    !RepeatedInput.needDistinctInput(spec, other.getSpec())
+                            || !other.getSpec().getSource().equals(spec.getSource()),
+                    "Job " + other.getSpec().getName()
+                            + " has the same source and table, so each record would be saved twice");
         }
     }
 

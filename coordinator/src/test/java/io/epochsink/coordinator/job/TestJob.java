@@ -30,6 +30,7 @@ import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.protocol.v1.WriterMessage;
 import io.epochsink.table.api.CompletedEpoch;
+import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.TableStore;
 import io.epochsink.table.api.Warehouse;
 import io.epochsink.testing.ManualEventLoop;
@@ -37,6 +38,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -132,6 +136,7 @@ public final class TestJob implements Warehouse {
     public final ReportMemory reportMemory = new ReportMemory(JobSettings.DEFAULTS.reportMemoryBytes());
     Function<String, CompletableFuture<OptionalLong>> fileSizeReader =
             location -> CompletableFuture.completedFuture(OptionalLong.of(100));
+    CompletableFuture<SortedMap<String, JobPosition>> positions = CompletableFuture.completedFuture(new TreeMap<>());
     public final WriterProcess first = new WriterProcess("a");
     public final WriterProcess second = new WriterProcess("b");
     private ClusterState state = ClusterTransitions.INITIAL_STATE.toBuilder()
@@ -183,6 +188,16 @@ public final class TestJob implements Warehouse {
     @Override
     public CompletableFuture<Boolean> hasSchemaChanged(JobState job) {
         return schemaCheck;
+    }
+
+    @Override
+    public CompletableFuture<SortedMap<String, JobPosition>> readPositions(String table, Set<String> excludedJobs) {
+        return positions;
+    }
+
+    /** Adds a job to the replicated state, without telling the coordinator. */
+    void addOtherJob(JobState other) {
+        state = state.toBuilder().putJobs(other.getSpec().getName(), other).build();
     }
 
     /** Records a new schema, as the table's committer does. */

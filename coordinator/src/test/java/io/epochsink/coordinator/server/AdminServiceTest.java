@@ -85,7 +85,8 @@ class AdminServiceTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             type: kafka, topic: a      | type: kafka, topic: a, mapping: {id: offset}  | type: kafka, topic: b
-            type: kafka, topics: [a, b] | type: kafka, topics: [b, c], start_from: latest | type: kafka, topic: a, mapping: {id: value.other}
+            type: kafka, topics: [a, b] | type: kafka, topics: [b, c], start_from: latest | type: kafka, topic: c
+            type: kafka, topic: a      | type: kafka, topic: a, mapping: {id: value.other} | type: kafka, topic: b
             type: jsonl, path: a       | type: jsonl, path: b/../a                     | type: jsonl, path: a, pattern: '*.json'
             """)
     void refusesASecondJobOfTheSameInputAndTable(String original, String copy, String distinct) {
@@ -96,6 +97,16 @@ class AdminServiceTest {
         client.submitJob(createSourceJobFile("second", distinct));
         assertThatThrownBy(() -> client.updateJob(createSourceJobFile("second", copy), false))
                 .hasMessageContainingAll("original", "twice");
+    }
+
+    @Test
+    void acceptsAJobThatNamesTheJobWhoseInputItRepeats() {
+        client.submitJob(createSourceJobFile("original", "type: kafka, topic: a"));
+        client.submitJob(JobFile.parse(
+                "{name: second, table: test.events, writers: 1, source: {type: kafka, topic: a}, repeats_input_of: original}",
+                Path.of("")));
+
+        assertThat(client.listJobs()).hasSize(2);
     }
 
     @Test

@@ -5,8 +5,11 @@ import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.protocol.v1.TableRequest;
+import java.util.Collections;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -41,6 +44,11 @@ public interface Warehouse {
 
     /** Loads the job's table, and returns whether it exists and has a schema other than that of the job's layout. */
     CompletableFuture<Boolean> hasSchemaChanged(JobState job);
+
+    /** Returns, by name, the position of each job that {@code table} has saved epochs of, except for {@code excludedJobs}. */
+    default CompletableFuture<SortedMap<String, JobPosition>> readPositions(String table, Set<String> excludedJobs) {
+        return CompletableFuture.completedFuture(Collections.emptySortedMap());
+    }
 
     /** Returns the size in bytes of the object at {@code location}, or empty if there is none. */
     CompletableFuture<OptionalLong> readFileSize(TableLayout layout, String location);

@@ -115,6 +115,7 @@ public final class EpochWriter {
         LedgerEntry.Builder entry = LedgerEntry.newBuilder()
                 .setFormatVersion(StoredMessages.FORMAT_VERSION)
                 .setJob(job.getSpec().getName())
+                .addAllRepeatsInputOf(job.getSpec().getRepeatsInputOfList())
                 .setJobUuid(job.getUuid())
                 .setEpoch(checkpoint.getEpoch())
                 .setPreviousDigest(epoch.previous().getDigest())

@@ -1,7 +1,10 @@
 package io.epochsink.coordinator.job.membership;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import io.epochsink.coordinator.job.context.JobContext;
+import io.epochsink.coordinator.state.RepeatedInput;
+import io.epochsink.protocol.FileIdentities;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.SliceLists;
 import io.epochsink.protocol.v1.AddSlices;
@@ -10,17 +13,24 @@ import io.epochsink.protocol.v1.CoordinatorRecord;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.Slice;
+import io.epochsink.table.api.JobPosition;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 
 /** The slices that writers have named and that the replicated state lacks. Recording them ends the round. */
 public final class DiscoveredSlices {
+    public final SiblingJobs siblingJobs;
     private final JobContext context;
+    private final Map<String, ByteString> filePrefixes = new HashMap<>();
     private final Map<String, Slice> slicesByName = new LinkedHashMap<>();
 
     DiscoveredSlices(JobContext context) {
         this.context = context;
+        siblingJobs = new SiblingJobs(context);
     }
 
     public Optional<String> findValidationError(AddSlices message) {
@@ -39,19 +49,33 @@ public final class DiscoveredSlices {
         message.getSlicesList().stream()
                 .takeWhile(slice -> slicesByName.size() <= Limits.MAX_SLICES_PER_JOB)
                 .forEach(slice -> slicesByName.putIfAbsent(slice.getName(), slice));
+        message.getFilePrefixesMap().forEach((name, prefix) -> {
+            if (slicesByName.containsKey(name) && prefix.size() <= FileIdentities.MAX_PREFIX_BYTES) {
+                filePrefixes.put(name, prefix);
+            }
+        });
         context.alarm.wakeNow();
     }
 
-    /** Proposes the slices, or the job's failure if they exceed a limit. Returns false if there are none. */
+    /** Proposes the slices, or the job's failure if they exceed a limit or are another job's. Returns false if none can be proposed now. */
     public boolean proposeSlices(RoundId round) {
         if (!slicesByName.isEmpty()) {
             context.getJob().getSlicesList().forEach(slice -> slicesByName.remove(slice.getName()));
+            filePrefixes.keySet().retainAll(slicesByName.keySet());
         }
         if (slicesByName.isEmpty()) {
             return false;
         }
+        Optional<SortedMap<String, JobPosition>> deletedJobs =
+                RepeatedInput.hasComparableSlices(context.getJob().getSpec())
+                        ? siblingJobs.pollDeletedJobs()
+                        : Optional.of(Collections.emptySortedMap());
+        if (deletedJobs.isEmpty()) {
+            return false;
+        }
         CoordinatorRecord.Builder record = CoordinatorRecord.newBuilder();
         SliceLists.findExceededLimit(Iterables.concat(context.getJob().getSlicesList(), slicesByName.values()))
+                .or(() -> findRepeatedInput(deletedJobs.get()))
                 .ifPresentOrElse(
                         record::setFailJob,
                         () -> record.setAppendSlices(AppendSlices.newBuilder().addAllSlices(slicesByName.values())));
@@ -61,6 +85,25 @@ public final class DiscoveredSlices {
 
     public void clearSlices() {
         slicesByName.clear();
+        filePrefixes.clear();
+    }
+
+    /** Returns why slices wait, if a read of the table has failed. */
+    public Optional<String> findError() {
+        return siblingJobs.findError().filter(error -> !slicesByName.isEmpty());
+    }
+
+    private Optional<String> findRepeatedInput(SortedMap<String, JobPosition> deletedJobs) {
+        RepeatedInput input = new RepeatedInput(context.getJob(), slicesByName.values(), filePrefixes);
+        return input.findErrorOfExistingJobs(siblingJobs.getExistingJobs())
+                .or(() -> deletedJobs.entrySet().stream()
+                        .flatMap(job -> input
+                                .findErrorOfDeletedJob(
+                                        job.getKey(),
+                                        job.getValue().slices(),
+                                        job.getValue().checkpoint())
+                                .stream())
+                        .findFirst());
     }
 
     private static boolean isValidSlice(Slice slice) {

@@ -1,9 +1,11 @@
 package io.epochsink.sources.jsonl;
 
+import com.google.protobuf.ByteString;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.sources.options.JsonlOptions;
 import io.epochsink.sources.spi.GracePeriod;
 import io.epochsink.sources.spi.SliceDiscovery;
+import io.epochsink.sources.spi.SliceDiscovery.Scan;
 import io.epochsink.sources.spi.SourceException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -17,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +42,8 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
 
     private static final int MAX_WARNING_COUNT = 100;
     private static final int MAX_NAMED_FILE_COUNT = 5;
+    /** Keeps the prefixes of one message to 4 MiB. */
+    private static final int MAX_PREFIX_COUNT = 1_024;
 
     private record ListedFile(Path path, Object key, long size, boolean isNew, boolean isSymbolicLink) {}
 
@@ -51,7 +56,6 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
     private final GracePeriod unreadablePeriod;
     private ContentIndex contentIndex = new ContentIndex();
     private List<Slice> previousSlices = List.of();
-    private boolean isListingComplete;
     private volatile Optional<String> lastError = Optional.empty();
 
     DirectoryScanner(JsonlOptions options, Duration gracePeriod) {
@@ -72,22 +76,16 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
     }
 
     @Override
-    public boolean isListingComplete() {
-        return isListingComplete;
-    }
-
-    @Override
-    public List<Slice> findNewSlices(List<Slice> jobSlices) {
-        isListingComplete = false;
+    public Scan scanSlices(List<Slice> jobSlices) {
         if (Collections.indexOfSubList(jobSlices, previousSlices) != 0) {
             // A slice has a new identity, so its indexed content is obsolete.
             contentIndex = new ContentIndex();
         }
         previousSlices = jobSlices;
         try {
-            List<Slice> newSlices = scanDirectory(jobSlices);
+            Scan scan = scanDirectory(jobSlices);
             unreadablePeriod.reset();
-            return newSlices;
+            return scan;
         } catch (IOException | DirectoryIteratorException e) {
             contentIndex = new ContentIndex();
             String message = e instanceof NoSuchFileException
@@ -99,20 +97,21 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
                 throw new SourceException(message);
             }
             lastError = Optional.of(message);
-            return List.of();
+            return Scan.FAILED;
         }
     }
 
-    private List<Slice> scanDirectory(List<Slice> jobSlices) throws IOException {
+    private Scan scanDirectory(List<Slice> jobSlices) throws IOException {
         sourceFiles.checkLocation(directory);
         Set<String> knownNames = jobSlices.stream().map(Slice::getName).collect(Collectors.toSet());
         Map<String, Path> pathsByName = listFiles(knownNames);
         if (!pathsByName.keySet().containsAll(knownNames)) {
             // A renamed file would be read twice. The follower of the missing file stops the job.
-            return List.of();
+            return Scan.FAILED;
         }
         List<Path> newPaths = listNewFiles(pathsByName, knownNames);
         List<Slice> newSlices = new ArrayList<>();
+        Map<String, ByteString> filePrefixes = new HashMap<>();
         Optional<String> error = Optional.empty();
         boolean hasOmittedLines = false;
         if (!newPaths.isEmpty()) {
@@ -122,10 +121,11 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
         }
         for (Path path : newPaths) {
             sourceFiles.checkFile(path);
-            Optional<String> identity;
+            ByteString prefix;
             try (FileChannel file = FileChannel.open(path)) {
-                identity = FileIdentity.computeIdentity(file);
+                prefix = FileIdentity.readPrefix(file);
             }
+            Optional<String> identity = FileIdentity.computeIdentity(prefix);
             if (identity.isEmpty() || !ContentIndex.isComparable(path)) {
                 continue;
             }
@@ -145,15 +145,17 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
                         .setName(name)
                         .setIdentity(identity.get())
                         .build());
+                if (filePrefixes.size() < MAX_PREFIX_COUNT) {
+                    filePrefixes.put(name, prefix);
+                }
             }
         }
         lastError = error;
         if (!newSlices.isEmpty() && !haveTheirIdentities(jobSlices, pathsByName)) {
             contentIndex = new ContentIndex();
-            return List.of();
+            return Scan.FAILED;
         }
-        isListingComplete = !hasOmittedLines;
-        return newSlices;
+        return new Scan(newSlices, filePrefixes, !hasOmittedLines);
     }
 
     /** Of the files NAME and NAME.gz only one is read: the one that is a slice, or else NAME. Returns it for the other. */

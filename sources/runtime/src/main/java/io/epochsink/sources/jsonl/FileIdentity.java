@@ -1,16 +1,14 @@
 package io.epochsink.sources.jsonl;
 
-import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.epochsink.protocol.FileIdentities;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.util.Optional;
 
-/**
- * Identifies a file by a hash of its first bytes, as {@code LENGTH:HASH}. Unlike an inode number, that is the same on
- * every machine, survives a copy, and is not inherited by a file that reuses the inode.
- */
+/** Reads the {@linkplain FileIdentities identity} of a file. */
 final class FileIdentity {
-    private static final int MAX_PREFIX_BYTES = 4 << 10;
     private static final int EMPTY_GZIP_BYTES = 20;
 
     private FileIdentity() {}
@@ -20,25 +18,26 @@ final class FileIdentity {
      * data, in which neither is visible.
      */
     static Optional<String> computeIdentity(FileChannel file) throws IOException {
-        byte[] prefix = FileBytes.readRange(file, 0, MAX_PREFIX_BYTES);
-        boolean isDistinctive = prefix.length == MAX_PREFIX_BYTES || hasGzipData(prefix);
-        for (byte value : prefix) {
+        return computeIdentity(readPrefix(file));
+    }
+
+    static Optional<String> computeIdentity(ByteString prefix) {
+        boolean isDistinctive = prefix.size() == FileIdentities.MAX_PREFIX_BYTES || hasGzipData(prefix);
+        for (byte value : prefix.toByteArray()) {
             isDistinctive |= value == '}' || Lines.isTerminator(value);
         }
-        return isDistinctive ? Optional.of(formatIdentity(prefix)) : Optional.empty();
+        return isDistinctive ? Optional.of(FileIdentities.formatIdentity(prefix)) : Optional.empty();
     }
 
     static boolean hasIdentity(FileChannel file, String identity) throws IOException {
-        int prefixLength = Integer.parseInt(identity.substring(0, identity.indexOf(':')));
-        return formatIdentity(FileBytes.readRange(file, 0, Math.min(prefixLength, MAX_PREFIX_BYTES)))
-                .equals(identity);
+        return FileIdentities.hasIdentity(readPrefix(file), identity);
     }
 
-    private static boolean hasGzipData(byte[] prefix) {
-        return prefix.length > EMPTY_GZIP_BYTES && prefix[0] == 0x1F && prefix[1] == (byte) 0x8B;
+    static ByteString readPrefix(FileChannel file) throws IOException {
+        return UnsafeByteOperations.unsafeWrap(FileBytes.readRange(file, 0, FileIdentities.MAX_PREFIX_BYTES));
     }
 
-    private static String formatIdentity(byte[] prefix) {
-        return prefix.length + ":" + Hashing.murmur3_128().hashBytes(prefix);
+    private static boolean hasGzipData(ByteString prefix) {
+        return prefix.size() > EMPTY_GZIP_BYTES && prefix.byteAt(0) == 0x1F && prefix.byteAt(1) == (byte) 0x8B;
     }
 }

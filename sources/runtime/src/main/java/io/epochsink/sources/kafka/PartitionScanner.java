@@ -3,6 +3,7 @@ package io.epochsink.sources.kafka;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.sources.spi.GracePeriod;
 import io.epochsink.sources.spi.SliceDiscovery;
+import io.epochsink.sources.spi.SliceDiscovery.Scan;
 import io.epochsink.sources.spi.SourceException;
 import java.time.Duration;
 import java.util.List;
@@ -29,7 +30,6 @@ final class PartitionScanner implements SliceDiscovery.Scanner {
 
     private volatile Optional<String> lastError = Optional.empty();
     private volatile boolean isPoolJob;
-    private boolean isListingComplete;
 
     PartitionScanner(String topicName, StartOffsets startOffsets, KafkaAdmin admin) {
         this.topicName = topicName;
@@ -48,13 +48,7 @@ final class PartitionScanner implements SliceDiscovery.Scanner {
     }
 
     @Override
-    public boolean isListingComplete() {
-        return isListingComplete;
-    }
-
-    @Override
-    public List<Slice> findNewSlices(List<Slice> jobSlices) {
-        isListingComplete = false;
+    public Scan scanSlices(List<Slice> jobSlices) {
         List<Slice> topicSlices = jobSlices.stream()
                 .filter(slice ->
                         slice.getName().startsWith(topicName) && slice.getName().lastIndexOf('-') == topicName.length())
@@ -64,8 +58,7 @@ final class PartitionScanner implements SliceDiscovery.Scanner {
             missingPeriod.reset();
             List<Slice> newSlices = createNewSlices(topic, topicSlices);
             lastError = Optional.empty();
-            isListingComplete = true;
-            return newSlices;
+            return new Scan(newSlices, Map.of(), true);
         } catch (TimestampSearch.UnfinishedException e) {
             lastError = Optional.ofNullable(e.getMessage());
         } catch (UnknownTopicOrPartitionException e) {
@@ -84,7 +77,7 @@ final class PartitionScanner implements SliceDiscovery.Scanner {
             lastError = Optional.of(message);
             LOG.warn("{}; retrying", message);
         }
-        return List.of();
+        return Scan.FAILED;
     }
 
     private List<Slice> createNewSlices(TopicDescription topic, List<Slice> topicSlices) {

@@ -1,6 +1,7 @@
 package io.epochsink.sources.spi;
 
 import com.google.common.collect.Streams;
+import com.google.protobuf.ByteString;
 import io.epochsink.protocol.SliceLists;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.writer.Assignment;
@@ -8,8 +9,10 @@ import io.epochsink.writer.Writer;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -19,11 +22,18 @@ import org.jspecify.annotations.Nullable;
 public final class SliceDiscovery {
     /** Lists one topic or directory. It is never called concurrently. */
     public interface Scanner {
-        /** Returns the slices that {@code jobSlices} lack. An exception stops the job. */
-        List<Slice> findNewSlices(List<Slice> jobSlices);
+        /** Looks for the slices that {@code jobSlices} lack. An exception stops the job. */
+        Scan scanSlices(List<Slice> jobSlices);
+    }
 
-        /** Returns false if the latest scan failed, or left out input that may become a slice. */
-        boolean isListingComplete();
+    /**
+     * The result of one scan.
+     *
+     * @param filePrefixes see {@link Writer#addSlices(List, Map)}
+     * @param isComplete false if the scan failed, or left out input that may become a slice
+     */
+    public record Scan(List<Slice> newSlices, Map<String, ByteString> filePrefixes, boolean isComplete) {
+        public static final Scan FAILED = new Scan(List.of(), Map.of(), false);
     }
 
     private static final int MAX_PENDING_LISTING_COUNT = 8;
@@ -79,10 +89,11 @@ public final class SliceDiscovery {
     private void scanSource(Member member) {
         Instant time = Instant.now();
         List<Slice> jobSlices = member.assignment.jobSlices();
-        List<Slice> newSlices = scanners.stream()
-                .flatMap(scanner -> scanner.findNewSlices(jobSlices).stream())
-                .toList();
-        boolean isComplete = scanners.stream().allMatch(Scanner::isListingComplete);
+        List<Scan> scans =
+                scanners.stream().map(scanner -> scanner.scanSlices(jobSlices)).toList();
+        List<Slice> newSlices =
+                scans.stream().flatMap(scan -> scan.newSlices.stream()).toList();
+        boolean isComplete = scans.stream().allMatch(Scan::isComplete);
         if (newSlices.isEmpty()) {
             if (isComplete) {
                 member.writer.markSlicesListed(member.assignment, time);
@@ -99,7 +110,9 @@ public final class SliceDiscovery {
         }
         // A later round may have slices with which the scanners have not compared their results.
         if (member.equals(firstMember)) {
-            member.writer.addSlices(newSlices);
+            Map<String, ByteString> filePrefixes = new HashMap<>();
+            scans.forEach(scan -> filePrefixes.putAll(scan.filePrefixes));
+            member.writer.addSlices(newSlices, filePrefixes);
         }
     }
 

@@ -35,7 +35,7 @@ class DirectoryScannerTest {
         var scanner =
                 new DirectoryScanner(options, Duration.ZERO, new SourceFiles(List.of(), /* isPoolProcess= */ true));
 
-        assertThat(scanner.findNewSlices(List.of())).isEmpty();
+        assertThat(scanner.scanSlices(List.of()).newSlices()).isEmpty();
         assertThat(scanner.findError().orElseThrow()).contains("unmounted does not exist");
     }
 
@@ -45,7 +45,7 @@ class DirectoryScannerTest {
             Files.write(directory.resolve(index + ".json.gz"), compressText("{\"id\": " + index + "}\n"));
         }
 
-        assertThat(createJsonScanner().findNewSlices(List.of())).hasSize(20);
+        assertThat(createJsonScanner().scanSlices(List.of()).newSlices()).hasSize(20);
     }
 
     @Test
@@ -53,10 +53,10 @@ class DirectoryScannerTest {
         String text = "{\"id\": 1}\n";
         Files.write(directory.resolve("a.json.gz"), compressText(text));
         DirectoryScanner scanner = createJsonScanner();
-        var slices = scanner.findNewSlices(List.of());
+        var slices = scanner.scanSlices(List.of()).newSlices();
         Files.writeString(directory.resolve("a.json"), text);
 
-        assertThat(scanner.findNewSlices(slices)).isEmpty();
+        assertThat(scanner.scanSlices(slices).newSlices()).isEmpty();
         assertThat(scanner.findError().orElseThrow()).contains("a.json is not read while it is a copy of a.json.gz");
     }
 
@@ -66,24 +66,28 @@ class DirectoryScannerTest {
         String text = "{\"id\": 1}\n".repeat(20_000);
         writeText(originalName, text + "{\"id\": 2}\n");
         DirectoryScanner scanner = createJsonScanner();
-        var slices = scanner.findNewSlices(List.of());
+        var slices = scanner.scanSlices(List.of()).newSlices();
 
         writeText(copyName, text);
-        assertThat(scanner.findNewSlices(slices)).isEmpty();
+        assertThat(scanner.scanSlices(slices).newSlices()).isEmpty();
         assertThat(scanner.findError().orElseThrow()).contains("is a copy of " + originalName);
 
         writeText(copyName, text + "{\"id\": 3}\n");
-        assertThat(scanner.findNewSlices(slices)).extracting(Slice::getName).containsExactly(copyName);
+        assertThat(scanner.scanSlices(slices).newSlices())
+                .extracting(Slice::getName)
+                .containsExactly(copyName);
     }
 
     @Test
     void findsNewFilesAlthoughThePatternNoLongerSelectsASlice() throws IOException {
         writeText("old.json", "{\"id\": 1}\n");
-        var slices = createJsonScanner().findNewSlices(List.of());
+        var slices = createJsonScanner().scanSlices(List.of()).newSlices();
         writeText("new.json", "{\"id\": 2}\n");
 
         JsonlOptions narrower = new JsonlOptions(directory, "new*.json", FormatOptions.PLAIN_JSON);
-        assertThat(new DirectoryScanner(narrower, Duration.ZERO).findNewSlices(slices))
+        assertThat(new DirectoryScanner(narrower, Duration.ZERO)
+                        .scanSlices(slices)
+                        .newSlices())
                 .extracting(Slice::getName)
                 .containsExactly("new.json");
     }
@@ -107,9 +111,9 @@ class DirectoryScannerTest {
         DirectoryScanner scanner = new DirectoryScanner(new JsonlOptions(events), Duration.ZERO, files);
 
         if (isReadable) {
-            assertThat(scanner.findNewSlices(List.of())).hasSize(1);
+            assertThat(scanner.scanSlices(List.of()).newSlices()).hasSize(1);
         } else {
-            assertThatThrownBy(() -> scanner.findNewSlices(List.of()))
+            assertThatThrownBy(() -> scanner.scanSlices(List.of()).newSlices())
                     .hasMessageContainingAll("link.jsonl", "--source-directory");
         }
     }

@@ -4,41 +4,21 @@ import static io.epochsink.writer.FakeWriter.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.sources.options.JsonlOptions;
-import io.epochsink.sources.spi.PollLoop;
+import io.epochsink.sources.spi.SliceDiscovery.Scan;
 import io.epochsink.writer.FakeSliceWriter;
-import io.epochsink.writer.FakeWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The end offsets and listings that the source reports, and the repair of lines that are not saved. */
-class JsonlCompletenessTest {
+class JsonlCompletenessTest extends SourceDirectoryTest {
     private static final String FIRST = "{\"id\":1}\n";
     private static final String SECOND = "{\"id\":2}\n";
-
-    private final PollLoop loop = new PollLoop("test", 2, Duration.ofMillis(2));
-    private final FakeWriter writer = new FakeWriter();
-    private Path file;
-    private JsonlSource source;
-
-    @BeforeEach
-    void openSource(@TempDir Path directory) {
-        file = directory.resolve("a.jsonl");
-        source = new JsonlSource(new JsonlOptions(directory), loop, Duration.ZERO);
-    }
-
-    @AfterEach
-    void closeSource() {
-        source.close();
-        loop.close();
-    }
 
     @Test
     void endOffsetIncludesUnreadLinesButNoUnfinishedLine() throws IOException {
@@ -70,11 +50,9 @@ class JsonlCompletenessTest {
         Path copy = Files.writeString(file.resolveSibling("b.jsonl"), FIRST + SECOND);
         DirectoryScanner scanner = new DirectoryScanner(new JsonlOptions(file.resolveSibling("")), Duration.ZERO);
 
-        assertThat(scanner.findNewSlices(writer.getAddedSlices())).isEmpty();
-        assertThat(scanner.isListingComplete()).isFalse();
+        assertThat(scanner.scanSlices(writer.getAddedSlices())).isEqualTo(new Scan(List.of(), Map.of(), false));
         Files.writeString(copy, FIRST);
-        assertThat(scanner.findNewSlices(writer.getAddedSlices())).isEmpty();
-        assertThat(scanner.isListingComplete()).isTrue();
+        assertThat(scanner.scanSlices(writer.getAddedSlices())).isEqualTo(new Scan(List.of(), Map.of(), true));
     }
 
     @Test
@@ -82,7 +60,7 @@ class JsonlCompletenessTest {
         FakeSliceWriter logged = readFile(discoverFile(FIRST + "corrupt\n")).createUnsavedSuccessor();
         source.close();
         Files.writeString(file, FIRST + SECOND);
-        openSource(file.resolveSibling(""));
+        openSource();
         writer.assignSlices(source, List.of(logged));
         assertThat(writer.waitForFailure()).contains("was replaced");
         assertThat(writer.hasDiscardedRecords()).isFalse();

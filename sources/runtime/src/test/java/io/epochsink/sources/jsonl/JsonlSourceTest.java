@@ -11,7 +11,6 @@ import com.google.common.primitives.Bytes;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.sources.options.FormatOptions;
 import io.epochsink.sources.options.JsonlOptions;
-import io.epochsink.sources.spi.PollLoop;
 import io.epochsink.writer.FakeSliceWriter;
 import io.epochsink.writer.FakeSliceWriter.Appended;
 import io.epochsink.writer.FakeWriter;
@@ -29,33 +28,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class JsonlSourceTest {
+class JsonlSourceTest extends SourceDirectoryTest {
     private static final String FIRST = "{\"id\":1}";
     private static final String SECOND = "{\"id\":2}";
-
-    private final PollLoop loop = new PollLoop("test", 2, Duration.ofMillis(2));
-    private final FakeWriter writer = new FakeWriter();
-    private Path directory;
-    private Path file;
-    private JsonlSource source;
-
-    @BeforeEach
-    void openSource(@TempDir Path temporaryDirectory) throws IOException {
-        directory = Files.createDirectory(temporaryDirectory.resolve("events"));
-        file = directory.resolve("a.jsonl");
-        source = new JsonlSource(new JsonlOptions(directory), loop, Duration.ZERO);
-    }
-
-    @AfterEach
-    void closeSource() {
-        source.close();
-        loop.close();
-    }
 
     @Test
     void skipsBlankLinesAndAcceptsEachTerminator() throws IOException {
@@ -191,7 +169,8 @@ class JsonlSourceTest {
         Path renamed = Files.move(file, directory.resolve("b.jsonl"));
         assertThat(writer.waitForFailure()).contains(file + " was deleted or renamed");
         assertThat(new DirectoryScanner(new JsonlOptions(directory), Duration.ZERO)
-                        .findNewSlices(writer.getAddedSlices()))
+                        .scanSlices(writer.getAddedSlices())
+                        .newSlices())
                 .isEmpty();
         Files.move(renamed, file);
         writer.assignSlices(source, List.of(slice));
@@ -221,7 +200,9 @@ class JsonlSourceTest {
         Files.createSymbolicLink(
                 directory.resolve("linked.jsonl"), Files.writeString(otherDirectory.resolve("b.jsonl"), SECOND + "\n"));
 
-        assertThat(new DirectoryScanner(new JsonlOptions(directory), Duration.ZERO).findNewSlices(List.of()))
+        assertThat(new DirectoryScanner(new JsonlOptions(directory), Duration.ZERO)
+                        .scanSlices(List.of())
+                        .newSlices())
                 .extracting(Slice::getName)
                 .containsExactly("a.jsonl", "linked.jsonl");
     }
@@ -230,16 +211,16 @@ class JsonlSourceTest {
     void addsNoSliceDuringARotationByCopyAndTruncate() throws IOException {
         DirectoryScanner scanner = new DirectoryScanner(new JsonlOptions(directory), Duration.ZERO);
         Files.writeString(file, FIRST + "\n");
-        List<Slice> slices = scanner.findNewSlices(List.of());
+        List<Slice> slices = scanner.scanSlices(List.of()).newSlices();
         Files.copy(file, directory.resolve("a.1.jsonl"));
-        assertThat(scanner.findNewSlices(slices)).isEmpty();
+        assertThat(scanner.scanSlices(slices).newSlices()).isEmpty();
         Files.writeString(file, SECOND + "\n", APPEND);
-        assertThat(scanner.findNewSlices(slices)).isEmpty();
+        assertThat(scanner.scanSlices(slices).newSlices()).isEmpty();
         assertThat(scanner.findError().orElseThrow()).contains("a.1.jsonl is not read while it is a copy of a.jsonl");
 
         replaceFile(SECOND + "\n");
 
-        assertThat(scanner.findNewSlices(slices)).isEmpty();
+        assertThat(scanner.scanSlices(slices).newSlices()).isEmpty();
     }
 
     @Test
@@ -252,12 +233,12 @@ class JsonlSourceTest {
         DirectoryScanner scanner = new DirectoryScanner(new JsonlOptions(directory), Duration.ZERO);
         Files.writeString(file, FIRST + "\n");
         Files.createLink(directory.resolve("b.jsonl"), file);
-        List<Slice> slices = scanner.findNewSlices(List.of());
+        List<Slice> slices = scanner.scanSlices(List.of()).newSlices();
         assertThat(slices).extracting(Slice::getName).containsExactly("a.jsonl");
 
         Files.createLink(directory.resolve("0.jsonl"), file);
 
-        assertThat(scanner.findNewSlices(slices)).isEmpty();
+        assertThat(scanner.scanSlices(slices).newSlices()).isEmpty();
         assertThat(scanner.findError()).isEmpty();
     }
 
@@ -267,12 +248,14 @@ class JsonlSourceTest {
         String header = createLine(300_000) + "\n";
         Files.writeString(file, header + FIRST + "\n");
         Path other = Files.writeString(directory.resolve("0.jsonl"), header);
-        List<Slice> slices = scanner.findNewSlices(List.of());
+        List<Slice> slices = scanner.scanSlices(List.of()).newSlices();
         assertThat(slices).extracting(Slice::getName).containsExactly("a.jsonl");
 
         Files.writeString(other, SECOND + "\n", APPEND);
 
-        assertThat(scanner.findNewSlices(slices)).extracting(Slice::getName).containsExactly("0.jsonl");
+        assertThat(scanner.scanSlices(slices).newSlices())
+                .extracting(Slice::getName)
+                .containsExactly("0.jsonl");
         assertThat(scanner.findError()).isEmpty();
     }
 

@@ -1,0 +1,98 @@
+package io.epochsink.coordinator.job.membership;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Lists;
+import io.epochsink.coordinator.job.context.JobContext;
+import io.epochsink.monitoring.ErrorMessages;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.table.api.JobPosition;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The other jobs of a job's table. The deleted ones are read from the table when they are first needed after a deletion. */
+public final class SiblingJobs {
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+    private final JobContext context;
+    private List<JobState> existingJobs = List.of();
+    /** Increases with each change of the names of {@link #existingJobs}, which makes a read obsolete. */
+    private long generation;
+
+    private boolean isReading;
+    private @Nullable SortedMap<String, JobPosition> deletedJobs;
+    private long completionNanos;
+    private Optional<String> readError = Optional.empty();
+
+    SiblingJobs(JobContext context) {
+        this.context = context;
+    }
+
+    /** {@code jobs} are all jobs of the table, in the order of their names. */
+    public void onTableJobs(List<JobState> jobs) {
+        boolean hasSameNames = listNames(jobs).equals(listNames(existingJobs));
+        existingJobs = jobs;
+        if (!hasSameNames) {
+            generation++;
+            isReading = false;
+            deletedJobs = null;
+        }
+    }
+
+    Optional<String> findError() {
+        return readError;
+    }
+
+    List<JobState> getExistingJobs() {
+        return existingJobs;
+    }
+
+    /** Returns nothing until the table has been read, which wakes the alarm. */
+    Optional<SortedMap<String, JobPosition>> pollDeletedJobs() {
+        if (deletedJobs == null
+                && !isReading
+                && (readError.isEmpty() || context.alarm.checkOrArmTimeout(completionNanos, RETRY_DELAY))) {
+            startRead();
+        }
+        return Optional.ofNullable(deletedJobs);
+    }
+
+    private void startRead() {
+        String table = context.getJob().getSpec().getTable();
+        Set<String> excludedNames = ImmutableSet.<String>builder()
+                .add(context.name)
+                .addAll(listNames(existingJobs))
+                .build();
+        CompletableFuture<SortedMap<String, JobPosition>> read =
+                context.environment.warehouse().readPositions(table, excludedNames);
+        isReading = true;
+        long readGeneration = generation;
+        context.loop.whenComplete(
+                read,
+                positions -> finishRead(readGeneration, positions, Optional.empty()),
+                error -> finishRead(
+                        readGeneration,
+                        null,
+                        Optional.of("New slices wait until table %s has been read: %s"
+                                .formatted(table, ErrorMessages.describeError(error)))));
+    }
+
+    private void finishRead(
+            long readGeneration, @Nullable SortedMap<String, JobPosition> positions, Optional<String> error) {
+        if (readGeneration == generation) {
+            isReading = false;
+            deletedJobs = positions;
+            readError = error;
+            completionNanos = context.loop.getNanoTime();
+        }
+        context.alarm.wakeNow();
+    }
+
+    private static List<String> listNames(List<JobState> jobs) {
+        return Lists.transform(jobs, job -> job.getSpec().getName());
+    }
+}

@@ -1,0 +1,144 @@
+package io.epochsink.coordinator.state;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import io.epochsink.protocol.FileIdentities;
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.CoordinatorRecord;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.Slice;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Finds new slices of a job whose records another job saves to the same table. Slices are compared by name and identity, which
+ * do not depend on how a job file spells a broker or a directory, and which the table keeps after a job is deleted.
+ */
+public final class RepeatedInput {
+    private static final int MAX_LISTED_OFFSET_COUNT = 10;
+
+    private final JobState job;
+    private final Map<String, Slice> newSlicesByName = new HashMap<>();
+    private final Map<String, ByteString> filePrefixes;
+
+    /** {@code filePrefixes} are the first bytes of some of the new files, by slice name. */
+    public RepeatedInput(JobState job, Collection<Slice> newSlices, Map<String, ByteString> filePrefixes) {
+        this.job = job;
+        this.filePrefixes = filePrefixes;
+        if (hasComparableSlices(job.getSpec())) {
+            newSlices.forEach(slice -> newSlicesByName.put(slice.getName(), slice));
+            job.getSlicesList().forEach(slice -> newSlicesByName.remove(slice.getName()));
+        }
+    }
+
+    /** An application chooses its own names and identities, which need only be unique in its job. */
+    public static boolean hasComparableSlices(JobSpec spec) {
+        return Set.of("kafka", "jsonl").contains(spec.getSource().getType());
+    }
+
+    /** Returns whether the two are distinct jobs of one table, of which neither names the other in {@code repeats_input_of}. */
+    public static boolean needDistinctInput(JobSpec first, JobSpec second) {
+        return hasComparableSlices(first)
+                && first.getTable().equals(second.getTable())
+                && !first.getName().equals(second.getName())
+                && !first.getRepeatsInputOfList().contains(second.getName())
+                && !second.getRepeatsInputOfList().contains(first.getName());
+    }
+
+    /** Returns the record that stops the job instead of {@code record}, if that appends a slice of another job in {@code state}. */
+    static CoordinatorRecord replaceIfRepeated(ClusterState state, JobState job, CoordinatorRecord record) {
+        if (!record.hasAppendSlices() || !FormatVersions.hasVersion(state, 3)) {
+            return record;
+        }
+        return new RepeatedInput(job, record.getAppendSlices().getSlicesList(), Map.of())
+                .findErrorOfExistingJobs(Jobs.listJobs(state))
+                .map(error -> record.toBuilder().setFailJob(error).build())
+                .orElse(record);
+    }
+
+    public Optional<String> findErrorOfExistingJobs(List<JobState> jobs) {
+        for (JobState other : jobs) {
+            if (!needDistinctInput(job.getSpec(), other.getSpec())) {
+                continue;
+            }
+            Optional<Slice> repeated = other.getSlicesList().stream()
+                    .filter(slice -> findNewSlice(slice).isPresent() && !mayBeCommonHeader(slice))
+                    .findFirst();
+            if (repeated.isPresent() && !sharesSlice(other.getSlicesList(), index -> Long.MAX_VALUE)) {
+                return Optional.of(
+                        "Job %1$s already writes %2$s to table %3$s, so each record would be saved twice. Delete this job with --retire, and change that one with job update. If both should save a row for each record, set repeats_input_of: [%1$s], and resume this job"
+                                .formatted(
+                                        other.getSpec().getName(),
+                                        repeated.get().getName(),
+                                        job.getSpec().getTable()));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** The table has the records of {@code slices} up to {@code checkpoint}, from the deleted job {@code name}. */
+    public Optional<String> findErrorOfDeletedJob(String name, List<Slice> slices, Checkpoint checkpoint) {
+        List<Slice> savedSlices = slices.subList(0, Math.min(slices.size(), checkpoint.getEndOffsetsCount()));
+        List<String> endOffsets = new ArrayList<>();
+        for (int index = 0; index < savedSlices.size(); index++) {
+            Slice saved = savedSlices.get(index);
+            long endOffset = checkpoint.getEndOffsets(index);
+            if (findNewSlice(saved)
+                    .filter(slice -> overlaps(slice, saved, endOffset))
+                    .isPresent()) {
+                endOffsets.add(saved.getName() + ": " + endOffset);
+            }
+        }
+        if (endOffsets.isEmpty()
+                || job.getSpec().getRepeatsInputOfList().contains(name)
+                || sharesSlice(savedSlices, checkpoint::getEndOffsets)) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                "The deleted job %1$s has saved this input to table %2$s, up to the offsets {%3$s%4$s}, so those records would be saved twice. Delete this job with --retire, and submit it under the name %1$s to continue there. To save them again, set repeats_input_of: [%1$s], and resume this job"
+                        .formatted(
+                                name,
+                                job.getSpec().getTable(),
+                                String.join(", ", Iterables.limit(endOffsets, MAX_LISTED_OFFSET_COUNT)),
+                                endOffsets.size() > MAX_LISTED_OFFSET_COUNT ? ", ..." : ""));
+    }
+
+    private Optional<Slice> findNewSlice(Slice other) {
+        ByteString prefix = filePrefixes.get(other.getName());
+        return Optional.ofNullable(newSlicesByName.get(other.getName()))
+                .filter(slice -> slice.getIdentity().equals(other.getIdentity())
+                        || (prefix != null && FileIdentities.hasIdentity(prefix, other.getIdentity())));
+    }
+
+    /** The producers of two directories can start today's file with the same line. That must not stop a running job. */
+    private boolean mayBeCommonHeader(Slice other) {
+        int prefixLength = FileIdentities.getPrefixLength(other.getIdentity());
+        return job.getSlicesCount() > 0 && prefixLength > 0 && prefixLength < FileIdentities.MAX_PREFIX_BYTES;
+    }
+
+    /** Two jobs that an earlier release has let share their input keep running when it gains a slice. */
+    private boolean sharesSlice(List<Slice> otherSlices, IntToLongFunction getEndOffset) {
+        Map<String, Slice> slicesByName = Maps.uniqueIndex(job.getSlicesList(), Slice::getName);
+        return IntStream.range(0, otherSlices.size()).anyMatch(index -> {
+            Slice other = otherSlices.get(index);
+            Slice own = slicesByName.get(other.getName());
+            return own != null
+                    && own.getIdentity().equals(other.getIdentity())
+                    && overlaps(own, other, getEndOffset.applyAsLong(index));
+        });
+    }
+
+    private static boolean overlaps(Slice own, Slice other, long otherEndOffset) {
+        return Math.max(own.getStartOffset(), other.getStartOffset()) < otherEndOffset;
+    }
+}

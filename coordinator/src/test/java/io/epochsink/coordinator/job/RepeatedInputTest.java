@@ -1,0 +1,174 @@
+package io.epochsink.coordinator.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.epochsink.coordinator.state.Jobs;
+import io.epochsink.protocol.FileIdentities;
+import io.epochsink.protocol.v1.AddSlices;
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.RoundStatus;
+import io.epochsink.protocol.v1.Slice;
+import io.epochsink.protocol.v1.WriterMessage;
+import io.epochsink.table.api.JobPosition;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RepeatedInputTest {
+    private static final ByteString FIRST_LINE = ByteString.copyFromUtf8("{\"id\":1}\n");
+    private static final ByteString SECOND_LINE = ByteString.copyFromUtf8("{\"id\":2}\n");
+
+    private final TestJob job = new TestJob();
+
+    @BeforeEach
+    void startJobWithoutSlices() {
+        job.changeJob(state -> state.setRoundStatus(RoundStatus.ROUND_STATUS_ENDED)
+                .clearSliceOwners()
+                .getSpecBuilder()
+                .clearFixedSliceCount()
+                .getSourceBuilder()
+                .setType("kafka"));
+        job.first.sendJoin(2);
+        job.second.sendJoin(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "t-0, id, 0, true",
+        "t-0, id, 19, true",
+        "t-0, id, 20, false",
+        "t-0, recreated, 0, false",
+        "t-1, id, 0, false"
+    })
+    void jobStopsOnlyIfADeletedJobHasSavedOneOfItsRecords(
+            String name, String identity, long startOffset, boolean isRepeated) {
+        setDeletedJob(createSlice("t-0", "id", 10), 20);
+
+        addSlice(createSlice(name, identity, startOffset), Map.of());
+
+        assertThat(job.getJob().getSlicesCount()).isEqualTo(isRepeated ? 0 : 1);
+        assertThat(job.getJob().getFailure()).matches(isRepeated ? "The deleted job old .*\\{t-0: 20}.*" : "");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void fileThatHasGrownIsRecognizedByItsPrefix(boolean isSameFile) {
+        setDeletedJob(createSlice("a.jsonl", FileIdentities.formatIdentity(FIRST_LINE), 0), FIRST_LINE.size());
+        ByteString prefix = isSameFile ? FIRST_LINE.concat(SECOND_LINE) : SECOND_LINE.concat(FIRST_LINE);
+
+        addSlice(createSlice("a.jsonl", FileIdentities.formatIdentity(prefix), 0), Map.of("a.jsonl", prefix));
+
+        assertThat(Jobs.isFailed(job.getJob())).isEqualTo(isSameFile);
+    }
+
+    @Test
+    void jobMayRepeatTheInputOfAJobThatItNames() {
+        setDeletedJob(createSlice("t-0", "id", 0), 20);
+        job.addOtherJob(createOtherJob(createSlice("t-0", "id", 0)));
+        job.changeJob(state -> state.getSpecBuilder().addRepeatsInputOf("old").addRepeatsInputOf("other"));
+
+        addSlice(createSlice("t-0", "id", 0), Map.of());
+
+        assertThat(job.getJob().getSlicesCount()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void secondJobToAddASliceStopsAlsoIfItsCoordinatorDoesNotKnowTheFirst(boolean isKnown) {
+        JobState other = createOtherJob(createSlice("t-0", "id", 0));
+        job.addOtherJob(other);
+        job.coordinator.onTableJobs(isKnown ? List.of(job.getJob(), other) : List.of(job.getJob()));
+
+        addSlice(createSlice("t-0", "id", 99), Map.of());
+
+        assertThat(job.getJob().getSlicesList()).isEmpty();
+        assertThat(job.getJob().getFailure()).contains("Job other already writes t-0", "repeats_input_of: [other]");
+    }
+
+    @Test
+    void jobsThatAlreadyShareASliceBothTakeANewOne() {
+        job.addOtherJob(createOtherJob(createSlice("t-0", "id", 0), createSlice("t-1", "id", 0)));
+        job.changeJob(state -> state.addSlices(createSlice("t-0", "id", 0)));
+
+        addSlice(createSlice("t-1", "id", 0), Map.of());
+
+        assertThat(job.getJob().getSlicesCount()).isEqualTo(2);
+    }
+
+    @Test
+    void runningJobTakesAFileWithTheSameFirstLineAsThatOfAnotherJob() {
+        Slice file = createSlice("today.jsonl", FileIdentities.formatIdentity(FIRST_LINE), 0);
+        job.addOtherJob(createOtherJob(file));
+        job.changeJob(state -> state.addSlices(createSlice("yesterday.jsonl", "4096:0", 0)));
+
+        addSlice(file, Map.of(file.getName(), FIRST_LINE));
+
+        assertThat(job.getJob().getSlicesCount()).isEqualTo(2);
+    }
+
+    @Test
+    void slicesWaitWhileTheTableCannotBeRead() {
+        job.positions = CompletableFuture.failedFuture(new IllegalStateException("catalog is down"));
+
+        addSlice(createSlice("t-0", "id", 0), Map.of());
+
+        assertThat(job.getJob().getSlicesList()).isEmpty();
+        assertThat(job.coordinator.getStatus().getBlockedBy()).contains("catalog is down");
+        job.positions = CompletableFuture.completedFuture(new TreeMap<>());
+        job.loop.advance(Duration.ofSeconds(1));
+        assertThat(job.getJob().getSlicesCount()).isOne();
+    }
+
+    @Test
+    void tableIsReadAgainIfAJobIsDeletedDuringTheRead() {
+        Slice slice = createSlice("t-0", "id", 0);
+        CompletableFuture<SortedMap<String, JobPosition>> firstRead = new CompletableFuture<>();
+        job.positions = firstRead;
+        job.coordinator.onTableJobs(List.of(job.getJob(), createOtherJob(slice)));
+        addSlice(slice, Map.of());
+
+        job.coordinator.onTableJobs(List.of(job.getJob()));
+        setDeletedJob(slice, 20);
+        firstRead.complete(new TreeMap<>());
+        job.loop.runDueTasks();
+
+        assertThat(job.getJob().getFailure()).contains("The deleted job");
+    }
+
+    private void setDeletedJob(Slice slice, long endOffset) {
+        JobPosition position =
+                new JobPosition(Checkpoint.newBuilder().addEndOffsets(endOffset).build(), List.of(slice));
+        job.positions = CompletableFuture.completedFuture(new TreeMap<>(Map.of("old", position)));
+    }
+
+    private JobState createOtherJob(Slice... slices) {
+        return JobState.newBuilder()
+                .setSpec(job.getJob().getSpec().toBuilder().setName("other"))
+                .addAllSlices(List.of(slices))
+                .build();
+    }
+
+    private void addSlice(Slice slice, Map<String, ByteString> filePrefixes) {
+        job.first.sendMessage(WriterMessage.newBuilder()
+                .setAddSlices(AddSlices.newBuilder().addSlices(slice).putAllFilePrefixes(filePrefixes))
+                .build());
+    }
+
+    private static Slice createSlice(String name, String identity, long startOffset) {
+        return Slice.newBuilder()
+                .setName(name)
+                .setIdentity(identity)
+                .setStartOffset(startOffset)
+                .build();
+    }
+}

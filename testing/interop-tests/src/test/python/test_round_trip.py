@@ -149,16 +149,19 @@ def test_refuses_an_unsupported_format_version_at_submit(cluster: Cluster) -> No
     schema = Schema(NestedField(1, "id", LongType()))
     cluster.load_catalog().create_table("analytics.old", schema, properties={"format-version": "1"})
 
-    with pytest.raises(LauncherError, match="format-version is 1"):
-        cluster.run_job_command("submit", cluster.write_job({"id": "long"}, name="old", table="analytics.old"))
     new_job = cluster.write_job(
         {"id": "long"}, name="new", table="analytics.new", table_properties={"format-version": "3"}
     )
     valid_job = cluster.write_job({"id": "long"}, name="valid", table="analytics.valid")
     with pytest.raises(LauncherError, match="format-version is 3"):
         cluster.run_job_command("submit", valid_job, new_job)
-    assert cluster.load_catalog().table_exists("analytics.valid")
+    assert not cluster.load_catalog().table_exists("analytics.valid")
     assert not cluster.load_catalog().table_exists("analytics.new")
+
+    old_job = cluster.write_job({"id": "long"}, name="old", table="analytics.old")
+    with pytest.raises(LauncherError, match="format-version is 1"):
+        cluster.run_job_command("submit", valid_job, old_job)
+    assert cluster.load_catalog().table_exists("analytics.valid")
 
 
 def create_jdbc_properties(cluster: Cluster, warehouse: str) -> dict[str, str]:

@@ -4,37 +4,48 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.epochsink.storage.ObjectStorage;
-import io.epochsink.tablesim.TableSim;
-import java.io.IOException;
-import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Phaser;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class UrgentUploadTest {
-    @Test
-    void onlyAnUrgentObjectIsSentTwice(@TempDir Path directory) throws IOException {
-        try (TableSim simulator = TableSim.start(directory);
-                ObjectStorage storage = ObjectStorage.create(simulator.getCatalogProperties());
-                MetadataUploader uploader = new MetadataUploader(storage)) {
-            var control = simulator.createClient();
-            uploader.storeObjects(Map.of("s3://warehouse/manifest", new byte[] {1}));
-            assertThat(control.getCounters()).containsEntry("put_requests", 1L);
+    private static final String LOCATION = "s3://warehouse/list";
+    private static final byte[] CONTENT = {2};
 
-            // Only two PUTs of the uploader's threads pass the barrier. The fallback after a timeout runs on this
-            // thread.
-            var barrier = new Phaser(2);
-            Thread caller = Thread.currentThread();
-            ObjectStorage paired = Reflection.newProxy(ObjectStorage.class, (proxy, method, arguments) -> {
-                assertThat(Thread.currentThread()).isNotSameAs(caller);
-                barrier.awaitAdvanceInterruptibly(barrier.arrive());
-                return method.invoke(storage, arguments);
-            });
-            try (MetadataUploader pairedUploader = new MetadataUploader(paired)) {
-                pairedUploader.storeUrgentObjects(Map.of("s3://warehouse/list", new byte[] {2}));
-            }
-            assertThat(storage.getObject("s3://warehouse/list")).containsExactly(2);
+    private final List<List<Object>> putArguments = new CopyOnWriteArrayList<>();
+
+    @Test
+    void ordinaryObjectIsSentOnce() {
+        try (MetadataUploader uploader = createUploader(1)) {
+            uploader.storeObjects(Map.of(LOCATION, CONTENT));
         }
+
+        assertThat(putArguments).containsExactly(List.of(LOCATION, CONTENT));
+    }
+
+    @Test
+    void urgentObjectIsSentTwiceAtOnce() {
+        try (MetadataUploader uploader = createUploader(2)) {
+            uploader.storeUrgentObjects(Map.of(LOCATION, CONTENT));
+        }
+
+        assertThat(putArguments).containsExactly(List.of(LOCATION, CONTENT), List.of(LOCATION, CONTENT));
+    }
+
+    /** Its storage has no I/O, and answers once {@code putCount} PUTs are in flight. */
+    private MetadataUploader createUploader(int putCount) {
+        CountDownLatch barrier = new CountDownLatch(putCount);
+        Thread caller = Thread.currentThread();
+        return new MetadataUploader(Reflection.newProxy(ObjectStorage.class, (proxy, method, arguments) -> {
+            if (Thread.currentThread().equals(caller)) {
+                throw new AssertionError("The uploader timed out, and fell back to a PUT on the calling thread");
+            }
+            putArguments.add(List.of(arguments));
+            barrier.countDown();
+            barrier.await();
+            return null;
+        }));
     }
 }

@@ -67,16 +67,21 @@ class ReplayIT {
                             .filter(line -> line.startsWith("{")))
                     .hasSize(10)
                     .allMatch(line -> line.contains("2.jsonl"));
-            // The first run has selected its batch, and waits for the upload while the second commits.
-            try (var hold = cluster.getSimulator()
-                    .addFault(Fault.hold(Target.PUT).forSubstring("/replays/").withMaxCount(1))) {
-                FutureTask<String> delayed = new FutureTask<>(() -> cluster.replayDeadLetters(JOB));
-                new Thread(delayed).start();
-                hold.waitUntilTriggered(1, TIMEOUT);
-                assertThat(cluster.replayDeadLetters(JOB, "--reason=grams")).contains("Saved 10 dead letters");
-                hold.releaseRequests();
-                assertThat(delayed.get()).contains("Saved 0 dead letters. 30 were saved earlier");
+            // Both runs select the same dead letters before the commit of the first is applied.
+            FutureTask<String> first;
+            FutureTask<String> second;
+            try (var commit =
+                    cluster.getSimulator().addFault(Fault.hold(Target.COMMIT).forSubstring(PROPERTY))) {
+                first = startReplayTask(cluster, "--reason=grams");
+                commit.waitUntilTriggered(1, TIMEOUT);
+                try (var upload =
+                        cluster.getSimulator().addFault(Fault.hold(Target.PUT).forSubstring("/replays/"))) {
+                    second = startReplayTask(cluster, "--from-epoch=1");
+                    upload.waitUntilTriggered(1, TIMEOUT);
+                }
             }
+            assertThat(first.get()).contains("Saved 10 dead letters");
+            assertThat(second.get()).contains("Saved 0 dead letters. 30 were saved earlier");
 
             assertThat(cluster.replayDeadLetters(JOB))
                     .contains("Saved 0 dead letters. 30 were saved earlier, 1 still do not fit, and 1 are incomplete.");
@@ -158,6 +163,13 @@ class ReplayIT {
             cluster.assertExactRows(JOB);
             cluster.auditTable(JOB);
         }
+    }
+
+    private static FutureTask<String> startReplayTask(TestCluster cluster, String filterOption) {
+        String timeoutOption = "--timeout=" + 2 * TIMEOUT.toSeconds() + "s";
+        FutureTask<String> task = new FutureTask<>(() -> cluster.replayDeadLetters(JOB, filterOption, timeoutOption));
+        new Thread(task).start();
+        return task;
     }
 
     private static void addGramsColumn(TestCluster cluster) {

@@ -67,17 +67,29 @@ class BenchPartIT {
             reader.join();
             runLauncher(
                     "bench-part", "scan", plan, record, catalog, "--final-only", formatOption("output", "final.jsonl"));
-            for (int index = 0; index < 2; index++) {
-                runLauncher(
-                        "bench-part",
-                        "scan",
-                        plan,
-                        record,
-                        catalog,
-                        "--shard-count=2",
-                        "--shard-index=" + index,
-                        formatOption("output", index + ".gz"));
-            }
+            runLauncher(
+                    "bench-part",
+                    "list-files",
+                    record,
+                    catalog,
+                    "--shard-count=2",
+                    formatOption("output-directory", "lists"));
+            runLauncher(
+                    "bench-part",
+                    "scan",
+                    plan,
+                    formatOption("files", "lists/files-0.jsonl.gz"),
+                    catalog,
+                    formatOption("output", "0.gz"));
+            runLauncher(
+                    "bench-part",
+                    "scan",
+                    plan,
+                    record,
+                    catalog,
+                    "--shard-count=2",
+                    "--shard-index=1",
+                    formatOption("output", "1.gz"));
         } finally {
             cluster.stopProcesses();
         }

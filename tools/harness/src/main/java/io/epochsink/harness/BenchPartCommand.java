@@ -1,6 +1,7 @@
 package io.epochsink.harness;
 
 import io.epochsink.harness.part.DescribeCommand;
+import io.epochsink.harness.part.ListFilesCommand;
 import io.epochsink.harness.part.PlanCommand;
 import io.epochsink.harness.part.ProduceCommand;
 import io.epochsink.harness.part.ReadCommand;
@@ -22,6 +23,7 @@ import picocli.CommandLine.Command;
             RecordCommand.class,
             ReadCommand.class,
             SampleCommand.class,
+            ListFilesCommand.class,
             ScanCommand.class,
             ReportCommand.class
         })

@@ -4,7 +4,6 @@ import io.epochsink.harness.history.Observation;
 import io.epochsink.harness.load.RunPlan;
 import io.epochsink.harness.reader.SnapshotRecorder;
 import io.epochsink.harness.reader.SnapshotRecorder.RecordedSnapshot;
-import io.epochsink.harness.reader.SnapshotScanner.Shard;
 import io.epochsink.harness.reader.TableAccess;
 import io.epochsink.harness.reader.TableReader;
 import io.epochsink.harness.scenario.Scenario;
@@ -29,7 +28,7 @@ public final class TableWatcher {
 
     public TableWatcher(TableAccess access, RunPlan plan, String table) {
         this.recorder = new SnapshotRecorder(access, table);
-        this.reader = new TableReader(access, table, plan.createAllLoads(), Shard.ALL);
+        this.reader = new TableReader(access, table, plan.createAllLoads(), observations::add);
         this.options = plan.scenario().reader();
     }
 
@@ -57,12 +56,10 @@ public final class TableWatcher {
         requestStop();
         waitForReaders();
         snapshots.addAll(recorder.pollSnapshots());
-        // The final scan has few and large files, which alone would leave threads idle.
-        CompletableFuture<Void> incrementalScan = Threads.startTask("incremental-reader", this::scanNewSnapshots);
+        scanNewSnapshots();
         if (!snapshots.isEmpty()) {
-            observations.addAll(reader.scanFinalState(snapshots.get(snapshots.size() - 1)));
+            reader.scanFinalState(snapshots.get(snapshots.size() - 1));
         }
-        incrementalScan.join();
     }
 
     public List<RecordedSnapshot> getSnapshots() {
@@ -75,7 +72,7 @@ public final class TableWatcher {
 
     private void scanNewSnapshots() {
         List<RecordedSnapshot> recorded = getSnapshots();
-        reader.scanNextSnapshots(recorded.subList(scannedCount, recorded.size()), observations::add);
+        reader.scanNextSnapshots(recorded.subList(scannedCount, recorded.size()));
         scannedCount = recorded.size();
     }
 
@@ -84,7 +81,7 @@ public final class TableWatcher {
         int index = snapshots.size();
         WallClock.waitUntil(options.slowScanDelay(), () -> stopping);
         if (index < snapshots.size()) {
-            observations.add(reader.scanOldSnapshot(snapshots.get(index)));
+            reader.scanOldSnapshot(snapshots.get(index));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.epochsink.harness.history;
 
+import io.epochsink.storage.DeadLetterTable;
 import java.util.List;
 import java.util.Map;
 
@@ -28,6 +29,11 @@ public record Observation(
         /** The scan of a table at the end of the run. */
         FINAL_SCAN,
         /** The scan of the dead-letter table of {@code table} at the end of the run. */
-        DEAD_LETTERS
+        DEAD_LETTERS;
+
+        /** Returns the name of the table whose files are read for an observation of {@code table}. */
+        public String getScannedTable(String table) {
+            return this == DEAD_LETTERS ? DeadLetterTable.getTableName(table) : table;
+        }
     }
 }

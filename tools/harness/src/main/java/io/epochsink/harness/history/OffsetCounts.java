@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /**
  * How many times each (slice, offset) of one job occurs. Counts may be negative, so the content of a snapshot is the
@@ -25,10 +26,33 @@ public final class OffsetCounts {
         }
     }
 
+    /** Collects single offsets in any order. One sort of them all takes far less time than an insertion for each. */
+    public static final class Builder {
+        private final LongStream.Builder positions = LongStream.builder();
+
+        public void addOffset(int slice, long offset) {
+            positions.add(encodePosition(slice, offset));
+        }
+
+        public OffsetCounts build() {
+            long[] sorted = positions.build().sorted().toArray();
+            var counts = new OffsetCounts();
+            int runStart = 0;
+            for (int index = 0; index < sorted.length; index++) {
+                if (index + 1 == sorted.length || sorted[index + 1] != sorted[index] + 1) {
+                    counts.addStep(sorted[runStart], 1);
+                    counts.addStep(sorted[index] + 1, -1);
+                    runStart = index + 1;
+                }
+            }
+            return counts;
+        }
+    }
+
     public void addRange(int slice, long startOffset, long endOffset, int count) {
         if (startOffset != endOffset) {
-            addStep(((long) slice << OFFSET_BITS) + startOffset, count);
-            addStep(((long) slice << OFFSET_BITS) + endOffset, -count);
+            addStep(encodePosition(slice, startOffset), count);
+            addStep(encodePosition(slice, endOffset), -count);
         }
     }
 
@@ -87,6 +111,10 @@ public final class OffsetCounts {
             }
         }
         return false;
+    }
+
+    private static long encodePosition(int slice, long offset) {
+        return ((long) slice << OFFSET_BITS) + offset;
     }
 
     private void addStep(long position, int change) {

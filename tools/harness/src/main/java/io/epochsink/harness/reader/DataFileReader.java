@@ -24,14 +24,11 @@ import org.apache.iceberg.parquet.Parquet;
 import org.apache.iceberg.types.Comparators;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types.NestedField;
-import org.jspecify.annotations.Nullable;
 
 /** Reads one Parquet file with Iceberg's reader, and verifies its rows and its manifest entry. */
 final class DataFileReader {
-    private final Map<String, OffsetCounts> rowsByJob = new HashMap<>();
+    private final Map<String, OffsetCounts.Builder> rowsByJob = new HashMap<>();
     private final List<Bounds> bounds = new ArrayList<>();
-    private @Nullable RowId runStart;
-    private long runLength;
     private long rowCount;
 
     /** By job, the rows of a file as in {@link OffsetCounts#encodeRuns}; and the first error, if any. */
@@ -82,9 +79,9 @@ final class DataFileReader {
         } catch (IOException | RuntimeException e) {
             errors = List.of("file " + file.location() + ": " + e);
         }
-        reader.finishRun();
         Map<String, long[]> rows = new HashMap<>();
-        reader.rowsByJob.forEach((job, counts) -> rows.put(job.intern(), counts.encodeRuns()));
+        reader.rowsByJob.forEach(
+                (job, counts) -> rows.put(job.intern(), counts.build().encodeRuns()));
         return new Content(Map.copyOf(rows), errors);
     }
 
@@ -101,21 +98,9 @@ final class DataFileReader {
 
     private void addRow(RowId id) {
         rowCount++;
-        if (runStart == null
-                || !id.equals(new RowId(runStart.job(), runStart.slice(), runStart.offset() + runLength))) {
-            finishRun();
-            runStart = id;
-        }
-        runLength++;
-    }
-
-    private void finishRun() {
-        if (runStart != null) {
-            rowsByJob
-                    .computeIfAbsent(runStart.job(), unused -> new OffsetCounts())
-                    .addRange(runStart.slice(), runStart.offset(), runStart.offset() + runLength, 1);
-        }
-        runLength = 0;
+        rowsByJob
+                .computeIfAbsent(id.job(), unused -> new OffsetCounts.Builder())
+                .addOffset(id.slice(), id.offset());
     }
 
     private void checkBounds(InternalRecordWrapper row) {

@@ -3,6 +3,7 @@ package io.epochsink.harness.reader;
 import com.google.common.base.Preconditions;
 import io.epochsink.harness.history.RowId;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.iceberg.DataFile;
@@ -18,10 +19,34 @@ import org.apache.iceberg.deletes.EqualityDeleteWriter;
 import org.apache.iceberg.deletes.PositionDelete;
 import org.apache.iceberg.deletes.PositionDeleteWriter;
 import org.apache.iceberg.parquet.Parquet;
+import org.jspecify.annotations.Nullable;
 
 /** The outside client's delete files. Each deletes one row, and is named after that row's event id. */
 public final class RowDeletes {
     private static final Pattern FILE_NAME = Pattern.compile(".*/delete-(.+)_(\\d+)_(\\d+)\\.parquet");
+
+    /** A delete file for {@code row}. {@code dataLocation} is null for an equality delete. */
+    public record Delete(
+            RowId row, long sequenceNumber, @Nullable String dataLocation) {
+        /** Throws {@link IllegalStateException} if the outside client did not write {@code file}. */
+        static Delete fromFile(DeleteFile file) {
+            Matcher name = FILE_NAME.matcher(file.location());
+            Preconditions.checkState(name.matches(), "no client of the run wrote %s", file.location());
+            return new Delete(
+                    new RowId(name.group(1), Integer.parseInt(name.group(2)), Long.parseLong(name.group(3))),
+                    file.dataSequenceNumber(),
+                    file.content() == FileContent.EQUALITY_DELETES
+                            ? null
+                            : Objects.requireNonNull(file.referencedDataFile(), "referenced_data_file"));
+        }
+
+        /** Returns whether it applies, by the Iceberg specification, to a data file that holds its row. */
+        boolean appliesTo(String location, long dataSequenceNumber) {
+            return dataLocation == null
+                    ? dataSequenceNumber < sequenceNumber
+                    : dataSequenceNumber <= sequenceNumber && location.equals(dataLocation);
+        }
+    }
 
     private RowDeletes() {}
 
@@ -50,21 +75,6 @@ public final class RowDeletes {
             writer.write(GenericRecord.create(schema).copy("event_id", eventId));
         }
         return writer.toDeleteFile();
-    }
-
-    /** Throws {@link IllegalStateException} if the outside client did not write {@code deletes}. */
-    static RowId getDeletedRow(DeleteFile deletes) {
-        Matcher name = FILE_NAME.matcher(deletes.location());
-        Preconditions.checkState(name.matches(), "no client of the run wrote %s", deletes.location());
-        return new RowId(name.group(1), Integer.parseInt(name.group(2)), Long.parseLong(name.group(3)));
-    }
-
-    /** Returns whether {@code deletes} applies, by the Iceberg specification, to a data file that holds its row. */
-    static boolean appliesTo(DeleteFile deletes, String dataLocation, long dataSequenceNumber) {
-        return deletes.content() == FileContent.EQUALITY_DELETES
-                ? dataSequenceNumber < deletes.dataSequenceNumber()
-                : dataSequenceNumber <= deletes.dataSequenceNumber()
-                        && dataLocation.equals(deletes.referencedDataFile());
     }
 
     private static Parquet.DeleteWriteBuilder createBuilder(Table table, DataFile file, String eventId) {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.DateTimeUtil;
@@ -22,9 +23,14 @@ final class RowVerifier {
             EventModel.COLUMNS.stream().map(column -> column.getName()).collect(Collectors.toSet());
 
     private final Map<String, JobLoad> loadsByJob;
+    private final List<String> extraColumns;
 
-    RowVerifier(List<JobLoad> loads) {
+    RowVerifier(List<JobLoad> loads, Schema schema) {
         loadsByJob = loads.stream().collect(Collectors.toMap(JobLoad::name, Function.identity()));
+        extraColumns = schema.columns().stream()
+                .map(Types.NestedField::name)
+                .filter(name -> !MODEL_COLUMNS.contains(name))
+                .toList();
     }
 
     /** Throws {@link IllegalArgumentException} unless {@code row} equals a generated event. */
@@ -69,14 +75,10 @@ final class RowVerifier {
         return id;
     }
 
-    private static Map<String, Object> readExtraFields(Record row) {
+    private Map<String, Object> readExtraFields(Record row) {
         Map<String, Object> fields = new HashMap<>();
-        List<Types.NestedField> columns = row.struct().fields();
-        for (int index = 0; index < columns.size(); index++) {
-            if (row.get(index) != null
-                    && !MODEL_COLUMNS.contains(columns.get(index).name())) {
-                fields.put(columns.get(index).name(), row.get(index));
-            }
+        for (String column : extraColumns) {
+            fields.computeIfAbsent(column, row::getField);
         }
         return fields;
     }

@@ -1,8 +1,5 @@
 package io.epochsink.harness.reader;
 
-import com.google.common.base.Throwables;
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import io.epochsink.harness.history.CommitCall;
 import io.epochsink.harness.history.Observation;
@@ -11,293 +8,189 @@ import io.epochsink.harness.history.OffsetCounts;
 import io.epochsink.harness.history.RowId;
 import io.epochsink.harness.load.JobLoad;
 import io.epochsink.harness.reader.DataFileReader.Content;
+import io.epochsink.harness.reader.FileChanges.NewFile;
 import io.epochsink.harness.util.WallClock;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.iceberg.ContentFileParser;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.DeleteFile;
-import org.apache.iceberg.ManifestContent;
-import org.apache.iceberg.ManifestFile;
-import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.data.Record;
 import org.apache.iceberg.exceptions.NotFoundException;
-import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Reads a series of snapshots of one table, each as its difference from the previous one. It goes by the live files of
- * each snapshot, not by what the snapshot claims to add, and reads each manifest and each file once.
- */
+/** Reads the new files of a series of {@link FileChanges}, and outputs the change of the rows for each, in order. */
 public final class SnapshotScanner {
     private static final int MAX_ERROR_COUNT = 10;
     private static final Duration SCHEMA_TIMEOUT = Duration.ofSeconds(30);
 
+    /** A snapshot that adds one large file occupies one thread, so many are read at once. */
+    private static final int MAX_CONCURRENT_SCANS = 128;
+
     private final TableAccess access;
-    private final String tableName;
-    private final Table table;
-    private final RowVerifier verifier;
-    private final Kind kind;
-    private final Shard shard;
+    private final List<JobLoad> loads;
+    private final Consumer<Observation> output;
+    private final Map<String, Table> tablesByName = new HashMap<>();
+    private final Queue<CompletableFuture<Observation>> scans = new ArrayDeque<>();
+    private Map<String, LiveFile> liveFiles = new HashMap<>();
+    private List<Deletion> baseDeletions = List.of();
 
-    /** By manifest of the previous snapshot, the locations of its live files in this shard. */
-    private final Map<String, List<String>> filesByManifest = new HashMap<>();
+    /** What the files of one snapshot are read with. */
+    private record Layout(Schema schema, Map<Integer, PartitionSpec> specs, Function<Record, RowId> verifier) {}
 
-    private final Map<String, LiveFile> liveFiles = new HashMap<>();
-    private final Map<String, List<DeleteFile>> deleteFilesByManifest = new HashMap<>();
+    /** Everything that the verification of a file depends on. */
+    private record ReadInput(long contentHash, String entryJson, int schemaId) {}
 
-    /** The rows that the previous snapshot's delete files removed from its live files. */
-    private List<RowId> deletedRows = List.of();
+    /** {@code input} is null if the file does not exist. */
+    private record FileRead(@Nullable ReadInput input, Content content) {}
 
-    private final TreeMap<Integer, Schema> schemas;
-    private long previousSnapshotId = CommitCall.NO_SNAPSHOT;
-
-    /**
-     * One of {@code count} disjoint sets of a table's manifest entries. A manifest with many files belongs to one
-     * shard, so that the other shards need not read it. The files of other manifests may be large, and are spread.
-     */
-    public record Shard(int index, int count) {
-        public static final Shard ALL = new Shard(0, 1);
-        private static final int MAX_SPREAD_FILE_COUNT = 100;
-
-        public Shard {
-            if (index < 0 || index >= count) {
-                throw new IllegalArgumentException("shard index is " + index + ", expected 0 to " + (count - 1));
-            }
-        }
-
-        boolean needsManifest(ManifestFile manifest) {
-            return isSpread(manifest) || containsLocation(manifest.path());
-        }
-
-        /** Returns this shard's locations if {@code files} go to the shards in turn, in descending order of rows. */
-        Set<String> selectByRowCount(List<DataFile> files) {
-            List<String> locations = files.stream()
-                    .sorted(Comparator.comparingLong(DataFile::recordCount)
-                            .reversed()
-                            .thenComparing(DataFile::location))
-                    .map(DataFile::location)
-                    .distinct()
-                    .toList();
-            return IntStream.iterate(index, rank -> rank < locations.size(), rank -> rank + count)
-                    .mapToObj(locations::get)
-                    .collect(Collectors.toSet());
-        }
-
-        private static boolean isSpread(ManifestFile manifest) {
-            return manifest.addedFilesCount() + manifest.existingFilesCount() <= MAX_SPREAD_FILE_COUNT;
-        }
-
-        private boolean containsLocation(String location) {
-            int hash = Hashing.murmur3_32_fixed()
-                    .hashString(location, StandardCharsets.UTF_8)
-                    .asInt();
-            return Math.floorMod(hash, count) == index;
-        }
-    }
-
-    /** {@code referenceCount} exceeds 1 only if a file was committed twice. */
     private static final class LiveFile {
-        final CompletableFuture<Content> content;
+        final CompletableFuture<FileRead> read;
         final long dataSequenceNumber;
         int referenceCount;
 
-        LiveFile(CompletableFuture<Content> content, long dataSequenceNumber) {
+        LiveFile(CompletableFuture<FileRead> read, long dataSequenceNumber) {
+            this.read = read;
             this.dataSequenceNumber = dataSequenceNumber;
-            this.content = content;
+        }
+
+        Content getContent() {
+            return read.join().content();
         }
     }
 
     /** A delete file for {@code row} applies to {@code file}, which need not have that row. */
-    private record Deletion(RowId row, LiveFile file) {
-        boolean isEffective() {
-            return OffsetCounts.containsOffset(
-                    file.content.join().rows().getOrDefault(row.job(), new long[0]), row.slice(), row.offset());
-        }
-    }
+    private record Deletion(RowId row, LiveFile file) {}
 
-    /**
-     * Creates a scanner.
-     *
-     * @param tableName the name in observations; for dead letters, that of the main table
-     * @param loads everything that writes to the table
-     */
-    public SnapshotScanner(
-            TableAccess access, String tableName, Table table, List<JobLoad> loads, Kind kind, Shard shard) {
+    /** {@code loads} has everything that writes to the scanned tables. */
+    public SnapshotScanner(TableAccess access, List<JobLoad> loads, Consumer<Observation> output) {
         this.access = access;
-        this.tableName = tableName;
-        this.table = table;
-        this.schemas = new TreeMap<>(table.schemas());
-        this.verifier = new RowVerifier(loads);
-        this.kind = kind;
-        this.shard = shard;
+        this.loads = loads;
+        this.output = output;
     }
 
-    /** Returns the rows of {@code snapshot} minus those of the last snapshot whose manifests could be read. */
-    public Observation scanSnapshot(Snapshot snapshot) {
-        return startScan(snapshot).get();
-    }
-
-    /**
-     * Reads the manifests of {@code snapshot}, and starts to read its new files. The result waits for those. Results must
-     * be evaluated once each, in the order of these calls, and later scans may start before that.
-     */
-    Supplier<Observation> startScan(Snapshot snapshot) {
-        Map<String, Integer> referenceChanges = new HashMap<>();
-        Map<String, DataFile> newFiles = new ConcurrentHashMap<>();
-        List<String> errors = new ArrayList<>();
-        long baseSnapshotId = previousSnapshotId;
-        try {
-            compareManifests(snapshot, referenceChanges, newFiles);
-            previousSnapshotId = snapshot.snapshotId();
-        } catch (NotFoundException | CompletionException e) {
-            errors.add("cannot read its manifests: " + Throwables.getRootCause(e));
+    /** Unless {@code changes} has no base, it must follow those of the previous call in their {@link FileLister}. */
+    public void startScan(FileChanges changes) {
+        Map<String, LiveFile> earlierFiles = liveFiles;
+        if (changes.baseSnapshotId() == CommitCall.NO_SNAPSHOT) {
+            liveFiles = new HashMap<>();
+            baseDeletions = List.of();
         }
-        Schema schema = loadSchema(snapshot);
-        List<CompletableFuture<Content>> contents = new ArrayList<>();
-        newFiles.forEach((location, file) -> {
-            CompletableFuture<Content> content = access.startRead(() -> readFile(file, schema));
-            contents.add(content);
-            liveFiles.put(location, new LiveFile(content, file.dataSequenceNumber()));
-        });
-        Map<LiveFile, Integer> changesByFile = applyReferenceChanges(referenceChanges);
-        List<Deletion> deletions = listDeletions();
-        return () -> {
-            contents.forEach(content -> errors.addAll(content.join().errors()));
-            return new Observation(
-                    kind,
-                    tableName,
-                    snapshot.snapshotId(),
-                    baseSnapshotId,
-                    shard.index(),
-                    shard.count(),
-                    countRowChanges(changesByFile, deletions),
-                    errors.stream().limit(MAX_ERROR_COUNT).toList());
-        };
-    }
-
-    private void compareManifests(
-            Snapshot snapshot, Map<String, Integer> referenceChanges, Map<String, DataFile> newFiles) {
-        List<ManifestFile> manifests = TableAccess.callWithRetries(() -> snapshot.allManifests(access.getFileIo()));
-        Set<String> paths = manifests.stream().map(ManifestFile::path).collect(Collectors.toCollection(HashSet::new));
-        if (paths.size() != manifests.size()) {
-            throw new CompletionException(new IllegalStateException("the manifest list names a manifest twice"));
+        Layout layout = loadLayout(changes);
+        List<LiveFile> newFiles = new ArrayList<>();
+        for (NewFile file : changes.newFiles()) {
+            LiveFile earlier = earlierFiles.get(file.location());
+            var liveFile = new LiveFile(
+                    earlier == null
+                            ? access.startFileRead(() -> readFile(file, layout, null))
+                            : earlier.read.thenCompose(
+                                    read -> access.startFileRead(() -> readFile(file, layout, read))),
+                    file.dataSequenceNumber());
+            newFiles.add(liveFile);
+            liveFiles.put(file.location(), liveFile);
         }
-        deleteFilesByManifest.keySet().retainAll(paths);
-        for (ManifestFile manifest : manifests) {
-            if (manifest.content() == ManifestContent.DELETES) {
-                deleteFilesByManifest.computeIfAbsent(
-                        manifest.path(),
-                        path -> readEntries(
-                                () -> ManifestFiles.readDeleteManifest(manifest, access.getFileIo(), table.specs())));
-            }
-        }
-        List<ManifestFile> added = manifests.stream()
-                .filter(manifest -> manifest.content() == ManifestContent.DATA)
-                .filter(manifest -> shard.needsManifest(manifest) && !filesByManifest.containsKey(manifest.path()))
-                .toList();
-        Predicate<String> containsSpreadFile = selectSpreadFiles(added);
-        List<List<String>> addedLocations = access.mapInParallel(added, manifest -> {
-            List<String> locations = new ArrayList<>();
-            for (DataFile file : readManifest(manifest)) {
-                if (!Shard.isSpread(manifest) || containsSpreadFile.test(file.location())) {
-                    locations.add(file.location());
-                    if (!liveFiles.containsKey(file.location())) {
-                        newFiles.put(file.location(), file);
-                    }
-                }
-            }
-            return locations;
-        });
-        filesByManifest.forEach((path, locations) -> {
-            if (!paths.contains(path)) {
-                locations.forEach(location -> referenceChanges.merge(location, -1, Integer::sum));
-            }
-        });
-        filesByManifest.keySet().retainAll(paths);
-        for (int index = 0; index < added.size(); index++) {
-            filesByManifest.put(added.get(index).path(), addedLocations.get(index));
-            addedLocations.get(index).forEach(location -> referenceChanges.merge(location, 1, Integer::sum));
+        scans.add(startCount(changes, newFiles));
+        if (scans.size() == MAX_CONCURRENT_SCANS) {
+            output.accept(scans.remove().join());
         }
     }
 
-    /**
-     * A hash gives some shards several of the few large files that hold most rows. Only a scan of a single snapshot can
-     * avoid that, because a series needs each file to stay in its shard.
-     */
-    private Predicate<String> selectSpreadFiles(List<ManifestFile> manifests) {
-        if (kind != Kind.FINAL_SCAN || shard.count() == 1) {
-            return shard::containsLocation;
+    /** Returns once the result of every started scan has been output. */
+    public void finishScans() {
+        while (!scans.isEmpty()) {
+            output.accept(scans.remove().join());
         }
-        List<DataFile> files =
-                access.mapInParallel(manifests.stream().filter(Shard::isSpread).toList(), this::readManifest).stream()
-                        .flatMap(List::stream)
-                        .toList();
-        return shard.selectByRowCount(files)::contains;
     }
 
-    private List<DataFile> readManifest(ManifestFile manifest) {
-        return readEntries(() -> ManifestFiles.read(manifest, access.getFileIo(), table.specs()));
-    }
-
-    private static <T> List<T> readEntries(Supplier<CloseableIterable<T>> reader) {
-        return TableAccess.callWithRetries(() -> {
-            try (var entries = reader.get()) {
-                return ImmutableList.copyOf(entries);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        });
+    private CompletableFuture<Observation> startCount(FileChanges changes, List<LiveFile> newFiles) {
+        Map<LiveFile, Integer> changesByFile = applyReferenceChanges(changes.referenceChanges());
+        List<Deletion> previousDeletions = baseDeletions;
+        List<Deletion> deletions = listDeletions(changes.deletes());
+        baseDeletions = deletions;
+        CompletableFuture<?>[] reads = Stream.concat(
+                        changesByFile.keySet().stream(),
+                        Stream.concat(previousDeletions.stream(), deletions.stream())
+                                .map(Deletion::file))
+                .map(file -> file.read)
+                .toArray(CompletableFuture<?>[]::new);
+        return CompletableFuture.allOf(reads)
+                .thenApplyAsync(unused -> new Observation(
+                        changes.kind(),
+                        changes.table(),
+                        changes.snapshotId(),
+                        changes.baseSnapshotId(),
+                        changes.shardIndex(),
+                        changes.shardCount(),
+                        countRowChanges(changesByFile, previousDeletions, deletions),
+                        Stream.concat(
+                                        changes.errors().stream(),
+                                        newFiles.stream().flatMap(file -> file.getContent().errors().stream()))
+                                .limit(MAX_ERROR_COUNT)
+                                .toList()));
     }
 
     /** A load can be stale, so it is repeated until it has the snapshot's schema or, if that was removed, a later one. */
-    private Schema loadSchema(Snapshot snapshot) {
-        int schemaId =
-                Objects.requireNonNullElse(snapshot.schemaId(), table.schema().schemaId());
+    private Layout loadLayout(FileChanges changes) {
+        String name = changes.kind().getScannedTable(changes.table());
         WallClock.waitUntil(SCHEMA_TIMEOUT, () -> {
-            if (schemas.lastKey() < schemaId) {
-                schemas.putAll(access.loadTable(tableName).schemas());
+            boolean hasSchema = tablesByName.computeIfAbsent(name, access::loadTable).schemas().keySet().stream()
+                    .anyMatch(schemaId -> schemaId >= changes.schemaId());
+            if (!hasSchema) {
+                tablesByName.remove(name);
             }
-            return schemas.lastKey() >= schemaId;
+            return hasSchema;
         });
-        return Objects.requireNonNull(schemas.ceilingEntry(schemaId), () -> tableName + " has no schema " + schemaId)
+        Table table =
+                Objects.requireNonNull(tablesByName.get(name), () -> name + " has no schema " + changes.schemaId());
+        Schema schema = Objects.requireNonNull(new TreeMap<>(table.schemas()).ceilingEntry(changes.schemaId()))
                 .getValue();
+        var verifier = new RowVerifier(
+                loads.stream()
+                        .filter(load -> load.table().equals(changes.table()))
+                        .toList(),
+                schema);
+        return new Layout(
+                schema,
+                table.specs(),
+                changes.kind() == Kind.DEAD_LETTERS ? verifier::verifyDeadLetter : verifier::verifyEvent);
     }
 
-    private Content readFile(DataFile file, Schema schema) {
+    private FileRead readFile(NewFile file, Layout layout, @Nullable FileRead earlierRead) {
+        byte[] bytes;
         try {
-            return DataFileReader.readFile(
-                    file,
-                    access.readObject(file.location()),
-                    schema,
-                    Objects.requireNonNull(table.specs().get(file.specId())),
-                    kind == Kind.DEAD_LETTERS ? verifier::verifyDeadLetter : verifier::verifyEvent);
+            bytes = access.readObject(file.location());
         } catch (NotFoundException e) {
-            return new Content(Map.of(), List.of("file " + file.location() + " does not exist"));
+            return new FileRead(null, new Content(Map.of(), List.of("file " + file.location() + " does not exist")));
         }
+        var input = new ReadInput(
+                Hashing.farmHashFingerprint64().hashBytes(bytes).asLong(),
+                file.entryJson(),
+                layout.schema().schemaId());
+        if (earlierRead != null && input.equals(earlierRead.input())) {
+            return earlierRead;
+        }
+        var entry =
+                (DataFile) JsonUtil.parse(file.entryJson(), json -> ContentFileParser.fromJson(json, layout.specs()));
+        PartitionSpec spec = Objects.requireNonNull(layout.specs().get(entry.specId()));
+        return new FileRead(input, DataFileReader.readFile(entry, bytes, layout.schema(), spec, layout.verifier()));
     }
 
     private Map<LiveFile, Integer> applyReferenceChanges(Map<String, Integer> referenceChanges) {
         Map<LiveFile, Integer> changesByFile = new HashMap<>();
-        referenceChanges.values().removeIf(change -> change == 0);
         referenceChanges.forEach((location, change) -> {
             LiveFile file = Objects.requireNonNull(liveFiles.get(location));
             changesByFile.put(file, change);
@@ -309,41 +202,40 @@ public final class SnapshotScanner {
         return changesByFile;
     }
 
-    private Map<String, long[]> countRowChanges(Map<LiveFile, Integer> changesByFile, List<Deletion> deletions) {
-        Map<String, OffsetCounts> counts = new HashMap<>();
-        changesByFile.forEach((file, change) -> file.content
-                .join()
-                .rows()
-                .forEach((job, runs) -> counts.computeIfAbsent(job, unused -> new OffsetCounts())
-                        .addRuns(runs, change)));
-        addRows(counts, deletedRows, 1);
-        deletedRows = deletions.stream()
-                .filter(Deletion::isEffective)
-                .map(Deletion::row)
-                .toList();
-        addRows(counts, deletedRows, -1);
-        Map<String, long[]> rows = new TreeMap<>();
-        counts.forEach((job, jobCounts) -> rows.put(job, jobCounts.encodeRuns()));
-        return rows;
-    }
-
-    private List<Deletion> listDeletions() {
+    private List<Deletion> listDeletions(List<RowDeletes.Delete> deletes) {
         List<Deletion> deletions = new ArrayList<>();
-        for (DeleteFile deletes : Iterables.concat(deleteFilesByManifest.values())) {
-            RowId row = RowDeletes.getDeletedRow(deletes);
+        for (RowDeletes.Delete delete : deletes) {
             liveFiles.forEach((location, file) -> {
-                if (RowDeletes.appliesTo(deletes, location, file.dataSequenceNumber)) {
-                    deletions.add(new Deletion(row, file));
+                if (delete.appliesTo(location, file.dataSequenceNumber)) {
+                    deletions.add(new Deletion(delete.row(), file));
                 }
             });
         }
         return deletions;
     }
 
-    private static void addRows(Map<String, OffsetCounts> counts, List<RowId> rows, int count) {
-        for (RowId row : rows) {
-            counts.computeIfAbsent(row.job(), unused -> new OffsetCounts())
-                    .addRange(row.slice(), row.offset(), row.offset() + 1, count);
+    private static Map<String, long[]> countRowChanges(
+            Map<LiveFile, Integer> changesByFile, List<Deletion> previousDeletions, List<Deletion> deletions) {
+        Map<String, OffsetCounts> counts = new HashMap<>();
+        changesByFile.forEach((file, change) -> file.getContent()
+                .rows()
+                .forEach((job, runs) -> counts.computeIfAbsent(job, unused -> new OffsetCounts())
+                        .addRuns(runs, change)));
+        addDeletedRows(counts, previousDeletions, 1);
+        addDeletedRows(counts, deletions, -1);
+        Map<String, long[]> rows = new TreeMap<>();
+        counts.forEach((job, jobCounts) -> rows.put(job, jobCounts.encodeRuns()));
+        return rows;
+    }
+
+    private static void addDeletedRows(Map<String, OffsetCounts> counts, List<Deletion> deletions, int count) {
+        for (Deletion deletion : deletions) {
+            RowId row = deletion.row();
+            long[] runs = deletion.file().getContent().rows().getOrDefault(row.job(), new long[0]);
+            if (OffsetCounts.containsOffset(runs, row.slice(), row.offset())) {
+                counts.computeIfAbsent(row.job(), unused -> new OffsetCounts())
+                        .addRange(row.slice(), row.offset(), row.offset() + 1, count);
+            }
         }
     }
 }

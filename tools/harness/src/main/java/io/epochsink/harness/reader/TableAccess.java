@@ -9,14 +9,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -35,7 +33,10 @@ public final class TableAccess implements AutoCloseable {
     private final RESTCatalog catalog = new RESTCatalog();
     private final ObjectStorage storage;
     private final FileIO fileIo;
-    private final ExecutorService readers;
+    private final ExecutorService fileReaders;
+
+    /** In one queue, the manifests of the next snapshots would wait until no file is left to read. */
+    private final ExecutorService manifestReaders;
 
     public TableAccess(Map<String, String> catalogProperties, int threadCount) {
         Map<String, String> properties = new HashMap<>(catalogProperties);
@@ -49,7 +50,8 @@ public final class TableAccess implements AutoCloseable {
         catalog.initialize("harness", properties);
         storage = ObjectStorage.create(properties);
         fileIo = new ObjectStorageFileIO(storage);
-        readers = Executors.newFixedThreadPool(threadCount, DaemonThreads.createFactory("table-reader"));
+        fileReaders = Executors.newFixedThreadPool(threadCount, DaemonThreads.createFactory("file-reader"));
+        manifestReaders = Executors.newFixedThreadPool(threadCount, DaemonThreads.createFactory("manifest-reader"));
     }
 
     /** Only the simulator serves the catalog and the storage at one address, or has shards. */
@@ -90,15 +92,12 @@ public final class TableAccess implements AutoCloseable {
         return callWithRetries(() -> storage.getObject(location));
     }
 
-    <T> CompletableFuture<T> startRead(Supplier<T> read) {
-        return CompletableFuture.supplyAsync(read, readers);
+    <T> CompletableFuture<T> startFileRead(Supplier<T> read) {
+        return CompletableFuture.supplyAsync(read, fileReaders);
     }
 
-    <T, R> List<R> mapInParallel(List<T> inputs, Function<T, R> function) {
-        List<CompletableFuture<R>> results = inputs.stream()
-                .map(input -> startRead(() -> function.apply(input)))
-                .toList();
-        return results.stream().map(CompletableFuture::join).toList();
+    <T> CompletableFuture<T> startManifestRead(Supplier<T> read) {
+        return CompletableFuture.supplyAsync(read, manifestReaders);
     }
 
     /** Retries a failure of the service. A missing table or file is an answer, and is thrown. */
@@ -119,7 +118,8 @@ public final class TableAccess implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        readers.shutdownNow();
+        fileReaders.shutdownNow();
+        manifestReaders.shutdownNow();
         catalog.close();
         storage.close();
     }

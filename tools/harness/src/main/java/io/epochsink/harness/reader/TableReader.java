@@ -1,76 +1,51 @@
 package io.epochsink.harness.reader;
 
+import com.google.common.collect.Lists;
 import io.epochsink.harness.history.Observation;
 import io.epochsink.harness.history.Observation.Kind;
 import io.epochsink.harness.load.JobLoad;
 import io.epochsink.harness.reader.SnapshotRecorder.RecordedSnapshot;
-import io.epochsink.harness.reader.SnapshotScanner.Shard;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import org.apache.iceberg.Table;
 
-/** The scans of one shard of one existing table. */
+/** The scans of one existing table, in one process. Each method returns once it has output its observations. */
 public final class TableReader {
-    /** A snapshot that adds one large file occupies one thread, so many are read at once. */
-    private static final int MAX_CONCURRENT_SCANS = 128;
-
     private final TableAccess access;
     private final String tableName;
-    private final Table table;
     private final List<JobLoad> loads;
-    private final Shard shard;
-    private final SnapshotScanner incrementalScanner;
+    private final Consumer<Observation> output;
+    private final FileLister incrementalLister;
+    private final SnapshotScanner scanner;
 
-    /** {@code allLoads} may include jobs of other tables. */
-    public TableReader(TableAccess access, String tableName, List<JobLoad> allLoads, Shard shard) {
+    /** {@code loads} may include jobs of other tables. */
+    public TableReader(TableAccess access, String tableName, List<JobLoad> loads, Consumer<Observation> output) {
         this.access = access;
         this.tableName = tableName;
-        this.table = access.loadTable(tableName);
-        this.loads =
-                allLoads.stream().filter(load -> load.table().equals(tableName)).toList();
-        this.shard = shard;
-        this.incrementalScanner = createScanner(table, Kind.INCREMENTAL);
+        this.loads = loads;
+        this.output = output;
+        this.incrementalLister = new FileLister(access, tableName, Kind.INCREMENTAL);
+        this.scanner = new SnapshotScanner(access, loads, output);
     }
 
     /** Reads what each snapshot changed since the one before it, in this call or the previous. Not thread-safe. */
-    public void scanNextSnapshots(List<RecordedSnapshot> snapshots, Consumer<Observation> output) {
-        Queue<Supplier<Observation>> scans = new ArrayDeque<>();
-        for (RecordedSnapshot snapshot : snapshots) {
-            scans.add(incrementalScanner.startScan(snapshot.parseSnapshot()));
-            if (scans.size() == MAX_CONCURRENT_SCANS) {
-                output.accept(scans.remove().get());
-            }
-        }
-        scans.forEach(scan -> output.accept(scan.get()));
+    public void scanNextSnapshots(List<RecordedSnapshot> snapshots) {
+        // A parsed snapshot retains its manifest list, so each is parsed only when it is used.
+        incrementalLister.listChanges(Lists.transform(snapshots, RecordedSnapshot::parseSnapshot), scanner::startScan);
+        scanner.finishScans();
     }
 
-    /** Reads every file of a snapshot that may have been expired and compacted since it was current. */
-    public Observation scanOldSnapshot(RecordedSnapshot snapshot) {
-        return createScanner(table, Kind.SLOW_SCAN).scanSnapshot(snapshot.parseSnapshot());
+    /** Reads every file of a snapshot that may have been expired and compacted since it was current. Thread-safe. */
+    public void scanOldSnapshot(RecordedSnapshot snapshot) {
+        var ownScanner = new SnapshotScanner(access, loads, output);
+        new FileLister(access, tableName, Kind.SLOW_SCAN)
+                .listChanges(List.of(snapshot.parseSnapshot()), ownScanner::startScan);
+        ownScanner.finishScans();
     }
 
-    /** Reads every file of the run's last snapshot, and of the dead-letter table's current one. */
-    public List<Observation> scanFinalState(RecordedSnapshot lastSnapshot) {
-        return scanFinalState(lastSnapshot, SnapshotRecorder.findDeadLetterSnapshot(access, tableName));
-    }
-
-    /** All shards must read the same {@code deadLetterSnapshot}, although that table may still be compacted. */
-    public List<Observation> scanFinalState(
-            RecordedSnapshot lastSnapshot, Optional<RecordedSnapshot> deadLetterSnapshot) {
-        List<Observation> observations = new ArrayList<>();
-        observations.add(createScanner(table, Kind.FINAL_SCAN).scanSnapshot(lastSnapshot.parseSnapshot()));
-        deadLetterSnapshot.ifPresent(
-                snapshot -> observations.add(createScanner(access.loadTable(snapshot.table()), Kind.DEAD_LETTERS)
-                        .scanSnapshot(snapshot.parseSnapshot())));
-        return observations;
-    }
-
-    private SnapshotScanner createScanner(Table scannedTable, Kind kind) {
-        return new SnapshotScanner(access, tableName, scannedTable, loads, kind, shard);
+    /** Reads every file of the run's last snapshot, and of the dead-letter table's current one. No scan may follow. */
+    public void scanFinalState(RecordedSnapshot lastSnapshot) {
+        FileLister.listFinalState(
+                access, lastSnapshot, SnapshotRecorder.findDeadLetterSnapshot(access, tableName), scanner::startScan);
+        scanner.finishScans();
     }
 }

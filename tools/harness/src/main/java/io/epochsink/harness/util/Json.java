@@ -76,13 +76,15 @@ public final class Json {
     }
 
     /** Writes a JSON Lines file, gzipped if its name ends in ".gz". */
-    public static void writeLines(Path file, List<?> values) throws IOException {
+    public static void writeLines(Path file, List<?> values) {
         try (OutputStream bytes = Files.newOutputStream(file);
                 var writer = new OutputStreamWriter(
                         isGzipped(file) ? new GZIPOutputStream(bytes) : bytes, StandardCharsets.UTF_8)) {
             for (Object value : values) {
                 writer.write(MAPPER.writeValueAsString(value) + "\n");
             }
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot write " + file + ": " + e, e);
         }
     }
 

@@ -2,13 +2,15 @@ package io.epochsink.harness.reader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableList;
 import io.epochsink.harness.HistoryFixture;
 import io.epochsink.harness.history.Observation;
+import io.epochsink.harness.history.Observation.Kind;
 import io.epochsink.harness.history.OffsetCounts;
 import io.epochsink.harness.history.OffsetCounts.Run;
 import io.epochsink.harness.load.JobLoad;
 import io.epochsink.harness.reader.SnapshotRecorder.RecordedSnapshot;
-import io.epochsink.harness.reader.SnapshotScanner.Shard;
+import io.epochsink.harness.util.Json;
 import io.epochsink.sources.events.Event;
 import io.epochsink.sources.events.EventModel;
 import io.epochsink.tablesim.TableSim;
@@ -17,13 +19,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -41,6 +43,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TableReaderTest {
     private final JobLoad load =
             HistoryFixture.createPlan(Map.of()).createJobLoads().get(0);
+    private final List<Observation> observations = new ArrayList<>();
     private TableSim simulator;
     private TableAccess access;
     private Table table;
@@ -57,7 +60,7 @@ class TableReaderTest {
         access.getCatalog().createNamespace(Namespace.of("analytics"));
         table = access.getCatalog().createTable(TableIdentifier.parse(load.table()), new Schema(columns));
         recorder = new SnapshotRecorder(access, load.table());
-        reader = new TableReader(access, load.table(), List.of(load), Shard.ALL);
+        reader = new TableReader(access, load.table(), List.of(load), observations::add);
     }
 
     @AfterEach
@@ -113,30 +116,25 @@ class TableReaderTest {
         try (var rows = IcebergGenerics.read(table).build()) {
             assertThat(rows).map(row -> row.getField("source_offset")).containsExactly(0L, 1L, 3L, 4L);
         }
-        assertThat(getRuns(reader.scanOldSnapshot(recorder.pollSnapshots().get(1))))
-                .containsExactly(new Run(0, 0, 2, 1), new Run(0, 3, 5, 1));
+        reader.scanOldSnapshot(recorder.pollSnapshots().get(1));
+        assertThat(getRuns(observations.get(0))).containsExactly(new Run(0, 0, 2, 1), new Run(0, 3, 5, 1));
     }
 
     @Test
     void countsAFileThatIsCommittedTwice() throws IOException {
         table.newFastAppend().appendFile(appendFile(0, 5)).commit();
-        assertThat(getRuns(reader.scanOldSnapshot(recorder.pollSnapshots().get(1))))
-                .containsExactly(new Run(0, 0, 5, 2));
+        reader.scanOldSnapshot(recorder.pollSnapshots().get(1));
+        assertThat(getRuns(observations.get(0))).containsExactly(new Run(0, 0, 5, 2));
     }
 
     @Test
-    void readsEachFileInOneShard() throws IOException {
-        for (int offset = 0; offset < 8; offset++) {
-            appendFile(offset, offset + 1);
-        }
-        RecordedSnapshot last = recorder.pollSnapshots().get(7);
-        var rows = new OffsetCounts();
-        for (int index = 0; index < 3; index++) {
-            new TableReader(access, load.table(), List.of(load), new Shard(index, 3))
-                    .scanFinalState(last)
-                    .forEach(shard -> shard.rows().values().forEach(runs -> rows.addRuns(runs, 1)));
-        }
-        assertThat(rows.getRuns()).containsExactly(new Run(0, 0, 8, 1));
+    void countsRepeatedAndUnorderedRowsOfOneFile() throws IOException {
+        List<Event> events = LongStream.of(5, 1, 0, 1, 2)
+                .mapToObj(offset -> load.model().createEvent(0, offset))
+                .toList();
+        table.newFastAppend().appendFile(EventFiles.writeFile(table, events)).commit();
+        assertThat(getRuns(scanNewSnapshots().get(0)))
+                .containsExactly(new Run(0, 0, 1, 1), new Run(0, 1, 2, 2), new Run(0, 2, 3, 1), new Run(0, 5, 6, 1));
     }
 
     @Test
@@ -145,45 +143,75 @@ class TableReaderTest {
             appendFile(11L * index, 11L * index + 10);
             appendFile(11L * index + 10, 11L * index + 11);
         }
-        RecordedSnapshot last = recorder.pollSnapshots().get(9);
-        for (int index = 0; index < 5; index++) {
-            Observation shard = new TableReader(access, load.table(), List.of(load), new Shard(index, 5))
-                    .scanFinalState(last)
-                    .get(0);
-            assertThat(shard.rows().values()).map(OffsetCounts::countRows).containsExactly(11L);
-        }
+        scanInShards(Kind.FINAL_SCAN, List.of(table.currentSnapshot()), 5);
+
+        assertThat(observations)
+                .map(shard -> OffsetCounts.countRows(shard.rows().get(load.name())))
+                .containsExactly(11L, 11L, 11L, 11L, 11L);
+        assertThat(sumRuns(observations)).containsExactly(new Run(0, 0, 55, 1));
     }
 
     @Test
-    void readsEachEntryInOneShardWhenFilesMoveToALargeManifest() throws IOException {
-        appendFile(0, 1);
-        appendFile(1, 2);
+    void shardsAddUpToEachSnapshotWithoutReadingAManifest() throws IOException {
+        DataFile first = appendFile(0, 5);
         AppendFiles append = table.newFastAppend();
-        for (int offset = 2; offset < 110; offset++) {
+        for (int offset = 5; offset < 20; offset++) {
             append.appendFile(writeFile(offset, offset + 1));
         }
         append.commit();
         table.rewriteManifests().clusterBy(file -> 0).commit();
-        List<TableReader> shards = IntStream.range(0, 3)
-                .mapToObj(index -> new TableReader(access, load.table(), List.of(load), new Shard(index, 3)))
-                .toList();
-        assertThat(recorder.pollSnapshots())
-                .map(snapshot -> {
-                    var rows = new OffsetCounts();
-                    for (TableReader shard : shards) {
-                        scanSnapshots(shard, List.of(snapshot))
-                                .get(0)
-                                .rows()
-                                .values()
-                                .forEach(runs -> rows.addRuns(runs, 1));
-                    }
-                    return rows.getRuns();
-                })
+        DataFile part = writeFile(0, 3);
+        table.newRewrite()
+                .deleteFile(first)
+                .addFile(part)
+                .addFile(writeFile(3, 5))
+                .commit();
+        deleteThirdRow(part, /* byEquality= */ false);
+        scanInShards(Kind.INCREMENTAL, ImmutableList.copyOf(table.snapshots()), 3);
+
+        assertThat(table.snapshots())
+                .map(snapshot -> sumRuns(observations.stream()
+                        .filter(shard -> shard.snapshotId() == snapshot.snapshotId())
+                        .toList()))
                 .containsExactly(
-                        List.of(new Run(0, 0, 1, 1)),
-                        List.of(new Run(0, 1, 2, 1)),
-                        List.of(new Run(0, 2, 110, 1)),
-                        List.of());
+                        List.of(new Run(0, 0, 5, 1)),
+                        List.of(new Run(0, 5, 20, 1)),
+                        List.of(),
+                        List.of(),
+                        List.of(new Run(0, 2, 3, -1)));
+    }
+
+    @Test
+    void reportsAMissingManifestListAndContinuesFromTheSnapshotBeforeIt() throws IOException {
+        appendFile(0, 1);
+        appendFile(1, 2);
+        String location = table.currentSnapshot().manifestListLocation();
+        appendFile(2, 3);
+        table.io().deleteFile(location);
+
+        List<Observation> scans = scanNewSnapshots();
+        assertThat(scans.get(1).errors()).singleElement().asString().contains("cannot read its manifests");
+        assertThat(scans.get(2).baseSnapshotId()).isEqualTo(scans.get(0).snapshotId());
+        assertThat(getRuns(scans.get(2))).containsExactly(new Run(0, 1, 3, 1));
+    }
+
+    @Test
+    void finalScanSeesAFileThatWasDeletedOrOverwrittenAfterItsFirstRead() throws IOException {
+        DataFile deleted = appendFile(0, 1);
+        DataFile overwritten = appendFile(1, 2);
+        appendFile(2, 3);
+        List<RecordedSnapshot> snapshots = recorder.pollSnapshots();
+        reader.scanNextSnapshots(snapshots);
+        table.io().deleteFile(deleted.location());
+        try (var stream = table.io().newOutputFile(overwritten.location()).createOrOverwrite()) {
+            stream.write(new byte[(int) overwritten.fileSizeInBytes()]);
+        }
+        reader.scanFinalState(snapshots.get(2));
+
+        assertThat(observations.get(3).errors()).hasSize(2);
+        assertThat(observations.get(3).rows().values())
+                .map(OffsetCounts::countRows)
+                .containsExactly(1L);
     }
 
     @Test
@@ -227,7 +255,7 @@ class TableReaderTest {
     @Test
     void reportsAPartitionValueThatWouldHideARowFromAQuery() throws IOException {
         table.updateSpec().addField("source_offset").commit();
-        reader = new TableReader(access, load.table(), List.of(load), Shard.ALL);
+        reader = new TableReader(access, load.table(), List.of(load), observations::add);
         appendFile(0, 2);
         assertError("a row has the partition [1]");
     }
@@ -257,20 +285,37 @@ class TableReaderTest {
     }
 
     private List<Observation> scanNewSnapshots() {
-        return scanSnapshots(reader, recorder.pollSnapshots());
-    }
-
-    private static List<Observation> scanSnapshots(
-            TableReader tableReader, List<SnapshotRecorder.RecordedSnapshot> snapshots) {
-        List<Observation> observations = new ArrayList<>();
-        tableReader.scanNextSnapshots(snapshots, observations::add);
+        reader.scanNextSnapshots(recorder.pollSnapshots());
         return observations;
     }
 
+    /** Each shard gets its files as JSON, after the manifest lists have been deleted. */
+    private void scanInShards(Kind kind, List<Snapshot> snapshots, int shardCount) {
+        var assigner = new ShardAssigner(shardCount);
+        List<List<FileChanges>> shardsBySnapshot = new ArrayList<>();
+        new FileLister(access, load.table(), kind)
+                .listChanges(snapshots, changes -> shardsBySnapshot.add(assigner.splitChanges(changes)));
+        snapshots.forEach(snapshot -> table.io().deleteFile(snapshot.manifestListLocation()));
+        for (int index = 0; index < shardCount; index++) {
+            var scanner = new SnapshotScanner(access, List.of(load), observations::add);
+            for (List<FileChanges> shards : shardsBySnapshot) {
+                scanner.startScan(
+                        Json.MAPPER.convertValue(Json.MAPPER.valueToTree(shards.get(index)), FileChanges.class));
+            }
+            scanner.finishScans();
+        }
+    }
+
     private List<Run> getRuns(Observation observation) {
-        assertThat(observation.errors()).isEmpty();
+        return sumRuns(List.of(observation));
+    }
+
+    private List<Run> sumRuns(List<Observation> shards) {
         var rows = new OffsetCounts();
-        rows.addRuns(observation.rows().getOrDefault(load.name(), new long[0]), 1);
+        for (Observation shard : shards) {
+            assertThat(shard.errors()).isEmpty();
+            rows.addRuns(shard.rows().getOrDefault(load.name(), new long[0]), 1);
+        }
         return rows.getRuns();
     }
 

@@ -7,6 +7,7 @@ import io.epochsink.harness.history.Observation;
 import io.epochsink.harness.history.OffsetCounts;
 import io.epochsink.harness.load.JobLoad;
 import io.epochsink.harness.measure.SliceProgress;
+import io.epochsink.harness.reader.FileLister;
 import io.epochsink.harness.reader.SnapshotScanner;
 import io.epochsink.harness.reader.TableAccess;
 import io.epochsink.tablesim.api.CommitCall;
@@ -14,7 +15,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.util.SnapshotUtil;
 
@@ -56,14 +56,15 @@ final class TableCheck {
             }
         }
         Table table = access.loadTable(tableName);
-        var scanner = new SnapshotScanner(
-                access, tableName, table, loads, Observation.Kind.INCREMENTAL, SnapshotScanner.Shard.ALL);
-        for (Snapshot snapshot : Lists.reverse(Lists.newArrayList(SnapshotUtil.currentAncestors(table)))) {
-            Observation observation = scanner.scanSnapshot(snapshot);
+        var scanner = new SnapshotScanner(access, loads, observation -> {
             observation.errors().forEach(this::addViolation);
-            long savedMicros = requireNonNull(savedMicrosBySnapshot.get(snapshot.snapshotId()));
+            long savedMicros = requireNonNull(savedMicrosBySnapshot.get(observation.snapshotId()));
             observation.rows().forEach((job, runs) -> addRows(job, runs, savedMicros));
-        }
+        });
+        new FileLister(access, tableName, Observation.Kind.INCREMENTAL)
+                .listChanges(
+                        Lists.reverse(Lists.newArrayList(SnapshotUtil.currentAncestors(table))), scanner::startScan);
+        scanner.finishScans();
     }
 
     /** Looks for duplicates and gaps. Events that were never saved count as saved at {@code endMicros}. */

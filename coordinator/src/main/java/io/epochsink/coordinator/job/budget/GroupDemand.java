@@ -8,6 +8,12 @@ import java.util.List;
 
 /** What one staging group is expected to need in its next epoch, from its last report. */
 final class GroupDemand {
+    /** A process stores this many small files in about half a second, for which all other records of the job wait. */
+    private static final int BASE_FILE_LIMIT = 1_024;
+
+    /** A shorter epoch needs more files for the same partitions. The limit grows until those are this fraction of its files. */
+    private static final int FILES_PER_REPEATED_PARTITION = 8;
+
     int maxFileCount;
     FileBudget budget = FileBudget.getDefaultInstance();
     long recordCount;
@@ -15,6 +21,16 @@ final class GroupDemand {
     long reportHeapBytes;
     private long fileCount = 1;
     private boolean isLimitedByFiles;
+    private int repeatedPartitionCount;
+    private final RecentPartitions recentPartitions = new RecentPartitions();
+
+    /**
+     * Returns the most files that the group may stage in one epoch. A backfill that passes through its partitions in order
+     * gets short epochs, and records that are hashed over many partitions get a file for each.
+     */
+    int getFileLimit() {
+        return Math.min(maxFileCount, Math.max(BASE_FILE_LIMIT, FILES_PER_REPEATED_PARTITION * repeatedPartitionCount));
+    }
 
     long getFileCount() {
         return fileCount;
@@ -25,7 +41,7 @@ final class GroupDemand {
      * unknown, but all groups write to the same partitions, so it is taken to be at least {@code largestFileCount}.
      */
     long computeExtraFileCount(long largestFileCount) {
-        return Math.min(isLimitedByFiles ? largestFileCount : fileCount, maxFileCount) - 1;
+        return Math.min(isLimitedByFiles ? largestFileCount : fileCount, getFileLimit()) - 1;
     }
 
     /** {@code parts} has the report of each member; the first has the files. */
@@ -40,6 +56,9 @@ final class GroupDemand {
                 .mapToLong(SliceRange::getRecordCount)
                 .sum();
         long usedCount = (long) parts.get(0).getFilesCount() + parts.get(0).getInlineRowsCount();
+        if (usedCount > BASE_FILE_LIMIT / FILES_PER_REPEATED_PARTITION) {
+            repeatedPartitionCount = recentPartitions.addFiles(parts.get(0).getFilesList());
+        }
         // Report.limit is optional.
         isLimitedByFiles = (hasBacklog && usedCount >= budget.getMaxFileCount())
                 || parts.stream().anyMatch(part -> part.getLimit() == EpochLimit.EPOCH_LIMIT_FILES);

@@ -117,7 +117,7 @@ public final class JobBudget {
             GroupDemand group = groups.get(index);
             group.budget = FileBudget.newBuilder()
                     .setIsDeferred(isDeferred.test(index))
-                    .setMaxFileCount((int) Math.min(fileCount, group.maxFileCount))
+                    .setMaxFileCount((int) Math.min(fileCount, group.getFileLimit()))
                     .setMaxDescriptionBytes(heapBytes / ReportSizes.HEAP_BYTES_PER_DESCRIPTION_BYTE)
                     .build();
         }

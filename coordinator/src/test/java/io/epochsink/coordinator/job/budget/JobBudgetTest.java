@@ -3,9 +3,12 @@ package io.epochsink.coordinator.job.budget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
 import io.epochsink.coordinator.job.context.JobSettings;
 import io.epochsink.protocol.ReportSizes;
 import io.epochsink.protocol.v1.FileBudget;
@@ -13,11 +16,19 @@ import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.StagedFile;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.PrimitiveIterator;
+import java.util.Random;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Groups whose records are hashed over partitions, so that each needs a file of every partition. */
 class JobBudgetTest {
@@ -56,6 +67,53 @@ class JobBudgetTest {
 
         assertThat(IntStream.range(0, 399).map(servedGroups::count)).allMatch(count -> count >= 2 && count <= 4);
         assertThat(servedGroups.count(399)).isEqualTo(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 64})
+    void backfillInPartitionOrderGetsShortEpochs(int livePartitionCount) {
+        JobBudget job = createJob(1);
+        PrimitiveIterator.OfInt hours = IntStream.range(0, 21_600).iterator();
+
+        while (hours.hasNext()) {
+            Iterator<Integer> livePartitions =
+                    IntStream.range(-livePartitionCount, 0).iterator();
+
+            assertThat(stageRecords(job, Iterators.concat(livePartitions, hours)))
+                    .isLessThanOrEqualTo(1_024);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1100, true", "4096, true", "1100, false", "4096, false"})
+    void recordsThatReturnToTheirPartitionsGetAFileForEach(int partitionCount, boolean isHashed) {
+        JobBudget job = createJob(1);
+        Iterator<Integer> partitions = isHashed
+                ? new Random(1).ints(0, partitionCount).iterator()
+                : IntStream.iterate(0, partition -> (partition + 1) % partitionCount)
+                        .iterator();
+
+        List<Integer> fileCounts = IntStream.range(0, 20)
+                .mapToObj(epoch -> stageRecords(job, Iterators.limit(partitions, 100_000)))
+                .toList();
+
+        assertThat(fileCounts.subList(5, 20)).containsOnly(partitionCount);
+    }
+
+    /** Lets the only group stage records of {@code partitions} until one lacks a file, and returns the file count. */
+    private static int stageRecords(JobBudget job, Iterator<Integer> partitions) {
+        job.reserveEpoch().release();
+        Set<Integer> stagedPartitions = new HashSet<>();
+        while (partitions.hasNext()
+                && stagedPartitions.size() < job.getBudget("0").getMaxFileCount()) {
+            stagedPartitions.add(partitions.next());
+        }
+        Report.Builder report = Report.newBuilder().setHasBacklog(partitions.hasNext());
+        stagedPartitions.forEach(partition -> report.addFilesBuilder()
+                .addPartitionBuilder()
+                .setValue(ByteString.copyFrom(Ints.toByteArray(partition))));
+        job.recordReport("0", List.of(report.build()), ReportSizes.estimateHeapBytes(report.build()));
+        return stagedPartitions.size();
     }
 
     private JobBudget createJob(int groupCount) {

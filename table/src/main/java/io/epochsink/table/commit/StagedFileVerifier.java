@@ -1,6 +1,5 @@
 package io.epochsink.table.commit;
 
-import com.google.common.collect.Lists;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.storage.ObjectStorage;
@@ -12,12 +11,9 @@ import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.v1.LedgerEntry;
 import io.epochsink.table.v1.ManifestInfo;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.exceptions.NotFoundException;
@@ -29,10 +25,6 @@ import org.apache.iceberg.exceptions.NotFoundException;
 public final class StagedFileVerifier {
     /** How long an uncommitted file is assumed to be intact without a check. */
     public static final Duration MAX_UNVERIFIED_AGE = Duration.ofSeconds(5);
-
-    private static final int PARALLELISM = 48;
-
-    private record ExpectedFile(String location, long sizeBytes) {}
 
     private final ObjectStorage storage;
     private final Executor executor;
@@ -71,29 +63,19 @@ public final class StagedFileVerifier {
 
     /** Returns the location of the manifest, or of a file in it, if that is missing. */
     public Optional<String> findMissingFile(ManifestInfo manifest, Map<Integer, PartitionSpec> specs) {
-
-        List<ExpectedFile> files = new ArrayList<>();
+        Map<String, Long> sizesByLocation = new LinkedHashMap<>();
         try {
             Manifests.forEachDataFile(
                     manifest,
                     new ObjectStorageFileIO(storage),
                     specs,
-                    file -> files.add(new ExpectedFile(file.location(), file.fileSizeInBytes())));
+                    file -> sizesByLocation.put(file.location(), file.fileSizeInBytes()));
         } catch (NotFoundException e) {
             return Optional.of(manifest.getLocation());
         } catch (DamagedFileException e) {
             return confirmDamage(e, manifest.getLocation());
         }
-        List<CompletableFuture<Optional<ExpectedFile>>> checks =
-                Lists.partition(files, files.size() / PARALLELISM + 1).stream()
-                        .map(part -> CompletableFuture.supplyAsync(
-                                () -> part.stream().filter(this::isMissing).findFirst(), executor))
-                        .toList();
-        return checks.stream()
-                .map(CompletableFuture::join)
-                .flatMap(Optional::stream)
-                .map(ExpectedFile::location)
-                .findFirst();
+        return new ObjectSizeChecker(storage, executor).findMismatch(sizesByLocation);
     }
 
     /** Throws {@code damage} if only the read was truncated, so that the check is repeated. */
@@ -102,9 +84,5 @@ public final class StagedFileVerifier {
             throw damage;
         }
         return Optional.of(location);
-    }
-
-    private boolean isMissing(ExpectedFile file) {
-        return !storage.getObjectSize(file.location()).equals(OptionalLong.of(file.sizeBytes()));
     }
 }

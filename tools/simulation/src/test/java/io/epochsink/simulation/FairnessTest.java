@@ -91,6 +91,29 @@ class FairnessTest {
         });
     }
 
+    @Test
+    void fullWindowThatIsInTheTableButNotRecordedOmitsNoSlice() {
+        cluster.sliceCount = 1;
+        cluster.processCount = 1;
+        cluster.writersPerProcess = 1;
+        cluster.maxSnapshotsPerRequest = 8;
+        cluster.run(scenario -> {
+            scenario.getTable().setHolding(true);
+            scenario.runSeconds(20);
+            scenario.getTable().setHolding(false);
+            scenario.getTable().releaseHeldCalls();
+            JobChecker checker = scenario.world.getChecker(Scenario.JOB);
+            scenario.waitUntil(() -> checker.getNonEmptyEpochCount() >= scenario.getSavedEpoch() + 6);
+            long savedEpoch = scenario.getSavedEpoch();
+
+            scenario.world.coordinators.forEach(machine -> machine.kill(true));
+            scenario.runSeconds(15);
+
+            assertThat(scenario.getSavedEpoch()).isEqualTo(savedEpoch);
+            scenario.world.coordinators.forEach(Machine::startIfStopped);
+        });
+    }
+
     private static List<String> listCauses(Scenario scenario) {
         return scenario.getStatus().getBlockersList().stream()
                 .map(Blocker::getCause)

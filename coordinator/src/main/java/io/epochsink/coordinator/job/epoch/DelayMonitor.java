@@ -26,12 +26,16 @@ public final class DelayMonitor {
     private long caughtUpNanos;
     private EpochLimits savedLimits = new EpochLimits();
     private boolean isIdle;
+    /** Whether the job has run in an earlier term, and this term has not caught up yet. */
+    private boolean hasUnknownDelay;
+
     private int roundCount;
     private String roundReason = "";
 
     DelayMonitor(JobContext context) {
         this.context = context;
         caughtUpNanos = context.loop.getNanoTime();
+        hasUnknownDelay = context.getJob().getRound().getNumber() > 0;
     }
 
     public void recordRound(String reason) {
@@ -45,6 +49,7 @@ public final class DelayMonitor {
         isIdle = false;
         if (savedLimits.isEmpty()) {
             caughtUpNanos = epoch.closedNanos;
+            hasUnknownDelay = false;
         }
     }
 
@@ -82,9 +87,12 @@ public final class DelayMonitor {
     }
 
     /** The source lag is replicated, so it also covers the time before this term. */
-    private static Optional<String> findSourceDelay(JobStatus.Builder status, Duration maxDelay) {
+    private Optional<String> findSourceDelay(JobStatus.Builder status, Duration maxDelay) {
         if (status.getSourceLagMs() >= maxDelay.toMillis()) {
             return Optional.of("The job is %d s behind its source".formatted(status.getSourceLagMs() / 1_000));
+        }
+        if (hasUnknownDelay && !status.hasSavedThroughUnixMs()) {
+            return Optional.of("The job has not caught up since this node took it");
         }
         // The age of the records that an input had when it was added is unknown.
         return !status.hasSavedThroughUnixMs() && status.getSourceLagOffsets() > 0

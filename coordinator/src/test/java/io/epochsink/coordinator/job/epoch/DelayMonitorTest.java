@@ -1,0 +1,56 @@
+package io.epochsink.coordinator.job.epoch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.coordinator.job.TestJob;
+import io.epochsink.coordinator.job.budget.JobBudget;
+import io.epochsink.coordinator.job.context.JobContext;
+import io.epochsink.coordinator.job.context.JobEnvironment;
+import io.epochsink.coordinator.job.context.JobObserver;
+import io.epochsink.coordinator.job.context.JobSettings;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.JobStatus;
+import io.epochsink.testing.ManualEventLoop;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A job without a saved-through time, so that the replicated state does not show the age of its records. */
+class DelayMonitorTest {
+    private final ManualEventLoop loop = new ManualEventLoop();
+    private final TestJob job = new TestJob();
+
+    @Test
+    void newJobHasNoBlocker() {
+        assertThat(getBlockedBy(createMonitor(0))).isEmpty();
+    }
+
+    @Test
+    void newOwnerNamesADelayUntilItHasSavedACompleteEpoch() {
+        DelayMonitor monitor = createMonitor(1);
+        assertThat(getBlockedBy(monitor)).isEqualTo("The job has not caught up since this node took it");
+
+        monitor.recordSavedEpoch(
+                new PendingEpoch(loop, 1, loop.getNanoTime(), 1, new JobBudget(job.reportMemory, 0).reserveEpoch()));
+
+        assertThat(getBlockedBy(monitor)).isEmpty();
+    }
+
+    private DelayMonitor createMonitor(int previousRoundCount) {
+        JobState.Builder state = job.getJob().toBuilder();
+        state.getRoundBuilder().setNumber(previousRoundCount);
+        JobEnvironment environment = new JobEnvironment(
+                loop,
+                record -> new CompletableFuture<>(),
+                job,
+                JobSettings.DEFAULTS,
+                new JobObserver() {},
+                job.reportMemory);
+        return new DelayMonitor(new JobContext(environment, state.build(), () -> {}));
+    }
+
+    private static String getBlockedBy(DelayMonitor monitor) {
+        JobStatus.Builder status = JobStatus.newBuilder();
+        monitor.populateStatus(status);
+        return status.getBlockedBy();
+    }
+}

@@ -3,8 +3,8 @@ package io.epochsink.coordinator.job.membership;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import io.epochsink.coordinator.job.context.JobContext;
-import io.epochsink.monitoring.ErrorMessages;
 import io.epochsink.protocol.v1.JobState;
+import io.epochsink.runtime.Secrets;
 import io.epochsink.table.api.JobPosition;
 import java.time.Duration;
 import java.util.List;
@@ -78,7 +78,7 @@ public final class SiblingJobs {
                         readGeneration,
                         null,
                         Optional.of("New slices wait until table %s has been read: %s"
-                                .formatted(table, ErrorMessages.describeError(error)))));
+                                .formatted(table, Secrets.redactText(error.toString())))));
     }
 
     private void finishRead(

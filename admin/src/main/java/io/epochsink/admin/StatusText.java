@@ -4,8 +4,10 @@ import static io.epochsink.admin.Formats.formatBytes;
 import static io.epochsink.admin.Formats.formatCount;
 import static io.epochsink.admin.Formats.formatMillis;
 
+import io.epochsink.protocol.EpochStep;
 import io.epochsink.protocol.v1.Blocker;
 import io.epochsink.protocol.v1.ClusterStatus;
+import io.epochsink.protocol.v1.EpochTimeline;
 import io.epochsink.protocol.v1.JobDetails;
 import io.epochsink.protocol.v1.JobStatus;
 import io.epochsink.protocol.v1.NodeStatus;
@@ -30,6 +32,9 @@ final class StatusText {
     static String formatJob(JobDetails details) {
         JobStatus job = details.getStatus();
         List<String> sections = new ArrayList<>(List.of(formatOverview(job, details.getCommitter())));
+        if (job.getRecentEpochsCount() > 0) {
+            sections.add(formatSteps(job.getRecentEpochsList()));
+        }
         if (job.getRecentRoundsCount() > 0) {
             sections.add(formatRounds(job.getRecentRoundsList()));
         }
@@ -94,6 +99,24 @@ final class StatusText {
         }
         return "Cluster %s, as node %s sees it%n%n%s%n%n%s"
                 .formatted(cluster.getClusterUuid(), cluster.getAnsweredBy(), table, formatJobs(jobs));
+    }
+
+    private static String formatSteps(List<EpochTimeline> epochs) {
+        TextTable table = new TextTable();
+        table.addRow("STEP AFTER THE CLOSE", "MEDIAN", "MAXIMUM");
+        for (EpochStep step : EpochStep.values()) {
+            long[] micros = epochs.stream()
+                    .flatMapToLong(epoch -> step.findMicros(epoch).stream())
+                    .sorted()
+                    .toArray();
+            if (micros.length > 0) {
+                table.addRow(
+                        step.getName(),
+                        micros[micros.length / 2] / 1_000 + " ms",
+                        micros[micros.length - 1] / 1_000 + " ms");
+            }
+        }
+        return table.toString();
     }
 
     private static String formatOverview(JobStatus job, TableStatus committer) {

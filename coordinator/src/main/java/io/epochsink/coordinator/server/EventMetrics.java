@@ -3,6 +3,7 @@ package io.epochsink.coordinator.server;
 import com.google.common.collect.Sets;
 import io.epochsink.coordinator.node.NodeObserver;
 import io.epochsink.coordinator.state.DeadLetterDrains;
+import io.epochsink.protocol.EpochStep;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.EpochTimeline;
 import io.epochsink.protocol.v1.RefusalCode;
@@ -24,6 +25,10 @@ final class EventMetrics implements NodeObserver {
         0.05, 0.1, 0.25, 0.5, 0.75, 1, 1.25, 1.5, 2, 2.5, 3, 4, 5, 10, 30, 60, 300
     };
 
+    private static final double[] STEP_BUCKET_SECONDS = {
+        0.025, 0.05, 0.075, 0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.5, 0.75, 1, 1.5, 2, 3, 5, 10
+    };
+
     private final PrometheusRegistry registry;
     private final Counter rounds;
     private final Counter refusals;
@@ -35,6 +40,7 @@ final class EventMetrics implements NodeObserver {
     private final Histogram freshness;
     private final Histogram closeToSaved;
     private final Histogram commitCallDuration;
+    private final Histogram epochSteps;
     private ClusterState previousState = ClusterState.getDefaultInstance();
     private Set<String> mainTables = Set.of();
 
@@ -54,6 +60,12 @@ final class EventMetrics implements NodeObserver {
         closeToSaved =
                 addHistogram("epoch_close_to_saved", "From an epoch's scheduled close until it is saved.", JOB_LABEL);
         commitCallDuration = addHistogram("commit_call_duration", "The catalog's commit calls.", "table", "outcome");
+        epochSteps = addHistogram(
+                "epoch_step",
+                "From an epoch's scheduled close until it passes a step.",
+                STEP_BUCKET_SECONDS,
+                "table",
+                "step");
     }
 
     @Override
@@ -79,6 +91,14 @@ final class EventMetrics implements NodeObserver {
         inlineBytes.labelValues(job).inc(epoch.getInlineBytes());
         freshness.labelValues(job).observe(epoch.getFreshnessMs() / 1e3);
         closeToSaved.labelValues(job).observe(epoch.getSavedMicros() / 1e6);
+        if (previousState.containsJobs(job)) {
+            String table = previousState.getJobsOrThrow(job).getSpec().getTable();
+            for (EpochStep step : EpochStep.values()) {
+                step.findMicros(epoch)
+                        .ifPresent(micros ->
+                                epochSteps.labelValues(table, step.getName()).observe(micros / 1e6));
+            }
+        }
     }
 
     @Override
@@ -108,7 +128,8 @@ final class EventMetrics implements NodeObserver {
         Set<String> previousTables = mainTables;
         mainTables = DeadLetterDrains.listCommittedTables(state);
         if (!mainTables.containsAll(previousTables)) {
-            commitCallDuration.removeIf(labels -> !hasCommitter(labels.get(0)));
+            Stream.of(commitCallDuration, epochSteps)
+                    .forEach(metric -> metric.removeIf(labels -> !hasCommitter(labels.get(0))));
         }
         previousState = state;
     }
@@ -128,12 +149,16 @@ final class EventMetrics implements NodeObserver {
     }
 
     private Histogram addHistogram(String name, String help, String... labelNames) {
+        return addHistogram(name, help, BUCKET_SECONDS, labelNames);
+    }
+
+    private Histogram addHistogram(String name, String help, double[] bucketSeconds, String... labelNames) {
         return Histogram.builder()
                 .name("epochsink_" + name + "_seconds")
                 .help(help)
                 .labelNames(labelNames)
                 .classicOnly()
-                .classicUpperBounds(BUCKET_SECONDS)
+                .classicUpperBounds(bucketSeconds)
                 .withoutExemplars()
                 .register(registry);
     }

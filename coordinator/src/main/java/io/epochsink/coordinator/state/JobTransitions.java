@@ -182,8 +182,10 @@ final class JobTransitions {
             Checkpoint checkpoint = prepared.get(index).getCheckpoint();
             if (checkpoint.getEpoch() == commit.getEpoch()
                     && checkpoint.getDigest().equals(commit.getDigest())) {
-                return job.toBuilder()
-                        .setCommitted(checkpoint)
+                JobState.Builder next = commit.hasSteps()
+                        ? job.toBuilder().setCommitSteps(commit.getSteps())
+                        : job.toBuilder().clearCommitSteps();
+                return next.setCommitted(checkpoint)
                         .clearPrepared()
                         .addAllPrepared(prepared.subList(index + 1, prepared.size()))
                         .build();

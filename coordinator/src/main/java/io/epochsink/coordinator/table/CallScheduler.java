@@ -39,15 +39,32 @@ final class CallScheduler {
     private static final Duration SLOW_ATTEMPT = Duration.ofSeconds(1);
 
     private record BuiltRequest(
-            TableView base, List<CommitIntent> intents, BuildResult.Built result, long builtNanos) {}
+            TableView base, List<CommitIntent> intents, BuildResult.Built result, long startNanos, long builtNanos) {}
 
-    /** A request whose build started before the planner had its intent {@code expected}. */
-    private record Prebuild(
-            TableView base,
-            CommitIntent expected,
-            List<CommitIntent> intents,
-            CompletableFuture<BuildResult> result,
-            long startNanos) {}
+    /** The build of one request, which starts when this is created. */
+    private final class Build {
+        final TableView base;
+        final List<CommitIntent> intents;
+        final CompletableFuture<BuildResult> result;
+        final long startNanos = context.loop.getNanoTime();
+        long endNanos;
+
+        Build(TableView base, List<CommitIntent> intents) {
+            this.base = base;
+            this.intents = intents;
+            result = new CompletableFuture<>();
+            context.loop.whenComplete(
+                    context.store.buildRequest(base, intents),
+                    built -> {
+                        endNanos = context.loop.getNanoTime();
+                        result.complete(built);
+                    },
+                    result::completeExceptionally);
+        }
+    }
+
+    /** A build that started before the planner had its intent {@code expected}. */
+    private record Prebuild(CommitIntent expected, Build build) {}
 
     /** The calls on one base. */
     private static final class Attempt {
@@ -123,8 +140,7 @@ final class CallScheduler {
     }
 
     void prebuildRequest(TableView view, CommitIntent expected, List<CommitIntent> intents) {
-        prebuild = new Prebuild(
-                view, expected, intents, context.store.buildRequest(view, intents), context.loop.getNanoTime());
+        prebuild = new Prebuild(expected, new Build(view, intents));
     }
 
     /** Sends the intents of {@code composer} on {@code view} and returns true, if a call is due and there are any. */
@@ -196,34 +212,30 @@ final class CallScheduler {
         Prebuild started = prebuild;
         prebuild = null;
         if (started != null
-                && started.base().equals(view)
+                && started.build().base.equals(view)
                 && intents.contains(started.expected())
-                && !started.result().isCompletedExceptionally()
-                && context.loop.getElapsed(started.startNanos()).compareTo(MAX_PREBUILD_AGE) < 0) {
+                && !started.build().result.isCompletedExceptionally()
+                && context.loop.getElapsed(started.build().startNanos).compareTo(MAX_PREBUILD_AGE) < 0) {
             // The early build was for an epoch that was not prepared yet, so only a new build can refuse one.
-            sendWhenBuilt(current, view, started.intents(), started.result(), unbuilt -> {});
+            sendWhenBuilt(current, started.build(), unbuilt -> {});
         } else {
-            sendWhenBuilt(current, view, intents, context.store.buildRequest(view, intents), onUnbuilt);
+            sendWhenBuilt(current, new Build(view, intents), onUnbuilt);
         }
     }
 
-    private void sendWhenBuilt(
-            Attempt current,
-            TableView view,
-            List<CommitIntent> intents,
-            CompletableFuture<BuildResult> build,
-            Consumer<BuildResult> unbuiltHandler) {
+    private void sendWhenBuilt(Attempt current, Build build, Consumer<BuildResult> unbuiltHandler) {
         current.building = true;
         context.loop.whenComplete(
-                build,
+                build.result,
                 result -> {
                     current.building = false;
                     if (!(result instanceof BuildResult.Built built)) {
                         unbuiltHandler.accept(result);
-                        onCallEnded.accept(intents, new CallOutcome.Conflict());
+                        onCallEnded.accept(build.intents, new CallOutcome.Conflict());
                     } else if (attempt == current) {
                         context.builtRequests.recordRequest(built);
-                        current.lastRequest = new BuiltRequest(view, intents, built, context.loop.getNanoTime());
+                        current.lastRequest =
+                                new BuiltRequest(build.base, build.intents, built, build.startNanos, build.endNanos);
                         sendRequest(current, current.lastRequest);
                     }
                     context.alarm.wakeNow();
@@ -231,7 +243,7 @@ final class CallScheduler {
                 failure -> {
                     current.building = false;
                     recordError("Cannot build a commit request: " + failure.getMessage());
-                    onCallEnded.accept(intents, new CallOutcome.Failed(error));
+                    onCallEnded.accept(build.intents, new CallOutcome.Failed(error));
                     retryAfterLoad(current);
                 });
     }
@@ -242,6 +254,11 @@ final class CallScheduler {
         CallPolicy.Call call = policy.startCall(current.callsInFlight > 0);
         current.lastCallNanos = call.startNanos();
         current.callsInFlight++;
+        context.steps.recordCall(
+                request.intents(),
+                request.startNanos(),
+                request.builtNanos(),
+                request.result().uploadDuration());
         Consumer<CallOutcome> onOutcome = outcome -> {
             recordEnd.run();
             onCallEnded.accept(request.intents(), outcome);

@@ -23,6 +23,7 @@ final class CommitContext {
     final Alarm alarm;
     final TableStore store;
     final TableLoader loader;
+    final CommitStepRecorder steps;
     final DirectoryRecorder directories;
     final BuiltRequests builtRequests = new BuiltRequests();
 
@@ -37,6 +38,7 @@ final class CommitContext {
         this.alarm = alarm;
         store = environment.warehouse().openTable(table);
         loader = new TableLoader(table, store, loop, alarm);
+        steps = new CommitStepRecorder(loop);
         directories = new DirectoryRecorder(createPlannerContext());
     }
 

@@ -70,6 +70,7 @@ final class EpochPlanner implements DataPlanner {
         reconcilers = next;
         jobStates = jobs;
         batcher.setJobs(jobs);
+        context.steps.retainPreparedEpochs(jobs);
     }
 
     void setRequests(List<TableRequest> pending) {

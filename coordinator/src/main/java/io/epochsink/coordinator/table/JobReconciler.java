@@ -148,6 +148,10 @@ final class JobReconciler {
         if (inTable.getEpoch() > job.getCommitted().getEpoch()) {
             CommitEpoch.Builder commit =
                     CommitEpoch.newBuilder().setEpoch(inTable.getEpoch()).setDigest(inTable.getDigest());
+            context.steps
+                    .recordApplied(inTable)
+                    .filter(steps -> context.hasStateVersion3)
+                    .ifPresent(commit::setSteps);
             addUpdate(plan, JobUpdate.newBuilder().setCommitEpoch(commit));
         }
     }

@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.io.Closer;
 import com.sun.security.auth.module.UnixSystem;
 import io.epochsink.admin.AdminClient;
+import io.epochsink.protocol.EpochStep;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.CoordinatorMessage;
 import io.epochsink.protocol.v1.JobStatus;
@@ -150,6 +151,17 @@ class MonitoringTest {
                         "epochsink_job_phase{job_name=\"billing\",phase=\"paused\"} 1.0",
                         "epochsink_refusals_total{code=\"no_open_round\",job_name=\"parcels\"} 1.0",
                         "epochsink_epoch_freshness_seconds_count{job_name=\"parcels\"} 1");
+    }
+
+    @Test
+    void exportsEveryStepOfAnEpoch() throws Exception {
+        String table =
+                servers.openClient(LOOPBACK_PLAINTEXT).getJobStatus("parcels").getTable();
+
+        assertThat(fetchBody("/metrics").lines())
+                .filteredOn(line -> line.startsWith("epochsink_epoch_step_seconds_count"))
+                .hasSize(EpochStep.values().length)
+                .contains("epochsink_epoch_step_seconds_count{step=\"seen_applied\",table=\"%s\"} 1".formatted(table));
     }
 
     @Test

@@ -1,9 +1,15 @@
 package io.epochsink.table.api;
 
+import java.time.Duration;
+
 /** The result of {@link TableStore#buildRequest}. */
 public sealed interface BuildResult {
     /** A view has the snapshot {@code snapshotId} only if the request was applied. It is the new head, if main moves. */
-    record Built(CommitRequest request, long snapshotId) implements BuildResult {}
+    record Built(CommitRequest request, long snapshotId, Duration uploadDuration) implements BuildResult {
+        public Built(CommitRequest request, long snapshotId) {
+            this(request, snapshotId, Duration.ZERO);
+        }
+    }
 
     /** The job's epoch can never be committed to this table. */
     record Uncommittable(String job, String reason) implements BuildResult {}

@@ -316,6 +316,9 @@ public final class EpochPipeline {
         }
         while (!unsavedEpochs.isEmpty() && unsavedEpochs.getFirst().number <= committed.getEpoch()) {
             PendingEpoch saved = unsavedEpochs.removeFirst();
+            if (saved.endsAt(committed) && context.getJob().hasCommitSteps()) {
+                saved.setCommitSteps(context.getJob().getCommitSteps());
+            }
             context.history.recordSavedEpoch(saved.completeTimeline(), saved.closedNanos, saved.getLastReporter());
             epochs.delayMonitor.recordSavedEpoch(saved);
         }

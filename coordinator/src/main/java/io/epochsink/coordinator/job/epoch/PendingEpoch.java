@@ -6,6 +6,7 @@ import io.epochsink.coordinator.job.budget.ReportMemory;
 import io.epochsink.coordinator.job.membership.MemberGroup;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.CommitSteps;
 import io.epochsink.protocol.v1.EpochTimeline;
 import io.epochsink.protocol.v1.InlineRows;
 import io.epochsink.protocol.v1.JobState;
@@ -26,6 +27,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** An epoch from its close until it is saved. */
@@ -198,6 +200,15 @@ public final class PendingEpoch {
         return written != null
                 && number == checkpoint.getEpoch()
                 && written.getCheckpoint().getDigest().equals(checkpoint.getDigest());
+    }
+
+    void setCommitSteps(CommitSteps steps) {
+        LongUnaryOperator toMicros = millis -> timeline.getClosedMicros() + TimeUnit.MILLISECONDS.toMicros(millis);
+        timeline.setRequestStartedMicros(toMicros.applyAsLong(steps.getRequestStartedMs()))
+                .setRequestBuiltMicros(toMicros.applyAsLong(steps.getRequestBuiltMs()))
+                .setListStoredMicros(toMicros.applyAsLong(steps.getListStoredMs()))
+                .setCallSentMicros(toMicros.applyAsLong(steps.getCallSentMs()))
+                .setSeenAppliedMicros(toMicros.applyAsLong(steps.getSeenAppliedMs()));
     }
 
     EpochTimeline.Builder completeTimeline() {

@@ -33,9 +33,15 @@ public record RecentEpochs(double inlineBytesPerSecond, List<Sample> stepSamples
     private static Stream<Sample> streamSamples(EpochTimeline epoch) {
         long closeMicros = epoch.getScheduledCloseUnixMs() * 1_000;
         return Stream.of(
-                new Sample(Step.LAST_REPORT_RECEIVED, closeMicros, epoch.getReportedMicros()),
-                new Sample(Step.METADATA_STORED, closeMicros, epoch.getWrittenMicros()),
-                new Sample(Step.PREPARED, closeMicros, epoch.getPreparedMicros()),
-                new Sample(Step.COMMITTED, closeMicros, epoch.getSavedMicros()));
+                        new Sample(Step.LAST_REPORT_RECEIVED, closeMicros, epoch.getReportedMicros()),
+                        new Sample(Step.METADATA_STORED, closeMicros, epoch.getWrittenMicros()),
+                        new Sample(Step.PREPARED, closeMicros, epoch.getPreparedMicros()),
+                        new Sample(Step.REQUEST_STARTED, closeMicros, epoch.getRequestStartedMicros()),
+                        new Sample(Step.REQUEST_BUILT, closeMicros, epoch.getRequestBuiltMicros()),
+                        new Sample(Step.LIST_STORED, closeMicros, epoch.getListStoredMicros()),
+                        new Sample(Step.CALL_SENT, closeMicros, epoch.getCallSentMicros()),
+                        new Sample(Step.SEEN_APPLIED, closeMicros, epoch.getSeenAppliedMicros()),
+                        new Sample(Step.COMMITTED, closeMicros, epoch.getSavedMicros()))
+                .filter(sample -> sample.elapsedMicros() != 0);
     }
 }

@@ -15,8 +15,13 @@ public final class EpochSteps {
         LAST_REPORT_RECEIVED,
         METADATA_STORED,
         PREPARED,
+        REQUEST_STARTED,
+        REQUEST_BUILT,
+        LIST_STORED,
+        CALL_SENT,
         FIRST_CALL_RECEIVED,
         APPLIED,
+        SEEN_APPLIED,
         COMMITTED,
         LAST_WRITER_NOTIFIED
     }

@@ -22,3 +22,5 @@ directory, or one corrected mapping.
 - Two jobs that are submitted before their writers start add their slices at once, on different nodes. The state transition repeats the comparison.
 - Files of two producers can have one name and one first line. For a job that already has slices, a match with another existing job needs all 4 KiB.
 - The ledgers of deleted jobs are read once per term and change of the table's jobs, and only when a slice is new.
+- A review then doubled a row by undoing a rename: `a`, then `b` from `a`'s offsets, then `a` again, whose slices come from the ledger. The first
+  adoption now compares them too.

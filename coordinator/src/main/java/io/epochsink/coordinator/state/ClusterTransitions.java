@@ -205,7 +205,10 @@ public final class ClusterTransitions {
                 JobState job = next.getJobsOrThrow(update.getJob());
                 if (job.getUuid().equals(update.getJobUuid())
                         && job.getSpec().getTable().equals(record.getTable())) {
-                    next.putJobs(update.getJob(), JobTransitions.applyCommitterUpdate(job, update));
+                    next.putJobs(
+                            update.getJob(),
+                            JobTransitions.applyCommitterUpdate(
+                                    job, RepeatedInput.replaceIfSucceeded(state, job, update)));
                 }
             }
         }

@@ -4,11 +4,13 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.epochsink.protocol.FileIdentities;
+import io.epochsink.protocol.v1.AdoptWatermark;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.CoordinatorRecord;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.JobUpdate;
 import io.epochsink.protocol.v1.Slice;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -64,6 +66,25 @@ public final class RepeatedInput {
                 .findErrorOfExistingJobs(Jobs.listJobs(state))
                 .map(error -> record.toBuilder().setFailJob(error).build())
                 .orElse(record);
+    }
+
+    /** Returns the update that stops the job instead of {@code update}, if that continues it where another job in {@code state} has started. */
+    static JobUpdate replaceIfSucceeded(ClusterState state, JobState job, JobUpdate update) {
+        if (job.getAdopted() || !update.hasAdoptWatermark() || !FormatVersions.hasVersion(state, 3)) {
+            return update;
+        }
+        AdoptWatermark adoption = update.getAdoptWatermark();
+        SavedRanges own = new SavedRanges(adoption.getSlicesList(), adoption.getCheckpoint());
+        return Jobs.listJobs(state).stream()
+                .filter(other -> needDistinctInput(job.getSpec(), other.getSpec()))
+                .flatMap(
+                        other -> own
+                                .findSuccessorError(
+                                        job.getSpec(), other.getSpec().getName(), SavedRanges.ofRunningJob(other))
+                                .stream())
+                .findFirst()
+                .map(error -> update.toBuilder().setFailJob(error).build())
+                .orElse(update);
     }
 
     public Optional<String> findErrorOfExistingJobs(List<JobState> jobs) {

@@ -3,11 +3,15 @@ package io.epochsink.coordinator.job;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.FileIdentities;
 import io.epochsink.protocol.v1.AddSlices;
 import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.LogRecord;
+import io.epochsink.protocol.v1.Ownership;
 import io.epochsink.protocol.v1.RoundStatus;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.WriterMessage;
@@ -143,6 +147,34 @@ class RepeatedInputTest {
         job.loop.runDueTasks();
 
         assertThat(job.getJob().getFailure()).contains("The deleted job");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, false", "2, true"})
+    void resubmittedJobIsNotAdoptedIfAnExistingJobStartsWhereItEnded(long otherStartOffset, boolean isAdopted) {
+        ClusterState state = ClusterTransitions.INITIAL_STATE.toBuilder()
+                .setLastTerm(2)
+                .putTables("", Ownership.newBuilder().setTerm(2).build())
+                .putJobs("job", job.getJob().toBuilder().clearAdopted().build())
+                .putJobs("other", createOtherJob(createSlice("t-0", "id", otherStartOffset)))
+                .build();
+        LogRecord.Builder record = ClusterTransitions.newRecord();
+        record.getCommitterRecordBuilder()
+                .setTerm(2)
+                .addUpdatesBuilder()
+                .setJob("job")
+                .getAdoptWatermarkBuilder()
+                .setExpectedRoundNumber(job.getJob().getRound().getNumber())
+                .addSlices(createSlice("t-0", "id", 0))
+                .getCheckpointBuilder()
+                .setEpoch(1)
+                .addEndOffsets(3);
+
+        JobState result =
+                ClusterTransitions.applyRecord(state, record.build()).state().getJobsOrThrow("job");
+
+        assertThat(result.getAdopted()).isEqualTo(isAdopted);
+        assertThat(Jobs.isFailed(result)).isNotEqualTo(isAdopted);
     }
 
     private void setDeletedJob(Slice slice, long endOffset) {

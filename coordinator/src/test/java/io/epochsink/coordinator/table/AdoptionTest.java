@@ -12,6 +12,8 @@ import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobUpdate;
 import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.protocol.v1.Slice;
+import io.epochsink.protocol.v1.SourceSpec;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.table.api.BuildResult;
@@ -34,9 +36,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AdoptionTest {
@@ -70,6 +77,8 @@ class AdoptionTest {
     private static final class ScriptedStore implements Warehouse, TableStore {
         final List<CompletableFuture<TableView>> loads = new ArrayList<>();
         final List<Long> readEpochs = new ArrayList<>();
+        final SortedMap<String, JobPosition> otherPositions = new TreeMap<>();
+        List<Slice> slices = List.of();
 
         @Override
         public CompletableFuture<TableView> loadTable() {
@@ -85,7 +94,12 @@ class AdoptionTest {
                     .setEpoch(watermark.epoch())
                     .addAllEndOffsets(Collections.nCopies(SAVED_SLICE_COUNT, 1L))
                     .build();
-            return completedFuture(new JobPosition(checkpoint, List.of()));
+            return completedFuture(new JobPosition(checkpoint, slices));
+        }
+
+        @Override
+        public CompletableFuture<SortedMap<String, JobPosition>> readPositions(String table, Set<String> excludedJobs) {
+            return completedFuture(otherPositions);
         }
 
         @Override
@@ -214,13 +228,40 @@ class AdoptionTest {
         assertThat(updates.get(0).getFailJob()).contains("whose 12 slices differ");
     }
 
+    /** The job has saved offset 0. */
+    @ParameterizedTest
+    @CsvSource({"1, 2, true", "5, 6, true", "1, 1, false", "0, 2, false"})
+    void resubmittedJobFailsIfAnotherHasTakenOverItsInput(long startOffset, long endOffset, boolean fails) {
+        store.slices = IntStream.range(0, SAVED_SLICE_COUNT)
+                .mapToObj(index -> Slice.newBuilder().setName("t-" + index).build())
+                .toList();
+        store.otherPositions.put(
+                "successor",
+                new JobPosition(
+                        Checkpoint.newBuilder().addEndOffsets(endOffset).build(),
+                        List.of(store.slices.get(0).toBuilder()
+                                .setStartOffset(startOffset)
+                                .build())));
+        startCommitter(0);
+        completeLoad(0, 5);
+        completeLoad(1, 5);
+        loop.advance(Duration.ofSeconds(2));
+        completeLoad(2, FENCE_SNAPSHOT_ID);
+
+        assertThat(updates.get(0).getFailJob().contains("job successor has taken over"))
+                .isEqualTo(fails);
+        assertThat(updates.get(0).hasAdoptWatermark()).isNotEqualTo(fails);
+    }
+
     private void startCommitter(int sliceCount) {
         ReplicatedLog log = record -> {
             updates.addAll(record.getCommitterRecord().getUpdatesList());
             return completedFuture(ApplyResult.getDefaultInstance());
         };
         JobState job = JobState.newBuilder()
-                .setSpec(JobSpec.newBuilder().setFixedSliceCount(sliceCount))
+                .setSpec(JobSpec.newBuilder()
+                        .setFixedSliceCount(sliceCount)
+                        .setSource(SourceSpec.newBuilder().setType(sliceCount == 0 ? "kafka" : "generator")))
                 .build();
         new TableCommitter(
                         new CommitEnvironment(loop, log, store, CommitSettings.DEFAULTS, new CommitObserver() {}),

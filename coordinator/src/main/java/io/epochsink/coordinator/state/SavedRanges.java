@@ -1,0 +1,60 @@
+package io.epochsink.coordinator.state;
+
+import com.google.common.collect.Streams;
+import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.Slice;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The offsets of each slice that a job has saved. */
+public final class SavedRanges {
+    private record SliceKey(String name, String identity) {}
+
+    private record OffsetRange(long start, long end) {}
+
+    private final Map<SliceKey, OffsetRange> ranges = new LinkedHashMap<>();
+
+    public SavedRanges(List<Slice> slices, Checkpoint checkpoint) {
+        this(slices, checkpoint.getEndOffsetsList());
+    }
+
+    private SavedRanges(List<Slice> slices, List<Long> endOffsets) {
+        Streams.forEachPair(
+                slices.stream(),
+                endOffsets.stream(),
+                (slice, endOffset) -> ranges.put(
+                        new SliceKey(slice.getName(), slice.getIdentity()),
+                        new OffsetRange(slice.getStartOffset(), endOffset)));
+    }
+
+    /** Returns the offsets that {@code job} will have saved if it is never deleted. */
+    static SavedRanges ofRunningJob(JobState job) {
+        return new SavedRanges(job.getSlicesList(), Collections.nCopies(job.getSlicesCount(), Long.MAX_VALUE));
+    }
+
+    /**
+     * Returns why {@code job}, which is submitted again, cannot continue after these ranges: the other job has taken over its
+     * input since. Two jobs whose ranges already overlap are meant to share it, or did so under an earlier release.
+     */
+    public Optional<String> findSuccessorError(JobSpec job, String otherName, SavedRanges other) {
+        Optional<String> error = Optional.empty();
+        for (Map.Entry<SliceKey, OffsetRange> entry : ranges.entrySet()) {
+            OffsetRange own = entry.getValue();
+            OffsetRange later = other.ranges.get(entry.getKey());
+            if (later != null && Math.max(own.start, later.start) < Math.min(own.end, later.end)) {
+                return Optional.empty();
+            }
+            if (later != null && later.end > Math.max(own.end, later.start) && error.isEmpty()) {
+                error = Optional.of(
+                        "This job would continue %2$s at offset %3$d, but job %1$s has taken over at offset %4$d, so records would be saved twice. Delete this job with --retire, and use the name %1$s. To save them again, set repeats_input_of: [%1$s], and resume this job"
+                                .formatted(otherName, entry.getKey().name, own.end, later.start));
+            }
+        }
+        return error.filter(unused -> !job.getRepeatsInputOfList().contains(otherName));
+    }
+}

@@ -25,6 +25,7 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types.NestedField;
+import org.apache.kafka.clients.producer.Producer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -94,7 +95,7 @@ class SchemaEvolutionPropertyTest extends RegistryTest {
             job.unsentRecords.addAll(job.records);
             sendRecords(job);
         }
-        assertThat(rowCount > 0 || isAmbiguous).isTrue();
+        assertThat(rowCount).isPositive();
         checkReadable(jobs.get(0).fixture.table.metadata.schema());
     }
 

@@ -1,12 +1,16 @@
 package io.epochsink.table;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.protocol.v1.BadRecordPolicy;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.table.api.CompletedEpoch;
 import io.epochsink.table.audit.AuditOptions;
 import io.epochsink.table.audit.TableAuditor;
 import io.epochsink.table.catalog.CatalogClient;
+import io.epochsink.table.metadata.TableLocations;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -15,9 +19,12 @@ import java.util.OptionalLong;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** The audit fails on each kind of damaged table that release 0.1.0 could leave. */
+/** The audit fails on each kind of damaged table that an earlier release could leave. */
 class DamagedTableAuditTest extends SimulatedTableTest {
     /** What a truncated manifest list or a replaced main left, once the snapshots around the loss had expired. */
     @Test
@@ -50,6 +57,54 @@ class DamagedTableAuditTest extends SimulatedTableTest {
 
         assertThat(fixture.auditTable()).isEmpty();
         assertThat(auditWithDeletedRows(11).orElseThrow()).contains("lacks 12 saved rows");
+    }
+
+    @Test
+    void failsOnAReplayOfThePreviousReleaseThatWasNeverCommitted() {
+        TestJob job = startJob();
+        committer.commitEpoch(job);
+        String location = TableLocations.readFrom(
+                                ((BaseTable) fixture.loadTable()).operations().current())
+                        .ledger() + "/replays/1.json";
+        fixture.storage.putObject(location, "{\"format_version\": 1, \"slices\": {\"0\": [[0, 1]]}}".getBytes(UTF_8));
+
+        assertThat(fixture.auditTable().orElseThrow()).contains("never committed", location);
+
+        fixture.loadTable()
+                .updateProperties()
+                .set("epochsink.replayed-dead-letters." + job.getName(), location)
+                .commit();
+        assertThat(fixture.auditTable().orElse("")).doesNotContain("never committed");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "AAAAAAAAAAAAAAAAAAAAAQ, AAAAAAAAAAAAAAAAAAAAAQ, none, true",
+        "AAAAAAAAAAAAAAAAAAAAAQ, AAAAAAAAAAAAAAAAAAAAAQ, parcels, false",
+        "AAAAAAAAAAAAAAAAAAAAAQ, BAAAAAAAAAAAAAAAAAAAAQ, none, false",
+        "4096:ab, 4096:ab, none, true",
+        "2:ab, 2:ab, none, false",
+        "shard, shard, none, false"
+    })
+    void failsIfTwoJobsHaveSavedTheSameOffsets(
+            String identity, String copyIdentity, String repeatedJob, boolean isDiscrepancy) {
+        commitEpochOfSlices(startJob(), identity, "none");
+        commitEpochOfSlices(fixture.startJob(committer, TestJob.createSpec("copy")), copyIdentity, repeatedJob);
+
+        assertThat(fixture.auditTable().orElse(""))
+                .matches(isDiscrepancy ? ".* have both saved offsets 0 to 2 of t-0.*" : "");
+    }
+
+    @Test
+    void failsOnColumnsThatParquetNamesAlike() {
+        committer.commitEpoch(startJob());
+        fixture.loadTable()
+                .updateSchema()
+                .addColumn("1st", Types.LongType.get())
+                .addColumn("_1st", Types.LongType.get())
+                .commit();
+
+        assertThat(fixture.auditTable().orElseThrow()).contains("1st and _1st");
     }
 
     @Test
@@ -136,5 +191,15 @@ class DamagedTableAuditTest extends SimulatedTableTest {
             return new TableAuditor(catalog, fixture.storage, line -> {})
                     .auditTable(TableFixture.TABLE, new AuditOptions(OptionalLong.of(deletedRowCount), Duration.ZERO));
         }
+    }
+
+    private void commitEpochOfSlices(TestJob job, String identity, String repeatedJob) {
+        CompletedEpoch epoch = job.stageEpoch(3, false);
+        JobState.Builder state = epoch.job().toBuilder();
+        state.getSpecBuilder().addRepeatsInputOf(repeatedJob);
+        List.of("t-0", "t-1")
+                .forEach(name -> state.addSlicesBuilder().setName(name).setIdentity(identity));
+        committer.commitBatch(job.toBatch(job.prepareEpoch(new CompletedEpoch(
+                state.build(), epoch.previous(), epoch.checkpoint(), epoch.closedAtUnixMillis(), epoch.reports()))));
     }
 }

@@ -4,12 +4,14 @@ import com.google.common.collect.Lists;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.ledger.ReplayLedger;
+import io.epochsink.table.ledger.ReplayedOffsets;
 import io.epochsink.table.metadata.JobWatermark;
+import java.util.List;
 
 /** Checks one job's replay ledger against its watermarks. */
 final class ReplayAuditor {
-    /** {@code replayedCount} of the job's dead letters are rows of the table. Rollbacks have removed {@code rolledBackRowCount} rows. */
-    record Result(long replayedCount, long rolledBackRowCount) {}
+    /** The job's dead letters at {@code offsets} are rows of the table. Rollbacks have removed {@code rolledBackRowCount} rows. */
+    record Result(ReplayedOffsets offsets, long rolledBackRowCount) {}
 
     private ReplayAuditor() {}
 
@@ -48,6 +50,23 @@ final class ReplayAuditor {
                     "job %s: %d dead letters were replayed, but its epochs have only %d; the others are of an earlier job or table, and may be in this one twice"
                             .formatted(job, replayedCount, watermark.deadLetterCount()));
         }
-        return new Result(replayedCount, totalRowCount - liveRowCount);
+        return new Result(history.offsets(), totalRowCount - liveRowCount);
+    }
+
+    /**
+     * Release 0.2.0 reported a replay as saved if the catalog acknowledged its commit without applying it. Its list of offsets
+     * remains, and names no job. {@code replayedOffsets} has an element for each job.
+     */
+    static void auditUncommittedReplays(
+            ObjectStorage storage, LoadedTable table, List<ReplayedOffsets> replayedOffsets) {
+        ReplayLedger ledger = new ReplayLedger(storage);
+        for (String location : ledger.listOffsetLists(table.getLocations())) {
+            ReplayedOffsets offsets = ledger.readOffsetList(location);
+            if (replayedOffsets.stream().noneMatch(replayed -> replayed.containsAll(offsets))) {
+                throw new DiscrepancyException(
+                        "a replay by release 0.2.0 was never committed, although it may have reported its rows as saved. Run job replay-dead-letters again; if those dead letters no longer exist, delete "
+                                + location);
+            }
+        }
     }
 }

@@ -13,9 +13,14 @@ import io.epochsink.table.catalog.CatalogClient;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.TableClient;
 import io.epochsink.table.deadletter.DeadLetterLedger;
+import io.epochsink.table.definition.SchemaEvolution;
+import io.epochsink.table.ledger.Ledger;
+import io.epochsink.table.ledger.ReplayedOffsets;
 import io.epochsink.table.metadata.JobWatermark;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -83,6 +88,12 @@ public final class TableAuditor {
         SnapshotAuditor snapshots = new SnapshotAuditor(table, storage);
         table.getJobNames().forEach(job -> auditJob(table, job, snapshots, executor));
         auditFiles(client, table, auditReplays(table), options, executor);
+        auditRepeatedInput(table);
+        SchemaEvolution.findCollidingNames(table.getMetadata().schema()).ifPresent(names -> {
+            throw new DiscrepancyException(
+                    "table %s has the columns %s, which some engines cannot tell apart; rename one"
+                            .formatted(name, String.join(" and ", names)));
+        });
         DeadLetterAuditor.auditDeadLetters(
                 new DeadLetterLedger(storage), table, deadLetters, deadLetterClient, options.publicationTimeout());
         if (deadLetterClient.loadTable() instanceof LoadedTable loaded
@@ -149,17 +160,28 @@ public final class TableAuditor {
                                 watermark.deadLetterCount()));
     }
 
+    private void auditRepeatedInput(LoadedTable table) {
+        RepeatedInputAuditor auditor = new RepeatedInputAuditor();
+        table.getWatermarks().values().stream()
+                .filter(watermark -> watermark.epoch() > 0)
+                .forEach(watermark -> auditor.auditJob(Ledger.openAt(storage, watermark.ledger())
+                        .readEntry(Ledger.createReference(watermark.epoch(), watermark.decodeDigest()))));
+    }
+
     /** Returns how many replayed rows were rolled back. They are not lost, because they can be replayed again. */
     private long auditReplays(LoadedTable table) {
         long rolledBackRowCount = 0;
+        List<ReplayedOffsets> replayedOffsets = new ArrayList<>();
         for (Map.Entry<String, JobWatermark> job : table.getWatermarks().entrySet()) {
             ReplayAuditor.Result result = ReplayAuditor.auditReplays(storage, table, job.getKey(), job.getValue());
             rolledBackRowCount += result.rolledBackRowCount();
-            if (result.replayedCount() > 0) {
+            replayedOffsets.add(result.offsets());
+            if (result.offsets().countOffsets() > 0) {
                 output.accept("job %s: %d dead letters were replayed, each once"
-                        .formatted(job.getKey(), result.replayedCount()));
+                        .formatted(job.getKey(), result.offsets().countOffsets()));
             }
         }
+        ReplayAuditor.auditUncommittedReplays(storage, table, replayedOffsets);
         return rolledBackRowCount;
     }
 

@@ -6,12 +6,14 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.epochsink.table.api.InvalidJobException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.Schema;
@@ -82,6 +84,18 @@ public final class SchemaEvolution {
                         .map(id -> later.findField(id).name().toLowerCase(Locale.ROOT))
                         .collect(Collectors.toSet()))
                 : Optional.empty();
+    }
+
+    /** Returns the names of two columns of one struct that Parquet files, or engines that ignore letter case, cannot tell apart. */
+    public static Optional<List<String>> findCollidingNames(Schema schema) {
+        Map<NameKey, Integer> idsByName = new HashMap<>();
+        for (Map.Entry<Integer, NameKey> field : new TreeMap<>(indexNames(schema)).entrySet()) {
+            Integer otherId = idsByName.put(field.getValue(), field.getKey());
+            if (otherId != null) {
+                return Optional.of(List.of(schema.findColumnName(otherId), schema.findColumnName(field.getKey())));
+            }
+        }
+        return Optional.empty();
     }
 
     /** A field that is added before another counts as a move of that one. */

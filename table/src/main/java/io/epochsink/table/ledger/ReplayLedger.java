@@ -1,8 +1,10 @@
 package io.epochsink.table.ledger;
 
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.epochsink.protocol.v1.ReplayBatch;
 import io.epochsink.storage.ObjectStorage;
+import io.epochsink.storage.StoredObject;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.metadata.DamagedFileException;
 import io.epochsink.table.metadata.ReplayWatermark;
@@ -35,6 +37,8 @@ public final class ReplayLedger {
      */
     public record History(List<Batch> batches, ReplayedOffsets offsets) {}
 
+    private static final String DIRECTORY = "/replays/";
+
     private final ObjectStorage storage;
     private final Map<String, ReplayEntry> entriesByDigest = new HashMap<>();
 
@@ -66,7 +70,7 @@ public final class ReplayLedger {
     public ReplayBatch writeEntry(TableLocations locations, String job, ReplayEntry.Builder entry) {
         byte[] content =
                 entry.setFormatVersion(StoredMessages.FORMAT_VERSION).build().toByteArray();
-        String location = locations.ledger() + "/replays/" + entry.getBatch() + "-" + UUID.randomUUID() + ".pb";
+        String location = locations.ledger() + DIRECTORY + entry.getBatch() + "-" + UUID.randomUUID() + ".pb";
         storage.putObject(location, content);
         return ReplayBatch.newBuilder()
                 .setJob(job)
@@ -92,7 +96,15 @@ public final class ReplayLedger {
                 location, ByteString.copyFrom(content), ReplayEntry.parser(), ReplayEntry::getFormatVersion);
     }
 
-    private ReplayedOffsets readOffsetList(String location) {
+    /** Returns the locations of the lists of offsets that release 0.2.0 has stored, committed or not. */
+    public List<String> listOffsetLists(TableLocations locations) {
+        return Streams.stream(storage.listObjects(locations.ledger() + DIRECTORY))
+                .map(StoredObject::location)
+                .filter(location -> location.endsWith(".json"))
+                .toList();
+    }
+
+    public ReplayedOffsets readOffsetList(String location) {
         byte[] content = readObject(location);
         try {
             return ReplayedOffsets.parseJson(content);

@@ -69,6 +69,13 @@ public final class ReplayedOffsets {
         return offsets != null && offsets.contains(offset);
     }
 
+    public boolean containsAll(ReplayedOffsets other) {
+        return other.offsetsBySlice.entrySet().stream()
+                .allMatch(slice -> offsetsBySlice
+                        .getOrDefault(slice.getKey(), TreeRangeSet.create())
+                        .enclosesAll(slice.getValue()));
+    }
+
     public void addRange(String slice, long startOffset, long endOffset) {
         offsetsBySlice
                 .computeIfAbsent(slice, unused -> TreeRangeSet.create())

@@ -80,7 +80,8 @@ final class BenchCluster implements AutoCloseable {
                 /* recordsHistory= */ true,
                 FaultSchedule.expandFaults(scenario).stream()
                         .anyMatch(fault -> fault.type().getCategory() == FaultType.Category.NETWORK),
-                /* servesStatusPage= */ false);
+                /* servesStatusPage= */ !scenario.reader().statusInterval().isZero()
+                        && !scenario.cluster().security());
         cluster = LocalCluster.createCluster(options, ports);
         for (int index = 0; index < scenario.cluster().compactors(); index++) {
             cluster.addProcess(getPlanner().planCompactor("compactor" + index));
@@ -131,6 +132,14 @@ final class BenchCluster implements AutoCloseable {
 
     ClusterPlanner getPlanner() {
         return new ClusterPlanner(options, ports);
+    }
+
+    /** Returns the coordinators' HTTP addresses, if they serve metrics. */
+    List<String> listMetricsAddresses() {
+        return cluster.getProcesses(Role.COORDINATOR).stream()
+                .filter(process -> options.servesStatusPage())
+                .map(process -> ports.getAddress(ClusterPlanner.getHttpPortName(process.getId())))
+                .toList();
     }
 
     Optional<KafkaLoad> findKafka() {

@@ -1,6 +1,7 @@
 package io.epochsink.harness.bench;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Sets;
 import io.epochsink.harness.check.ReadingCheck.HealthyStatus;
 import io.epochsink.harness.check.Violation;
 import io.epochsink.harness.cluster.ClusterPlanner;
@@ -136,6 +137,11 @@ public final class BenchRun {
                 () -> StorageUsage.measureUsage(
                                 bench.getSimulator(), plan.getMeasureStartMicros(), plan.getLoadEndMicros())
                         .withInlineBytesPerSecond(recentEpochs.join().inlineBytesPerSecond()));
+        List<String> metricsAddresses = bench.listMetricsAddresses();
+        CompletableFuture<Set<HealthyStatus>> healthyMetrics = Threads.startCall(
+                "metrics-sampler",
+                () -> MetricsSampler.sampleHealthyJobs(
+                        metricsAddresses, plan.scenario().reader().statusInterval(), plan.getLoadEndMicros()));
         progress.printUntilLoadEnd(plan, progressInterval);
         producers.join();
         faults.join();
@@ -146,9 +152,11 @@ public final class BenchRun {
         WallClock.sleepFor(NOTIFICATION_DELAY);
         long endMicros = WallClock.getMicros();
         violations.addAll(injector.findCrashes());
+        if (!metricsAddresses.isEmpty() && healthyMetrics.join().isEmpty()) {
+            printEvent("no scrape of the metrics showed a healthy job, so P10 is checked on the status only");
+        }
         printEvent(progress.formatProgress());
         if (!injector.getInjectedFaults().isEmpty()) {
-
             plan.getTables().forEach(table -> auditTable(table).ifPresent(violations::add));
         }
         cluster.killProcesses(Role.WRITER);
@@ -161,7 +169,7 @@ public final class BenchRun {
                 usage.join(),
                 storageUsage.join(),
                 recentEpochs.join().stepSamples(),
-                progress.getHealthyStatuses(),
+                Sets.union(progress.getHealthyStatuses(), healthyMetrics.join()),
                 violations,
                 endMicros);
     }

@@ -19,11 +19,9 @@ import java.util.stream.LongStream;
 public final class ReadingCheck {
     private static final int MAX_UNREAD_EPOCH_COUNT = 10;
     private static final Duration MAX_UNREAD_TIME = Duration.ofSeconds(10);
+    private static final Duration MAX_UNREPORTED_WAIT = Duration.ofSeconds(10);
 
-    /** The 10 s of P10, and 5 s for a writer's observation to reach the job's status. */
-    private static final Duration MAX_UNREPORTED_WAIT = Duration.ofSeconds(15);
-
-    /** A status that was requested at {@code timeMicros} had the phase "running", no blocker and {@code savedEpoch}. */
+    /** A status or scrape that was requested at {@code timeMicros} had the phase "running", no blocker and {@code savedEpoch}. */
     public record HealthyStatus(String job, long savedEpoch, long timeMicros) {}
 
     private ReadingCheck() {}
@@ -34,23 +32,27 @@ public final class ReadingCheck {
                 .sorted(Comparator.comparingLong(HealthyStatus::timeMicros))
                 .collect(Collectors.groupingBy(HealthyStatus::job));
         for (JobHistory job : history.jobs()) {
+            var source = new SourceOffsets(job);
             for (HealthyStatus status : statusesByJob.getOrDefault(job.getLoad().name(), List.of())) {
                 job.findEpoch(status.savedEpoch())
                         .ifPresent(epoch -> findWindowStart(job, epoch)
                                 .ifPresent(start -> checkSlices(job, start, epoch, violations)));
-                checkWaitingEvents(job, status, violations);
+                checkWaitingEvents(job, source, status, violations);
             }
         }
         return violations.toList();
     }
 
-    private static void checkWaitingEvents(JobHistory job, HealthyStatus status, Violations violations) {
+    private static void checkWaitingEvents(
+            JobHistory job, SourceOffsets source, HealthyStatus status, Violations violations) {
         long[] appliedOffsets = job.getEndOffsetsAt(status.timeMicros());
         long[] savedOffsets = job.getEndOffsets(status.savedEpoch());
+        long maxWaitMicros = WallClock.toMicros(MAX_UNREPORTED_WAIT);
+        long[] sourceEnds = source.getEndOffsets(status.timeMicros() - maxWaitMicros);
         for (int slice = 0; slice < appliedOffsets.length; slice++) {
             long offset = Math.max(appliedOffsets[slice], savedOffsets[slice]);
             long waitMicros = status.timeMicros() - job.getAvailableMicros(slice, offset);
-            if (waitMicros > WallClock.toMicros(MAX_UNREPORTED_WAIT)) {
+            if (waitMicros > maxWaitMicros && offset < sourceEnds[slice]) {
                 violations.addViolation(
                         Promise.P10,
                         status.job(),

@@ -5,20 +5,16 @@ import io.epochsink.harness.history.CommitCall;
 import io.epochsink.harness.history.JobHistory;
 import io.epochsink.harness.history.JobHistory.CommittedEpoch;
 import io.epochsink.harness.history.RunHistory;
-import io.epochsink.harness.history.WriterEvent;
 import io.epochsink.harness.load.JobLoad;
-import io.epochsink.harness.scenario.Scenario;
 import io.epochsink.harness.util.WallClock;
 import io.epochsink.sources.options.GeneratorOptions;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Every record that had reached the source by a job's saved-through time is in the commit that states that time. */
@@ -30,14 +26,14 @@ public final class SavedThroughCheck {
     private final JobLoad load;
     private final long skewMicros;
     private final Violations violations;
-    private final TreeMap<Long, WriterEvent.SourceEnds> endsByMicros = new TreeMap<>();
+    private final SourceOffsets source;
 
     private SavedThroughCheck(JobHistory job, Duration maxClockSkew, Violations violations) {
         this.job = job;
         this.load = job.getLoad();
         this.skewMicros = WallClock.toMicros(maxClockSkew);
         this.violations = violations;
-        job.getEvents(WriterEvent.SourceEnds.class).forEach(ends -> endsByMicros.put(ends.timeMicros(), ends));
+        this.source = new SourceOffsets(job);
     }
 
     /** {@code isRequired} is false if processes of a release without that time took part in the run. */
@@ -83,7 +79,7 @@ public final class SavedThroughCheck {
             addViolation(epoch.epoch(), time, "it was committed earlier");
             return;
         }
-        long[] sourceEnds = getSourceEnds(micros);
+        long[] sourceEnds = source.getEndOffsets(micros);
         IntStream.range(0, job.countInputSlices(epoch))
                 .filter(slice -> epoch.endOffsets()[slice] < sourceEnds[slice])
                 .findFirst()
@@ -92,21 +88,6 @@ public final class SavedThroughCheck {
                         time,
                         "slice %d then had %d events, of which %d are saved"
                                 .formatted(slice, sourceEnds[slice], epoch.endOffsets()[slice])));
-    }
-
-    /** Returns, by slice, how many events the source is known to have had at {@code unixMicros}. */
-    private long[] getSourceEnds(long unixMicros) {
-        long[] offsets = new long[load.getSliceCount()];
-        Map.Entry<Long, WriterEvent.SourceEnds> entry = endsByMicros.floorEntry(unixMicros);
-        if (load.source() == Scenario.Source.GENERATOR) {
-            Arrays.setAll(offsets, slice -> load.model().countDueEvents(slice, unixMicros));
-        } else if (entry != null) {
-            WriterEvent.SourceEnds ends = entry.getValue();
-            for (int index = 0; index < ends.slices().length; index++) {
-                offsets[ends.slices()[index]] = ends.offsets()[index];
-            }
-        }
-        return offsets;
     }
 
     private static void checkTable(String table, List<JobHistory> jobs, List<CommitCall> calls, Violations violations) {

@@ -25,9 +25,9 @@ class ReadingCheckTest {
     void findsAnUnreadSliceOfAHealthyJob() {
         assertThat(checkHealthyStatus(run.load.name(), 13))
                 .map(Violation::message)
-                .singleElement()
-                .asString()
-                .contains("slice 1 has been waiting since epoch 3");
+                .satisfiesExactly(
+                        message -> assertThat(message).contains("slice 1 has been waiting since epoch 3"),
+                        message -> assertThat(message).contains("slice 1 had been waiting for 10"));
     }
 
     @Test
@@ -44,12 +44,12 @@ class ReadingCheckTest {
     void findsAHealthyStatusOfAJobThatCommitsNothing() {
         run.calls.subList(HistoryFixture.LAST_EPOCH, run.calls.size()).clear();
 
-        assertThat(checkStatusAt(17_900)).isEmpty();
-        assertThat(checkStatusAt(18_100))
+        assertThat(checkStatusAt(12_900)).isEmpty();
+        assertThat(checkStatusAt(13_100))
                 .singleElement()
                 .asString()
                 .startsWith("P10")
-                .contains("had been waiting for 150");
+                .contains("had been waiting for 100");
     }
 
     private List<Violation> checkStatusAt(long millis) {

@@ -62,7 +62,7 @@ For release 0.3.0, a fourth checker, who wrote no product code, added these. The
 | Promise | Check | Release 0.2.0 |
 |---|---|---|
 | P9: no job or slice delays another | `IsolationCheck` in `noisy-neighbor` and `wide-bucketed` | All jobs stop at the key `event_time_hour`; 23,712 of 160,005 wide events are saved in 25 s |
-| P10: status names a wait | `ReadingCheck`, on a status every second | Both of those report healthy |
+| P10: status names a wait | `ReadingCheck`, on a status and a scrape every second | Both of those report healthy |
 | Everything that had reached the source by the saved-through time is saved, and the source time is not later | `SavedThroughCheck`, against end offsets that the harness reads itself | It has no such time |
 | Wrong clocks, a backlog or an added topic complete no hour early; the table's times are the jobs' minimum | `SourceTimeCheck` in `chaos-completeness` | The source time is 26 minutes past an unsaved event |
 | A replayed dead letter is one row, through killed and concurrent commands | `ContentCheck`, with the fault `replay` | Not decidable, because of the next row |
@@ -73,10 +73,11 @@ For release 0.3.0, a fourth checker, who wrote no product code, added these. The
 - A check of replays needs to know which events are dead letters. So the harness adds a key's column only after the writers'
   histories show all events with that key as saved.
 - `wide-bucketed` first passed on release 0.2.0, with sparse and then with full `long` columns. It fails with full string columns and one coordinator.
+- P10 first allowed 15 s. At 10 s, `upgrade` (seed 61004) failed: a new owner of a job without a saved-through time reported it healthy. The product was fixed.
 - With MinIO, the simulated catalog now writes each metadata file there before it applies the commit.
 
 Also not checked from outside under random faults: the application source; Kafka's retention, transactions and new
-partitions; partition changes, tags and rollbacks by other clients; the JDBC catalog; Avro and Protobuf; the metrics of P10; the refusals
+partitions; partition changes, tags and rollbacks by other clients; the JDBC catalog; Avro and Protobuf; the refusals
 and limits of security.md; a dead letter's `epoch` column; and any bound on memory below the
 heap limit.
 
@@ -279,6 +280,26 @@ stopped the coordinators and stored that file before the audit, so that check of
 With that setup, seed 8811 had 71 faults and no violation.
 
 The two longest stalls each span about ten overlapping faults, among them faults of the catalog and of all three coordinators.
+
+## The defects of release 0.2.0, before and after
+
+The tests of these fixes had not been seen to fail, or had run only in the simulation. Each case then ran on real processes of both releases.
+
+| Steps | 0.2.0 | Fixed |
+|---|---|---|
+| Restore the coordinator's disk, and serve the table as it was at the backup | The writer resumes at epoch 2, after epoch 3 was saved | It waits, and resumes at 4 |
+| Submit gzip jobs while two of three coordinators have the previous release; replace the writer | Their jobs stop: "was replaced" | All continue |
+| A writer of the previous release joins a job with a new key | The record is a dead letter | The writer is refused and named; the row is saved after its upgrade |
+| `job delete --retire` while the committer is cut off with prepared epochs | They are committed, and the table's source time stops | It advances |
+| 30 new files a second for 30 s, with PUTs of 100 ms | 227 rounds, and none of the rows | 32 rounds, and 844 of 900 rows |
+| One of three writers of a process blocks in its log's recovery | No row in 70 s | 6.7 s |
+| An Avro equality delete on a `fixed[2]` key, by Iceberg's writer or as specified | Compaction fails | The rows are purged |
+| A `decimal(64,8)` zero; a `big-decimal`; the enum value `010`; 123456790 for a `float` | `0E-8`; its encoding; `8`; 123456792 | `0.00000000`; `1.23`; its name; a dead letter |
+| Add a column to a table with a name mapping; rename the `event_time_column` | The mapping lacks it; the job stops | It has it; the job continues |
+| Resubmit with a narrower `pattern`; give a pool's job a text file | No new file is found; it is read | It is found; the job stops |
+
+Pausing the committer's process did not reproduce the fourth case; closing its Raft connections did. The same runs found that today's
+`job submit` did not refuse a new key if the coordinator had release 0.2.0.
 
 ## The final check of release 0.3.0
 

@@ -21,6 +21,7 @@ import io.epochsink.table.ledger.ReplayLedger;
 import io.epochsink.table.ledger.ReplayedOffsets;
 import io.epochsink.table.metadata.EpochManifestEncoder;
 import io.epochsink.table.metadata.ReplayWatermark;
+import io.epochsink.table.metadata.Rollbacks;
 import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.v1.EpochManifest;
 import io.epochsink.table.v1.ReplayEntry;
@@ -188,10 +189,16 @@ final class ReplayTarget {
         ReplayLedger.History result = ledger.readHistory(table.getMetadata(), spec.getName(), watermark.jobUuid());
         uncertainOffsets = new ReplayedOffsets();
         for (ReplayLedger.Batch batch : result.batches()) {
-            if (!batch.isRolledBack() && !table.isOnMain(batch.watermark().sequenceNumber())) {
+            if (!batch.isRolledBack() && !isProvenOnMain(batch.watermark())) {
                 batch.entry().getSlicesList().forEach(uncertainOffsets::addSlice);
             }
         }
         return result;
+    }
+
+    private boolean isProvenOnMain(ReplayWatermark batch) {
+        return batch.isCherryPicked(table.getMetadata())
+                || (table.isOnMain(batch.sequenceNumber())
+                        && !Rollbacks.isUndecided(table.getMetadata(), batch.sequenceNumber()));
     }
 }

@@ -5,7 +5,6 @@ import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.protocol.v1.TableRequest;
-import java.util.Collections;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -46,9 +45,7 @@ public interface Warehouse {
     CompletableFuture<Boolean> hasSchemaChanged(JobState job);
 
     /** Returns, by name, the position of each job that {@code table} has saved epochs of, except for {@code excludedJobs}. */
-    default CompletableFuture<SortedMap<String, JobPosition>> readPositions(String table, Set<String> excludedJobs) {
-        return CompletableFuture.completedFuture(Collections.emptySortedMap());
-    }
+    CompletableFuture<SortedMap<String, JobPosition>> readPositions(String table, Set<String> excludedJobs);
 
     /** Returns the size in bytes of the object at {@code location}, or empty if there is none. */
     CompletableFuture<OptionalLong> readFileSize(TableLayout layout, String location);

@@ -6,7 +6,6 @@ import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.ReplayFiles;
 import io.epochsink.table.ledger.ReplayLedger;
 import io.epochsink.table.metadata.ReplayWatermark;
-import io.epochsink.table.metadata.Rollbacks;
 import io.epochsink.table.metadata.Summaries;
 import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.ReplayEntry;
@@ -42,6 +41,7 @@ public record ReplayAppender(ObjectStorage storage, Executor executor) {
                                 entry.getJobUuid(),
                                 entry.getBatch(),
                                 snapshot.sequenceNumber(),
+                                snapshot.snapshotId(),
                                 batch.getEntryLocation(),
                                 HexFormat.of().formatHex(batch.getEntryDigest().toByteArray()),
                                 previous.rowCount() + manifest.getAddedRowCount())
@@ -51,13 +51,21 @@ public record ReplayAppender(ObjectStorage storage, Executor executor) {
     }
 
     /** The batch number does not show a replay by release 0.2.0, or that a rollback was undone. */
-    private static void checkSelection(LoadedTable base, String job, ReplayEntry entry) {
+    private void checkSelection(LoadedTable base, String job, ReplayEntry entry) {
         if (!ReplayWatermark.readProperty(base.getMetadata(), job).equals(entry.getPreviousProperty())
-                || !entry.getRolledBackSequenceNumbersList().stream()
-                        .allMatch(number -> Rollbacks.isRolledBack(base.getMetadata(), number))) {
+                || hasRegainedBatch(base, job, entry)) {
             throw new InvalidJobException(
                     "Table %s has gained replayed rows of job %s during this replay; it is safe to repeat the command"
                             .formatted(base.getName(), job));
         }
+    }
+
+    private boolean hasRegainedBatch(LoadedTable base, String job, ReplayEntry entry) {
+        List<Long> rolledBack = entry.getRolledBackSequenceNumbersList();
+        return !rolledBack.isEmpty()
+                && new ReplayLedger(storage)
+                        .readHistory(base.getMetadata(), job, entry.getJobUuid()).batches().stream()
+                                .anyMatch(batch -> !batch.isRolledBack()
+                                        && rolledBack.contains(batch.watermark().sequenceNumber()));
     }
 }

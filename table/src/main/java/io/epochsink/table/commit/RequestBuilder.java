@@ -372,9 +372,8 @@ public final class RequestBuilder {
                 ? !base.getJobNames().isEmpty()
                 : Rollbacks.findAncestorBound(base.getMetadata())
                         < base.getLineage().head().sequenceNumber();
-        if (mayBeRolledBack) {
-            properties.put(Rollbacks.PROPERTY, Rollbacks.recordFork(base.getMetadata()));
-        }
+        Rollbacks.findNextValue(base.getMetadata(), mayBeRolledBack)
+                .ifPresent(value -> properties.put(Rollbacks.PROPERTY, value));
         properties.put(Lineage.PROPERTY, createLineage(last).toJson());
         return properties;
     }

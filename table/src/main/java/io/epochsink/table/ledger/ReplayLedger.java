@@ -54,7 +54,7 @@ public final class ReplayLedger {
             String location = watermark.ledger();
             ReplayEntry entry = entriesByDigest.computeIfAbsent(
                     watermark.digest(), digest -> readEntry(location, ByteString.fromHex(digest)));
-            batches.add(new Batch(watermark, entry, Rollbacks.isRolledBack(table, watermark.sequenceNumber())));
+            batches.add(new Batch(watermark, entry, isRolledBack(table, watermark, batches)));
             property = entry.getPreviousProperty();
             watermark = ReplayWatermark.parseProperty(job, jobUuid, property);
         }
@@ -111,6 +111,17 @@ public final class ReplayLedger {
         } catch (IOException e) {
             throw new DamagedFileException(location, content, e.toString());
         }
+    }
+
+    /** Once the table has dropped the record of a rollback, only a later batch can show it. */
+    private static boolean isRolledBack(TableMetadata table, ReplayWatermark batch, List<Batch> laterBatches) {
+        long sequenceNumber = batch.sequenceNumber();
+        boolean isRemoved = Rollbacks.isUndecided(table, sequenceNumber)
+                ? laterBatches.stream()
+                        .anyMatch(later ->
+                                later.entry().getRolledBackSequenceNumbersList().contains(sequenceNumber))
+                : Rollbacks.isRolledBack(table, sequenceNumber);
+        return isRemoved && !batch.isCherryPicked(table);
     }
 
     private byte[] readObject(String location) {

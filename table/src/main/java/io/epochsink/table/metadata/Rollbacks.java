@@ -1,28 +1,49 @@
 package io.epochsink.table.metadata;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import io.epochsink.table.api.InvalidJobException;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The value of the table property {@code epochsink.rollbacks}: the rollbacks that the ancestry of {@code main} has proven.
  * It outlives their snapshots, and also the {@link Lineage}, which an operator removes to accept a rollback.
  *
  * @param forks in increasing order
+ * @param cherryPicks in increasing order
+ * @param undecidedBelow null unless entries were dropped, which concern only snapshots below this sequence number
  */
-public record Rollbacks(List<Lineage.Fork> forks) {
+public record Rollbacks(
+        List<Lineage.Fork> forks,
+        List<CherryPick> cherryPicks,
+        @Nullable Long undecidedBelow) {
     public static final String PROPERTY = "epochsink.rollbacks";
+
+    /** Of each list. Every commit pays for the size of the table's properties. */
+    private static final int MAX_ENTRY_COUNT = 100;
+
+    /** Another client has applied the snapshot {@code sourceSnapshotId} again, before epochsink's with {@code sequenceNumber}. */
+    public record CherryPick(long sequenceNumber, long sourceSnapshotId) {}
 
     public Rollbacks {
         forks = List.copyOf(forks);
+        cherryPicks = cherryPicks == null ? List.of() : List.copyOf(cherryPicks);
     }
 
     public static Rollbacks readFrom(TableMetadata table) {
         String json = table.properties().get(PROPERTY);
-        return json == null ? new Rollbacks(List.of()) : JsonProperties.parseValue(PROPERTY, json, Rollbacks.class);
+        return json == null
+                ? new Rollbacks(List.of(), List.of(), null)
+                : JsonProperties.parseValue(PROPERTY, json, Rollbacks.class);
     }
 
     /** Returns epochsink's newest snapshot among the retained ancestors of {@code main}, or else the oldest of those. */
@@ -52,17 +73,76 @@ public record Rollbacks(List<Lineage.Fork> forks) {
         return !Lineage.isAncestor(readFrom(table).forks, sequenceNumber, findAncestorBound(table));
     }
 
+    /** Returns whether {@code main} descends from a cherry-pick of the replay whose snapshot had {@code snapshotId}. */
+    static boolean isCherryPicked(TableMetadata table, long snapshotId) {
+        return listUnrecordedCherryPicks(table).contains(snapshotId)
+                || readFrom(table).cherryPicks.stream()
+                        .anyMatch(pick ->
+                                pick.sourceSnapshotId == snapshotId && !isRolledBack(table, pick.sequenceNumber));
+    }
+
+    /** Returns whether an entry that concerned the snapshot with {@code sequenceNumber} may have been dropped. */
+    public static boolean isUndecided(TableMetadata table, long sequenceNumber) {
+        Long bound = readFrom(table).undecidedBelow;
+        return bound != null && sequenceNumber < bound;
+    }
+
     /**
-     * Returns the value for the commit that adds the next snapshot to {@code base}. An unreadable value is kept, so that it stops
-     * replays and the publication of dead letters, and no epoch.
+     * Returns the new value, if there is one, for the commit that adds the next snapshot to {@code base}. An unreadable value is
+     * kept, so that it stops replays and the publication of dead letters, and no epoch.
      */
-    public static String recordFork(TableMetadata base) {
-        try {
-            List<Lineage.Fork> forks = new ArrayList<>(readFrom(base).forks);
-            forks.add(new Lineage.Fork(base.nextSequenceNumber(), findAncestorBound(base)));
-            return JsonProperties.formatValue(new Rollbacks(forks));
-        } catch (InvalidJobException e) {
-            return base.property(PROPERTY, "");
+    public static Optional<String> findNextValue(TableMetadata base, boolean mayBeRolledBack) {
+        List<Long> pickedIds = listUnrecordedCherryPicks(base);
+        if (!mayBeRolledBack && pickedIds.isEmpty()) {
+            return Optional.empty();
         }
+        long sequenceNumber = base.nextSequenceNumber();
+        try {
+            return Optional.of(JsonProperties.formatValue(readFrom(base)
+                    .addEntries(
+                            mayBeRolledBack
+                                    ? List.of(new Lineage.Fork(sequenceNumber, findAncestorBound(base)))
+                                    : List.of(),
+                            Lists.transform(pickedIds, id -> new CherryPick(sequenceNumber, id)))));
+        } catch (InvalidJobException e) {
+            return Optional.empty();
+        }
+    }
+
+    private Rollbacks addEntries(List<Lineage.Fork> newForks, List<CherryPick> newPicks) {
+        List<Lineage.Fork> allForks = Lists.newArrayList(Iterables.concat(forks, newForks));
+        List<CherryPick> allPicks = Lists.newArrayList(Iterables.concat(cherryPicks, newPicks));
+        long bound = Longs.max(
+                Objects.requireNonNullElse(undecidedBelow, 0L),
+                dropOldestEntries(allForks, Lineage.Fork::sequenceNumber),
+                dropOldestEntries(allPicks, CherryPick::sequenceNumber));
+        return new Rollbacks(allForks, allPicks, bound == 0 ? null : bound);
+    }
+
+    /** Returns the highest sequence number of a dropped entry, or 0. */
+    private static <T> long dropOldestEntries(List<T> entries, ToLongFunction<T> getSequenceNumber) {
+        List<T> dropped = entries.subList(0, Math.max(0, entries.size() - MAX_ENTRY_COUNT));
+        long highest = dropped.stream().mapToLong(getSequenceNumber).max().orElse(0);
+        dropped.clear();
+        return highest;
+    }
+
+    /** Returns the sources, which may be replays, of the cherry-picks since epochsink's last snapshot on {@code main}. */
+    private static List<Long> listUnrecordedCherryPicks(TableMetadata table) {
+        return Stream.iterate(
+                        table.currentSnapshot(),
+                        snapshot -> snapshot != null && !Summaries.isOwnSnapshot(snapshot),
+                        snapshot -> snapshot.parentId() == null ? null : table.snapshot(snapshot.parentId()))
+                .limit(table.snapshots().size())
+                .flatMap(snapshot -> Summaries.findCount(snapshot, SnapshotSummary.SOURCE_SNAPSHOT_ID_PROP).stream())
+                .filter(id -> mayBeReplay(table.snapshot(id)))
+                .toList();
+    }
+
+    private static boolean mayBeReplay(@Nullable Snapshot snapshot) {
+        return snapshot == null
+                || (Summaries.isOwnSnapshot(snapshot)
+                        && snapshot.summary().keySet().stream()
+                                .anyMatch(key -> key.startsWith(Summaries.REPLAY_BATCH_PREFIX)));
     }
 }

@@ -28,6 +28,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -67,6 +69,12 @@ public final class SimulatedWarehouse implements Warehouse {
     public CompletableFuture<Boolean> hasSchemaChanged(JobState job) {
         // Simulated layouts have no schema.
         return connection.callStore(() -> false);
+    }
+
+    @Override
+    public CompletableFuture<SortedMap<String, JobPosition>> readPositions(String table, Set<String> excludedJobs) {
+        throw new AssertionError(
+                "Only kafka and jsonl jobs compare their slices, and no simulated job has such a source");
     }
 
     @Override

@@ -1,0 +1,156 @@
+package io.epochsink.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochsink.protocol.v1.TableRequest;
+import io.epochsink.table.ledger.ReplayLedger;
+import io.epochsink.table.metadata.EpochManifestEncoder;
+import io.epochsink.table.metadata.JsonProperties;
+import io.epochsink.table.metadata.Lineage;
+import io.epochsink.table.metadata.ReplayWatermark;
+import io.epochsink.table.metadata.Rollbacks;
+import io.epochsink.table.metadata.TableLocations;
+import io.epochsink.table.v1.ReplayEntry;
+import io.epochsink.table.v1.ReplayedSlice;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.TableMetadata;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which replayed batches count after another client has moved {@code main}. */
+class ReplayRollbackTest extends SimulatedTableTest {
+    private TestJob job;
+    private long epochSnapshotId;
+    private long replaySnapshotId;
+
+    @BeforeEach
+    void commitEpochAndReplay() {
+        job = startJob();
+        committer.commitEpoch(job);
+        epochSnapshotId = getHeadId();
+        committer.commitRequest(stageReplay());
+        replaySnapshotId = getHeadId();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void cherryPickedBatchCountsUntilItsCopyIsRolledBack(boolean commitsBeforeCherryPick) {
+        long baseId = rollBackAndDiverge();
+        if (commitsBeforeCherryPick) {
+            committer.commitFence();
+        }
+        assertThat(isReplayed()).isFalse();
+
+        fixture.loadTable().manageSnapshots().cherrypick(replaySnapshotId).commit();
+        long copyId = getHeadId();
+        assertThat(isReplayed()).isTrue();
+
+        committer.commitEpochs(job, 2);
+        fixture.loadTable()
+                .expireSnapshots()
+                .expireSnapshotId(replaySnapshotId)
+                .expireSnapshotId(copyId)
+                .deleteWith(location -> {})
+                .commit();
+        assertThat(isReplayed()).isTrue();
+
+        fixture.loadTable().manageSnapshots().setCurrentSnapshot(baseId).commit();
+        assertThat(isReplayed()).isFalse();
+    }
+
+    @Test
+    void batchIsRefusedIfTheOneThatItRepeatsIsCherryPickedFirst() {
+        rollBackAndDiverge();
+        TableRequest repetition = stageReplay();
+        fixture.loadTable().manageSnapshots().cherrypick(replaySnapshotId).commit();
+
+        committer.commitRequest(repetition);
+
+        assertThat(readHistory().batches()).hasSize(1);
+    }
+
+    @Test
+    void tableKeepsAHundredRollbacksAndRepeatsNoBatchBeforeThem() {
+        rollBackAndDiverge();
+        committer.commitRequest(stageReplay());
+        long baseId = getHeadId();
+        Rollbacks rollbacks = Rollbacks.readFrom(loadMetadata());
+        List<Lineage.Fork> forks = Collections.nCopies(100, rollbacks.forks().get(0));
+        fixture.loadTable()
+                .updateProperties()
+                .set(Rollbacks.PROPERTY, JsonProperties.formatValue(new Rollbacks(forks, List.of(), null)))
+                .commit();
+
+        committer.commitFence();
+        fixture.loadTable().manageSnapshots().rollbackTo(baseId).commit();
+        committer.commitFence();
+
+        assertThat(Rollbacks.readFrom(loadMetadata()).forks()).hasSize(100);
+        assertThat(readHistory().batches())
+                .extracting(ReplayLedger.Batch::isRolledBack)
+                .containsExactly(false, true);
+    }
+
+    /** Returns the new head. Without it, a cherry-pick would only undo the rollback. */
+    @CanIgnoreReturnValue
+    private long rollBackAndDiverge() {
+        fixture.loadTable().manageSnapshots().rollbackTo(epochSnapshotId).commit();
+        fixture.loadTable().newFastAppend().commit();
+        return getHeadId();
+    }
+
+    private TableRequest stageReplay() {
+        TableMetadata table = loadMetadata();
+        TableLocations locations = TableLocations.readFrom(table);
+        String jobUuid = job.getState().getUuid();
+        List<ReplayLedger.Batch> batches = readHistory().batches();
+        EpochManifestEncoder.EncodedManifest manifest = new EpochManifestEncoder(
+                        locations.getStagingLocations(), table.spec())
+                .encodeManifest(
+                        jobUuid, 1, job.stageEpoch(1, false).reports().get(0).getFilesList())
+                .orElseThrow();
+        fixture.storage.putObject(
+                manifest.description().getManifest().getLocation(),
+                manifest.content().toByteArray());
+        ReplayEntry.Builder entry = ReplayEntry.newBuilder()
+                .setJobUuid(jobUuid)
+                .setBatch(batches.size() + 1L)
+                .setPreviousProperty(ReplayWatermark.readProperty(table, job.getName()))
+                .addSlices(ReplayedSlice.newBuilder()
+                        .setName("0")
+                        .addStartOffsets(0)
+                        .addRangeLengths(1))
+                .setData(manifest.description());
+        batches.stream()
+                .filter(ReplayLedger.Batch::isRolledBack)
+                .forEach(batch ->
+                        entry.addRolledBackSequenceNumbers(batch.watermark().sequenceNumber()));
+        return TableRequest.newBuilder()
+                .setId(UUID.randomUUID().toString())
+                .setReplay(new ReplayLedger(fixture.storage).writeEntry(locations, job.getName(), entry))
+                .build();
+    }
+
+    private boolean isReplayed() {
+        return readHistory().offsets().containsOffset("0", 0);
+    }
+
+    private ReplayLedger.History readHistory() {
+        return new ReplayLedger(fixture.storage)
+                .readHistory(loadMetadata(), job.getName(), job.getState().getUuid());
+    }
+
+    private TableMetadata loadMetadata() {
+        return ((BaseTable) fixture.loadTable()).operations().current();
+    }
+
+    private long getHeadId() {
+        return fixture.loadTable().currentSnapshot().snapshotId();
+    }
+}

@@ -36,7 +36,7 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
     /** The last view of a table that existed. With it, a dropped table stays away until there is a new dead letter. */
     private @Nullable TableView publishedView;
 
-    /** The load that shows the created table. */
+    /** The load that shows the created table, or the changes before {@link #reloadTable}. */
     private long loadNumber;
 
     private String watermarkError = "";
@@ -121,9 +121,15 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
                 .map(version -> linkRequest);
     }
 
+    /** Makes {@link #isComplete} wait for a load that starts now, which shows a recent rollback. */
+    void reloadTable() {
+        loadNumber = context.loader.requestLoad();
+    }
+
     /** Returns whether, as of the last plan, every dead letter is published. */
     boolean isComplete() {
         return publishedView != null
+                && context.loader.hasLoaded(loadNumber)
                 && watermarkError.isEmpty()
                 && publications.values().stream().allMatch(JobPublication::isComplete);
     }

@@ -74,6 +74,9 @@ public final class TableCommitter {
             drain = null;
         } else if (drain == null || drain.id() != drainId) {
             drain = new Drain(drainId, sequencer.getAppliedRequestCount());
+            if (deadLetters != null) {
+                deadLetters.planner().reloadTable();
+            }
             context.alarm.wakeNow();
         }
     }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The committed epochs of a job whose dead letters the dead-letter table lacks.
@@ -45,6 +46,14 @@ public record DeadLetterBacklog(List<EntryReference> epochs, long commonEpoch, b
             } else if (isRolledBack) {
                 // Every epoch that the ledger still has was rolled back.
                 published = EntryReference.getDefaultInstance();
+            } else if (!isUnpublished) {
+                // The ledger is trimmed from its start, so the entries up to this epoch that exist were written after a
+                // restore.
+                List<EntryReference> chain = listChain(committed, findPrevious);
+                newestFirst.addAll(chain.subList(0, chain.size() - 1));
+                hasSupersededEpochs |= chain.size() > 1;
+                published = chain.size() > 1 ? chain.get(chain.size() - 1) : published;
+                break;
             } else {
                 break;
             }
@@ -68,5 +77,17 @@ public record DeadLetterBacklog(List<EntryReference> epochs, long commonEpoch, b
         return deadLetters.findPublishedEpoch(job).stream()
                 .mapToObj(epoch -> new CommitIntent.JobDeadLetters(job, reference, epoch, committed))
                 .findFirst();
+    }
+
+    /** Returns {@code newest} and its predecessors. The last element is epoch 0, or an epoch whose entry was trimmed. */
+    private static List<EntryReference> listChain(
+            EntryReference newest, Function<EntryReference, Optional<EntryReference>> findPrevious) {
+        return Stream.iterate(
+                        Optional.of(newest),
+                        Optional::isPresent,
+                        next -> next.filter(reference -> reference.getEpoch() > 0)
+                                .flatMap(findPrevious))
+                .map(Optional::orElseThrow)
+                .toList();
     }
 }

@@ -21,6 +21,9 @@ public record StoredFile(String location, Instant modifiedAt, String tableUuid, 
     /** A manifest list, which only a request on a base up to this number can add. */
     public record RequestFile(long maxBaseSequenceNumber) implements Kind {}
 
+    /** A data file or manifest of rolled-back dead letters, which only a request on a base up to this number can add. */
+    public record CopiedFile(long maxBaseSequenceNumber) implements Kind {}
+
     /** The output of a rewrite, which only a request on a base up to {@code lease} can add, and none once the lease is revoked. */
     public record RewriteFile(long lease) implements Kind {}
 

@@ -1,5 +1,6 @@
 package io.epochsink.table.api;
 
+import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,11 @@ public record TableVersion(
             boolean isTag,
             @Nullable Integer minSnapshotCount,
             @Nullable Duration maxSnapshotAge) {}
+
+    /** Returns 0 if the property is absent or not a number. */
+    public long getLongProperty(String key) {
+        return Objects.requireNonNullElse(Longs.tryParse(properties.getOrDefault(key, "")), 0L);
+    }
 
     public Optional<SnapshotInfo> findHead() {
         return Optional.ofNullable(snapshots.get(headSnapshotId));

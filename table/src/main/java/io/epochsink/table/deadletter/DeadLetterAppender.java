@@ -1,7 +1,5 @@
 package io.epochsink.table.deadletter;
 
-import io.epochsink.protocol.StagedFileNames;
-import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.table.api.CommitIntent.JobDeadLetters;
@@ -30,7 +28,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.Executor;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -135,20 +132,21 @@ public final class DeadLetterAppender {
                 epochs.stream()
                         .filter(epoch -> hasAllFiles(base, job.job(), epoch))
                         .map(epoch -> job.isRolledBack(epoch.reference().getEpoch())
-                                ? copyFiles(base, committed.jobUuid(), epoch)
+                                ? copyFiles(base, epoch)
                                 : epoch.manifest())
                         .toList(),
                 last.reference(),
                 last.totalCount());
     }
 
-    private EpochManifest copyFiles(LoadedTable base, String jobUuid, DeadLetterLedger.Epoch epoch) {
+    /** The watermark already covers the epoch, so the copies are named for the base, which keeps them until their request is fenced. */
+    private EpochManifest copyFiles(LoadedTable base, DeadLetterLedger.Epoch epoch) {
         long number = epoch.reference().getEpoch();
-        TableLocations staging = base.getLocations().getStagingLocations();
-        StagedFileNames names = new StagedFileNames(RoundId.getDefaultInstance(), number, 0);
+        TableLocations locations = base.getLocations();
+        long baseSequenceNumber = base.getMetadata().lastSequenceNumber();
         ManifestInfo original = epoch.manifest().getManifest();
         PartitionSpec spec = base.getMetadata().spec(original.getSpecId());
-        InMemoryOutputFile output = new InMemoryOutputFile(staging.createEpochManifestLocation(jobUuid, number));
+        InMemoryOutputFile output = new InMemoryOutputFile(locations.createCopiedManifestLocation(baseSequenceNumber));
         ManifestWriter<DataFile> writer = Manifests.createWriter(spec, output);
         try (writer) {
             Manifests.forEachDataFile(
@@ -161,8 +159,7 @@ public final class DeadLetterAppender {
                             throw new DamagedFileException(
                                     file.location(), content, "expected " + file.fileSizeInBytes() + " bytes");
                         }
-                        String location = StagedFileNames.getStagingLocation(staging.data(), jobUuid)
-                                + names.createName(UUID.randomUUID().getLeastSignificantBits());
+                        String location = locations.createCopiedFileLocation(baseSequenceNumber);
                         storage.putObject(location, content);
                         writer.add(DataFiles.builder(spec)
                                 .copy(file)

@@ -39,6 +39,7 @@ public record TableLocations(String tableUuid, String data, String metadata, Str
     private static final String OWN_DIRECTORY = "/epochsink/";
     private static final String FINAL_FILE_SUFFIX = "-f.parquet";
     private static final String LIST_DIRECTORY = "lists-";
+    private static final String COPY_DIRECTORY = "copies-";
     private static final String REWRITE_DIRECTORY = "rewrites-";
     private static final Pattern OWN_NAME = Pattern.compile(
             "/epochsink/(?:([0-9a-fA-F-]{36})/epochsink/)?([^/]+)/[0-9a-f]{2}/([0-9]{1,18})-[0-9a-f-]+\\.(?:parquet|avro)$");
@@ -123,6 +124,14 @@ public record TableLocations(String tableUuid, String data, String metadata, Str
         return getOwnMetadataDirectory() + LIST_DIRECTORY + tableUuid + createName(baseSequenceNumber + "-") + ".avro";
     }
 
+    public String createCopiedManifestLocation(long baseSequenceNumber) {
+        return getOwnMetadataDirectory() + COPY_DIRECTORY + tableUuid + createName(baseSequenceNumber + "-") + ".avro";
+    }
+
+    public String createCopiedFileLocation(long baseSequenceNumber) {
+        return getOwnDataDirectory() + COPY_DIRECTORY + tableUuid + createName(baseSequenceNumber + "-") + ".parquet";
+    }
+
     public String createRewrittenManifestLocation(long maxBaseSequenceNumber, int level) {
         return getOwnMetadataDirectory() + REWRITE_DIRECTORY + tableUuid
                 + createName(maxBaseSequenceNumber + "-" + level + "-") + ".avro";
@@ -157,6 +166,9 @@ public record TableLocations(String tableUuid, String data, String metadata, Str
         String groupUuid = group.substring(group.indexOf('-') + 1);
         if (group.startsWith(LIST_DIRECTORY)) {
             return Optional.of(new FileName(groupUuid, new StoredFile.RequestFile(number)));
+        }
+        if (group.startsWith(COPY_DIRECTORY)) {
+            return Optional.of(new FileName(groupUuid, new StoredFile.CopiedFile(number)));
         }
         return Optional.of(
                 group.startsWith(REWRITE_DIRECTORY)

@@ -2,20 +2,30 @@ package io.epochsink.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsink.protocol.v1.AlterJob;
 import io.epochsink.protocol.v1.BadRecordPolicy;
+import io.epochsink.simulation.check.TableSettings;
+import io.epochsink.simulation.store.CatalogLimitation;
 import io.epochsink.simulation.store.SimulatedTable;
+import io.epochsink.simulation.store.Snapshot;
 import io.epochsink.simulation.store.TableState;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Each run ends only once the dead-letter table has every committed dead letter once. */
 class DeadLetterRollbackTest {
+    private final Scenario.Builder cluster = new Scenario.Builder();
+
+    DeadLetterRollbackTest() {
+        cluster.badRecordPolicy = BadRecordPolicy.BAD_RECORD_POLICY_DEAD_LETTER;
+    }
+
     @Test
     void rolledBackDeadLettersArePublishedAgain() {
-        Scenario.Builder builder = new Scenario.Builder();
-        builder.badRecordPolicy = BadRecordPolicy.BAD_RECORD_POLICY_DEAD_LETTER;
-        builder.runEachStep(10, (scenario, step) -> {
-            SimulatedTable deadLetters =
-                    scenario.world.getTable(scenario.getTable().getName() + TableState.DEAD_LETTER_SUFFIX);
+        cluster.runEachStep(10, (scenario, step) -> {
+            SimulatedTable deadLetters = getDeadLetterTable(scenario);
             scenario.waitUntil(() -> deadLetters.getState().getSnapshots().size() >= 3);
             scenario.runSeconds(step * 0.1);
             long formerHead = deadLetters.getState().getHeadSnapshotId();
@@ -25,5 +35,105 @@ class DeadLetterRollbackTest {
             assertThat(deadLetters.getState().getHeadSnapshotId()).isNotEqualTo(formerHead);
             scenario.waitForSavedEpochs(2);
         });
+    }
+
+    @Test
+    void copiesAreKeptWhileTheirRequestOutlastsTheGracePeriod() {
+        cluster.tableProperties.put(TableSettings.GRACE_PERIOD, "2000");
+        cluster.run(scenario -> {
+            SimulatedTable deadLetters = getDeadLetterTable(scenario);
+            scenario.waitUntil(() -> deadLetters.getState().getSnapshots().size() >= 3);
+            deadLetters.setHolding(true);
+            scenario.runSeconds(3);
+            Snapshot formerHead =
+                    deadLetters.getState().findSnapshot(TableState.MAIN).orElseThrow();
+            deadLetters.getExternalClient().rollBack();
+            scenario.waitUntil(() -> scenario.world
+                    .objects
+                    .listFiles(deadLetters.getName() + "/data-", "")
+                    .findAny()
+                    .isPresent());
+
+            // Files are deleted only while the rollback is undone. Its repetition makes the request applicable again.
+            deadLetters.getExternalClient().setReference(TableState.MAIN, formerHead, false);
+            scenario.runSeconds(15);
+            deadLetters.getExternalClient().rollBack();
+            deadLetters.setHolding(false);
+            deadLetters.releaseHeldCalls();
+        });
+    }
+
+    @Test
+    void drainEndsOnlyOnceAnEarlierRollbackIsRepaired() {
+        cluster.jobCount = 2;
+        cluster.sharesTable = true;
+        cluster.runEachStep(5, (scenario, step) -> {
+            SimulatedTable deadLetters = getDeadLetterTable(scenario);
+            scenario.waitUntil(() -> deadLetters.getState().getSnapshots().size() >= 3);
+            scenario.world.awaitConvergence();
+            scenario.runSeconds(3 + step);
+
+            deadLetters.getExternalClient().rollBack();
+            scenario.world.alterJob(AlterJob.newBuilder()
+                    .setJob(Scenario.JOB)
+                    .setDelete(scenario.getJob().getUuid()));
+
+            scenario.waitUntil(() -> scenario.world.getLog().getState().getDeadLetterDrainsCount() == 0);
+            assertThat(scenario.world.tableCheckers.get(0).findUnpublishedDeadLetters())
+                    .isEmpty();
+            scenario.world.submitJob(scenario.world.configuration.jobs().get(0));
+        });
+    }
+
+    @Test
+    void epochsThatRepeatAfterARestoreArePublishedAlthoughTheLostOnesWereTrimmed() {
+        cluster.tableProperties.putAll(
+                Map.of(TableSettings.GRACE_PERIOD, "2000", "epochsink.ledger-trimming.retention-ms", "0"));
+        cluster.run(scenario -> {
+            long backupNanos = LongStream.iterate(0, nanos -> nanos + 1_000_000)
+                    .filter(nanos -> scenario.getTable()
+                            .getStateBefore(nanos)
+                            .findWatermark(Scenario.JOB)
+                            .isPresent())
+                    .findFirst()
+                    .orElseThrow();
+            scenario.world.awaitConvergence();
+            String publishedEntry = getDeadLetterTable(scenario)
+                    .getState()
+                    .findWatermark(Scenario.JOB)
+                    .orElseThrow()
+                    .ledgerLocation();
+            scenario.waitUntil(() -> !scenario.world.objects.hasObject(publishedEntry));
+
+            CatalogRestore restore = new CatalogRestore(scenario.world);
+            restore.stopMachines(false);
+            restore.restoreTables(List.of(scenario.getTable()), backupNanos);
+            restore.resubmitAffectedJobs();
+            restore.startMachines();
+        });
+    }
+
+    /** The table's only snapshot does not show whether the catalog has others. */
+    @Test
+    void tableWithOneCommitDeletesNothingIfTheCatalogHidesItsHistory() {
+        cluster.tableProperties.put(TableSettings.GRACE_PERIOD, "2000");
+        cluster.run(scenario -> {
+            SimulatedTable deadLetters = getDeadLetterTable(scenario);
+            scenario.waitUntil(() -> !deadLetters.getState().getSnapshots().isEmpty());
+            CatalogRestore restore = new CatalogRestore(scenario.world);
+            restore.stopMachines(false);
+            restore.restoreTables(List.of(deadLetters), 0);
+            deadLetters.addLimitation(CatalogLimitation.HIDES_HISTORY);
+            restore.startMachines();
+
+            scenario.waitUntil(() -> !deadLetters.getState().getSnapshots().isEmpty());
+            deadLetters.setDroppingAll(true);
+            scenario.runSeconds(20);
+            deadLetters.setDroppingAll(false);
+        });
+    }
+
+    private static SimulatedTable getDeadLetterTable(Scenario scenario) {
+        return scenario.world.getTable(scenario.getTable().getName() + TableState.DEAD_LETTER_SUFFIX);
     }
 }

@@ -65,6 +65,24 @@ class MaintenanceTest {
         });
     }
 
+    /** The request asserts that the name is unused, which holds again once the second tag is dropped. */
+    @Test
+    void filesOfAHeldRestorationAreKeptWhileAnotherTagHasItsName() {
+        cluster.runEachStep(10, (scenario, step) -> {
+            scenario.runSeconds(step);
+            Snapshot tagged = tagExpiringSnapshot(scenario);
+            scenario.getTable().setHolding(true);
+            scenario.runSeconds(3);
+            scenario.getTable().getExternalClient().setReference(TAG, getHead(scenario), true);
+            scenario.runSeconds(25);
+
+            scenario.getTable().getExternalClient().dropReference(TAG);
+            assertThat(tagged.streamLocations().skip(1)).allMatch(scenario.world.objects::hasObject);
+            scenario.getTable().setHolding(false);
+            scenario.getTable().releaseHeldCalls();
+        });
+    }
+
     @Test
     void nothingIsDeletedWhileARollbackIsUnresolved() {
         assertDeletionStops(3, table -> table.getExternalClient().rollBack(), table -> {});

@@ -151,8 +151,8 @@
 
 - mechanism: a hidden history blocks deletion
   file: TableMaintenance
-  guard: '= <<!showsHistory>>'
-  replacement: 'false'
+  guard: 'version.snapshots().size() > 1'
+  replacement: 'true'
   violation: 'hidden snapshot'
 
 - mechanism: an old view blocks deletion
@@ -358,3 +358,27 @@
   guard: 'context.loop().getElapsed(verifiedNanos).compareTo(MAX_UNVERIFIED_AGE) < 0'
   replacement: 'true'
   test: 'simulation.MaintenanceTest#oldRewriteWhoseOutputAnotherClientDeletedIsNotCommitted'
+
+- mechanism: one snapshot does not prove that the catalog shows its history
+  file: TableMaintenance
+  guard: 'version.lastSequenceNumber() == 0'
+  replacement: 'version.lastSequenceNumber() <= 1'
+  test: 'simulation.DeadLetterRollbackTest#tableWithOneCommitDeletesNothingIfTheCatalogHidesItsHistory'
+
+- mechanism: a copy of a dead letter stays until its request is fenced
+  file: DeletionRule
+  guard: 'copy.maxBaseSequenceNumber() < state.getLastSequenceNumber()'
+  replacement: 'true'
+  test: 'simulation.DeadLetterRollbackTest#copiesAreKeptWhileTheirRequestOutlastsTheGracePeriod'
+
+- mechanism: a sweep waits for the restoration floor
+  file: Sweep
+  guard: 'deletion.files().stream().anyMatch(RestorationFloor::isRestorable)'
+  replacement: 'false'
+  test: 'simulation.MaintenanceTest#filesOfAHeldRestorationAreKeptWhileAnotherTagHasItsName'
+
+- mechanism: a drain loads the dead-letter table
+  file: TableCommitter
+  guard: 'deadLetters.planner().reloadTable();'
+  replacement: ''
+  test: 'simulation.DeadLetterRollbackTest#drainEndsOnlyOnceAnEarlierRollbackIsRepaired'

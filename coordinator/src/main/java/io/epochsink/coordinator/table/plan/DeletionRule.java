@@ -109,6 +109,9 @@ record DeletionRule(CollectionMarker marker, StoredFile markerFile, Duration age
         if (file.kind() instanceof RequestFile requestFile) {
             return requestFile.maxBaseSequenceNumber() < state.getLastSequenceNumber();
         }
+        if (file.kind() instanceof StoredFile.CopiedFile copy) {
+            return copy.maxBaseSequenceNumber() < state.getLastSequenceNumber();
+        }
         return file.kind() instanceof MetadataFile metadata && metadata.version() < state.getOldestMetadataVersion();
     }
 

@@ -1,12 +1,10 @@
 package io.epochsink.coordinator.table.plan;
 
 import com.google.common.base.Splitter;
-import com.google.common.primitives.Longs;
 import io.epochsink.table.api.SnapshotInfo;
 import io.epochsink.table.api.TableVersion;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -46,10 +44,7 @@ final class MarkedSnapshots {
         return version.snapshots().values().stream()
                 .filter(snapshot -> snapshot.origin() == SnapshotInfo.Origin.RESTORED_COPY)
                 .mapToLong(SnapshotInfo::sequenceNumber)
-                .reduce(
-                        Objects.requireNonNullElse(
-                                Longs.tryParse(version.properties().getOrDefault(RESTORATION_PROPERTY, "")), 0L),
-                        Math::max);
+                .reduce(version.getLongProperty(RESTORATION_PROPERTY), Math::max);
     }
 
     /** Returns the property that keeps that number after the reference's snapshot has expired. */

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -130,9 +131,16 @@ final class OrphanRemover {
 
     /** Every view that this object is given descends from the earlier ones, and so from that of its last marker. */
     Map<String, String> planProperties(TableVersion base) {
-        return markedSnapshotId.isPresent()
-                ? MarkedSnapshots.addSnapshot(base, markedSnapshotId.getAsLong())
-                : Map.of();
+        Map<String, String> properties = new TreeMap<>();
+        markedSnapshotId.ifPresent(id -> properties.putAll(MarkedSnapshots.addSnapshot(base, id)));
+        if (state instanceof Sweeping sweeping) {
+            properties.putAll(sweeping.sweep().planProperties(base));
+        }
+        return properties;
+    }
+
+    boolean needsCommit(TableVersion current) {
+        return state instanceof Sweeping sweeping && sweeping.sweep().needsCommit(current);
     }
 
     long getDeletedFileCount() {

@@ -53,7 +53,8 @@ final class ReferenceRestorer {
         }
     }
 
-    private record Removal(RestoreReference intent, long unixMillis, int failureCount, long retryNanos) {}
+    /** The commit of {@code head} removed the reference. */
+    private record Removal(RestoreReference intent, SnapshotInfo head, int failureCount, long retryNanos) {}
 
     private final PlannerContext context;
     private final CallSlot reads;
@@ -79,12 +80,14 @@ final class ReferenceRestorer {
             versions.put(log.get(log.size() - 1), Optional.of(new Version(log.get(log.size() - 1), current)));
             compareVersions(log);
         }
-        // By the time of the head, so that a removal lapses only once main has moved past every request that restores
-        // it.
+        // A pending removal blocks the sweep that would raise the floor, so it also lapses with time.
         long cutoffMillis =
                 current.findHead().map(SnapshotInfo::timestampMillis).orElse(0L)
                         - settings.cleanup().gracePeriod().toMillis();
-        removals.values().removeIf(removal -> removal.unixMillis() <= cutoffMillis);
+        removals.values()
+                .removeIf(removal -> removal.head().timestampMillis() <= cutoffMillis
+                        || RestorationFloor.coversSequenceNumber(
+                                current, removal.head().sequenceNumber()));
     }
 
     /** Returns the references that a request on {@code base} restores. */
@@ -108,7 +111,7 @@ final class ReferenceRestorer {
         removals.computeIfPresent(
                 reference.name(),
                 (name, removal) ->
-                        new Removal(removal.intent(), removal.unixMillis(), removal.failureCount() + 1, retryNanos));
+                        new Removal(removal.intent(), removal.head(), removal.failureCount() + 1, retryNanos));
         removals.values().removeIf(removal -> removal.failureCount() >= MAX_ATTEMPTS);
     }
 
@@ -162,7 +165,7 @@ final class ReferenceRestorer {
                                     name,
                                     new Removal(
                                             new RestoreReference(name, previous.location()),
-                                            head.timestampMillis(),
+                                            head,
                                             0,
                                             context.loop().getNanoTime()));
                         }));

@@ -88,11 +88,22 @@ final class Sweep {
                 skippedItemError = slot.getError();
                 started.remove(slot);
                 context.alarm().wakeNow();
-            } else if (slot.isFree()) {
+            } else if (slot.isFree() && !awaitsFloor(requireNonNull(started.get(slot)), current)) {
                 startItem(slot, requireNonNull(started.get(slot)), current, settings);
             }
         }
         return started.isEmpty() && queue.isEmpty();
+    }
+
+    Map<String, String> planProperties(TableVersion base) {
+        // A marker from before a restore of the catalog can be ahead of the table.
+        return RestorationFloor.planProperties(
+                base, Math.min(base.lastSequenceNumber(), rule.marker().getLastSequenceNumber()));
+    }
+
+    /** Returns whether a deletion waits for a commit with {@link #planProperties}. */
+    boolean needsCommit(TableVersion current) {
+        return started.values().stream().anyMatch(item -> awaitsFloor(item, current));
     }
 
     long getDeletedFileCount() {
@@ -105,6 +116,12 @@ final class Sweep {
                 .filter(error -> !error.isEmpty())
                 .findFirst()
                 .orElse(skippedItemError);
+    }
+
+    private boolean awaitsFloor(WorkItem item, TableVersion current) {
+        return item instanceof Deletion deletion
+                && !RestorationFloor.coversSequenceNumber(current, rule.marker().getLastSequenceNumber())
+                && deletion.files().stream().anyMatch(RestorationFloor::isRestorable);
     }
 
     private void startItem(CallSlot slot, WorkItem item, TableVersion current, MaintenanceSettings.Cleanup settings) {

@@ -195,11 +195,11 @@ public final class TableMaintenance {
         planners.prefixes().advanceState(view, settings.cleanup().getPassInterval(), ownerBlocker.isEmpty());
         String damage = blocker.isEmpty() ? findDeletionBlocker(version).orElse("") : blocker;
         // A new term has learned nothing yet. Our requests never expire their base, so they leave two snapshots.
-        boolean showsHistory = version.snapshots().size() > 1 || version.lastSequenceNumber() <= 1;
-        deletionBlocker = !showsHistory && damage.isEmpty()
+        boolean showsHistory = version.snapshots().size() > 1 || version.lastSequenceNumber() == 0;
+        deletionBlocker = !showsHistory && version.lastSequenceNumber() > 1 && damage.isEmpty()
                 ? "The catalog does not return earlier snapshots, so the files that it may retain are unknown"
                 : damage;
-        if (deletionBlocker.isEmpty()) {
+        if (showsHistory && deletionBlocker.isEmpty()) {
             planners.orphans().advanceState(view, settings.cleanup(), ownerBlocker.isEmpty());
             deletionBlocker = ownerBlocker.orElse("");
             if (ownerBlocker.isEmpty()) {
@@ -217,6 +217,7 @@ public final class TableMaintenance {
         needsCommit = damage.isEmpty()
                 && settings.cleanup().removesOrphans()
                 && (!planners.leases().planProperties(version).isEmpty()
+                        || planners.orphans().needsCommit(version)
                         || (isQuiet && (!showsHistory || planners.history().isErasureDue())));
     }
 

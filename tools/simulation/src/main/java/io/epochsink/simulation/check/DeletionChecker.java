@@ -30,7 +30,7 @@ final class DeletionChecker implements TableListener {
     private final ObjectStore objects;
     private final SimulatedTable table;
     private final Supplier<ClusterState> clusterState;
-    private final ReferenceCounts references = new ReferenceCounts();
+    private final ReferenceCounts references;
     private final List<SimulatedRequest> requests = new ArrayList<>();
     private long rolledBackSinceNanos = NEVER;
     private long disabledSinceNanos = NEVER;
@@ -42,6 +42,7 @@ final class DeletionChecker implements TableListener {
         this.table = table;
         this.clusterState = clusterState;
         objects = tables.objects();
+        references = new ReferenceCounts(objects);
     }
 
     boolean isReferenced(String location) {

@@ -5,11 +5,15 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import io.epochsink.simulation.store.ContentFile;
 import io.epochsink.simulation.store.Manifest;
+import io.epochsink.simulation.store.ObjectStore;
 import io.epochsink.simulation.store.Snapshot;
 import io.epochsink.simulation.store.TableState;
+import io.epochsink.table.api.SnapshotInfo;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Tracks which files the retained snapshots of a table reference, and when each file last left them. */
@@ -17,7 +21,22 @@ final class ReferenceCounts {
     private final Multiset<String> counts = HashMultiset.create();
     private final Map<String, Long> releaseNanos = new HashMap<>();
 
+    /** The manifests that another client's expiry deleted before a restored reference listed them. Nobody can know their files. */
+    private final Set<String> lostManifests = new HashSet<>();
+
+    private final ObjectStore objects;
+
+    ReferenceCounts(ObjectStore objects) {
+        this.objects = objects;
+    }
+
     void recordVersion(TableState previous, TableState current, long nowNanos) {
+        listOnlyIn(current, previous).stream()
+                .filter(snapshot -> snapshot.origin() == SnapshotInfo.Origin.RESTORED_COPY)
+                .flatMap(snapshot -> snapshot.manifests().stream())
+                .map(Manifest::getLocation)
+                .filter(location -> !objects.hasObject(location) && !isReferenced(location))
+                .forEach(lostManifests::add);
         listOnlyIn(current, previous)
                 .forEach(snapshot -> visitFiles(snapshot, location -> counts.add(location, 1) == 0));
         listOnlyIn(previous, current)
@@ -41,10 +60,10 @@ final class ReferenceCounts {
     }
 
     /** Visits the files of a manifest only if {@code visitor} returns true for the manifest. */
-    private static void visitFiles(Snapshot snapshot, Predicate<String> visitor) {
+    private void visitFiles(Snapshot snapshot, Predicate<String> visitor) {
         var unused = visitor.test(snapshot.manifestList());
         for (Manifest manifest : snapshot.manifests()) {
-            if (visitor.test(manifest.getLocation())) {
+            if (visitor.test(manifest.getLocation()) && !lostManifests.contains(manifest.getLocation())) {
                 for (ContentFile file : manifest.files()) {
                     unused = visitor.test(file.location());
                 }

@@ -252,14 +252,13 @@ final class RequestEncoder {
                 .flatMap(entry -> entry
                         .deadLetters()
                         .filter(manifest -> manifest.streamLocations().allMatch(objects::hasObject))
-                        .map(manifest ->
-                                job.isRolledBack(entry.getEpochNumber()) ? copyFiles(entry, manifest) : manifest)
+                        .map(manifest -> job.isRolledBack(entry.getEpochNumber()) ? copyFiles(manifest) : manifest)
                         .stream())
                 .toList();
     }
 
-    private Manifest copyFiles(LedgerRecord entry, Manifest manifest) {
-        StoredFile.Kind kind = new StoredFile.EpochFile(entry.epoch().job().getUuid(), entry.getEpochNumber());
+    private Manifest copyFiles(Manifest manifest) {
+        StoredFile.Kind kind = new StoredFile.CopiedFile(base.lastSequenceNumber);
         return objects.putManifest(
                 base.name,
                 kind,

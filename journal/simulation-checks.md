@@ -49,13 +49,22 @@ The simulated grace period is a few seconds, and the default is 24 hours.
 
 | Seeds | Failure | Cause |
 |---|---|---|
-| 95220685, 95915361, 95716647, 95633635 | A sweep deletes a dead-letter file that a request in flight, or the table, references | Probably the copy of a rolled-back dead letter, whose name has a settled epoch, in a request that outlasts the grace period. A copy needs a lease, like a rewrite's output. |
-| 95346697, 95481920 | A sweep deletes a dead-letter file of a snapshot that the catalog hides | Not traced |
-| 95641877 | A request adds a deleted manifest | Probably the restoration of a reference that outlasts the grace period |
-| 95084741 | A sweep deletes a file of a restored reference | The reference already lacked a manifest, so it was unreadable. Another client's expiry ran during its restoration. |
-| 95595938, 95962459, 95529785, 95130249 | Dead letters stay unpublished | Not traced. In an earlier seed, their table was rolled back just before its last job was deleted. |
+| 95220685, 95915361, 95716647, 95633635 | A sweep deletes a dead-letter file that a request in flight, or the table, references | The copy of a rolled-back dead letter was named for its epoch, which the watermark already covered. A rollback stops deletion, but not while it is undone, and its repetition makes a held request applicable again. A copy is now named for its request's base. `DeadLetterRollbackTest` |
+| 95346697, 95481920 | A sweep deletes a dead-letter file of a snapshot that the catalog hides | A table with one commit counted as showing its history, also after a restore to before that commit. It now deletes nothing until it has two snapshots. `DeadLetterRollbackTest` |
+| 95641877 | A request adds a deleted manifest | A new tag took the name of a removed one, which ended the block of deletions. It was dropped, and the held restoration landed. See [below](#the-restoration-floor). `MaintenanceTest` |
+| 95084741 | A sweep deletes a file of a restored reference | A wrong check. Another client's expiry had deleted the file's manifest during the restoration, so nobody could know or read the file. The check now follows only the manifests that existed when the reference was restored. |
+| 95595938, 95130249 | Dead letters stay unpublished | A drain ended by a view from before a rollback of their table. It now loads that table first. `DeadLetterRollbackTest` |
+| 95962459, 95529785 | The same | After a restore of the main table, the comparison of both chains stopped at a trimmed entry of the lost one. The entries up to that epoch which still exist are now published. `DeadLetterRollbackTest` |
 | 95731018, 95409839, 95123670, 95177737, 95612766, 95133300, 95268573 | An orphan under a former `write.data.path` stays | Not traced. In an earlier seed, the path changed twice while maintenance was restarting. |
 | 95212838, 95395770, 95919113 | P9: a slice is left out of 7 or 8 epochs | Not traced |
+
+## The restoration floor
+
+| Option | Result |
+|---|---|
+| Keep the block of deletions until `main` has moved | A new committer compares only 8 versions, so it may not know of the held request. |
+| Sweep only if the head is a grace period newer than the marker's | It depends on the committers' clocks. |
+| A commit raises a floor, below which nothing is restored (chosen) | It needs no memory and no clock. Only data files and manifests wait for it. Manifest lists do not, or the garbage of each empty commit would cause another. |
 
 ## What the checks do not expect
 

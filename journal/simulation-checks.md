@@ -55,7 +55,7 @@ The simulated grace period is a few seconds, and the default is 24 hours.
 | 95084741 | A sweep deletes a file of a restored reference | A wrong check. Another client's expiry had deleted the file's manifest during the restoration, so nobody could know or read the file. The check now follows only the manifests that existed when the reference was restored. |
 | 95595938, 95130249 | Dead letters stay unpublished | A drain ended by a view from before a rollback of their table. It now loads that table first. `DeadLetterRollbackTest` |
 | 95962459, 95529785 | The same | After a restore of the main table, the comparison of both chains stopped at a trimmed entry of the lost one. The entries up to that epoch which still exist are now published. `DeadLetterRollbackTest` |
-| 95731018, 95409839, 95123670, 95177737, 95612766, 95133300, 95268573 | An orphan under a former `write.data.path` stays | Not traced. In an earlier seed, the path changed twice while maintenance was restarting. |
+| 95731018, 95409839, 95123670, 95177737, 95612766, 95133300, 95268573 | An orphan under a former `write.data.path` stays | See [file ownership](file-ownership.md). |
 | 95212838, 95395770, 95919113 | P9: a slice is left out of 7 or 8 epochs | Not traced |
 
 ## The restoration floor

@@ -100,6 +100,7 @@ class CleanupTest extends MaintainedTableTest {
     @Test
     void requestInFlightSurvivesOrphanRemoval() {
         TestJob job = startJobWithCleanup("0");
+        committer.commitEpoch(job);
         CommitRequest inFlight = committer.buildRequest(job.toBatch(job.prepareEpoch()));
 
         waitForPasses(3, committer::loadTable);
@@ -134,7 +135,7 @@ class CleanupTest extends MaintainedTableTest {
                 .set("epochsink.orphan-removal.grace-period-ms", "2000")
                 .commit();
         TableFixture.repeatUntil(
-                "the successor deletes the file", committer::loadTable, () -> !fixture.hasObject(staged));
+                "the successor deletes the file", this::commitPendingMaintenance, () -> !fixture.hasObject(staged));
         assertTableHolds(job);
     }
 
@@ -174,7 +175,7 @@ class CleanupTest extends MaintainedTableTest {
                 .commit();
         SequencedTableTest.enableMaintenance(fixture.loadTable());
 
-        waitUntilDeleted(removed.getLastStagedLocations(), committer::loadTable);
+        waitUntilDeleted(removed.getLastStagedLocations(), this::commitPendingMaintenance);
         waitForPasses(1, committer::loadTable);
         assertThat(fixture.hasObject(entry)).isTrue();
 

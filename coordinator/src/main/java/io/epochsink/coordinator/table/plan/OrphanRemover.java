@@ -117,8 +117,8 @@ final class OrphanRemover {
             }
         } else if (state instanceof StoringMarker) {
             storeMarker(view);
-        } else if (isPassOutdated || (calls.getFailureCount() > 0 && isMarkerDue)) {
-            // A pass that keeps failing gives way to the next, whose later markers supersede a damaged one.
+        } else if (isPassOutdated || ((calls.getFailureCount() > 0 || needsCommit(view.getVersion())) && isMarkerDue)) {
+            // A pass that cannot advance gives way to the next, whose later markers supersede a damaged one.
             endPass();
         } else if (state instanceof ListingMarkers listing) {
             startCall(store.listMarkers(view), markers -> selectMarkers(listing.pass(), markers, settings));

@@ -17,6 +17,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,10 +66,10 @@ public final class Simulation {
     }
 
     /**
-     * Returns the description of the violation with the lowest seed below {@code seedCount}, if there is one. Runs of
-     * higher seeds are then interrupted, because a run that makes no progress can take minutes.
+     * Returns the description of the violation that contains {@code pattern} and has the lowest seed below {@code
+     * seedCount}. Runs of higher seeds are then interrupted, because a run that makes no progress can take minutes.
      */
-    public static Optional<String> findViolation(long seedCount) {
+    public static Optional<String> findViolation(long seedCount, Pattern pattern) {
         ExecutorService executor =
                 Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
         try {
@@ -77,7 +78,8 @@ public final class Simulation {
                     .toList();
             return runs.stream()
                     .map(Futures::getUnchecked)
-                    .filter(result -> result.violation().isPresent())
+                    .filter(result ->
+                            result.violation().filter(pattern.asPredicate()).isPresent())
                     .findFirst()
                     .map(Result::describeViolation);
         } finally {

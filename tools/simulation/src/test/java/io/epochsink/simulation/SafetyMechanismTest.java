@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.AfterAll;
@@ -60,17 +61,14 @@ class SafetyMechanismTest {
                 files.forEach(sourceFiles::add);
             }
         }
-        for (var mutations :
-                Multimaps.index(listMutations(), Mutation::file).asMap().entrySet()) {
-            List<Path> matches = sourceFiles.stream()
-                    .filter(file -> file.endsWith(mutations.getKey() + ".java"))
-                    .toList();
-            assertThat(matches).as("source files named %s", mutations.getKey()).hasSize(1);
-            String source = Files.readString(matches.get(0));
+        for (var mutations : Multimaps.index(listMutations(), mutation -> findSourceFile(sourceFiles, mutation.file()))
+                .asMap()
+                .entrySet()) {
+            String source = Files.readString(mutations.getKey());
             for (Mutation mutation : mutations.getValue()) {
                 source = mutation.insertSwitch(source);
             }
-            arguments.add(Files.writeString(directory.resolve(matches.get(0).getFileName()), source)
+            arguments.add(Files.writeString(directory.resolve(mutations.getKey().getFileName()), source)
                     .toString());
         }
         assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments.toArray(String[]::new)))
@@ -98,13 +96,14 @@ class SafetyMechanismTest {
     @ParameterizedTest
     @MethodSource("listMutations")
     void checkFailsWithoutMechanism(Mutation mutation) throws ReflectiveOperationException {
+        Pattern violation = Pattern.compile(Objects.requireNonNullElse(mutation.violation(), ""));
         System.setProperty(Mutation.ACTIVE_PROPERTY, mutation.mechanism());
         try {
             Optional<?> failure = mutation.test() != null
                     ? runInLoader(mutation.test())
                     : (Optional<?>) loader.loadClass(Simulation.class.getName())
-                            .getMethod("findViolation", long.class)
-                            .invoke(null, MAX_SEED_COUNT);
+                            .getMethod("findViolation", long.class, Pattern.class)
+                            .invoke(null, MAX_SEED_COUNT, violation);
 
             System.out.println(mutation + ": "
                     + failure.flatMap(text -> text.toString().lines().findFirst())
@@ -112,10 +111,18 @@ class SafetyMechanismTest {
             assertThat(failure).as(mutation.mechanism()).isPresent();
             assertThat(failure.orElseThrow().toString())
                     .as(mutation.mechanism())
-                    .containsPattern(Objects.requireNonNullElse(mutation.violation(), ""));
+                    .containsPattern(violation);
         } finally {
             System.clearProperty(Mutation.ACTIVE_PROPERTY);
         }
+    }
+
+    private static Path findSourceFile(List<Path> sourceFiles, String name) {
+        List<Path> matches = sourceFiles.stream()
+                .filter(file -> file.endsWith(name + ".java"))
+                .toList();
+        assertThat(matches).as("source files named %s", name).hasSize(1);
+        return matches.get(0);
     }
 
     private static Optional<?> runInLoader(String test) throws ReflectiveOperationException {

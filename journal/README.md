@@ -34,6 +34,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Bounding the reports that a node holds](report-budget.md)
 - [One rule for every shared resource](fair-shares.md)
 - [Transport and security](transport.md)
+- [Heartbeats only where they detect something](heartbeats.md)
 
 ## Writers and storage
 

@@ -53,6 +53,7 @@ final class DefaultWriterClient implements WriterClient {
                 .setProcessId(HexFormat.of().toHexDigits(random.nextLong())
                         + HexFormat.of().toHexDigits(random.nextLong()))
                 .setDescription(description)
+                .setSupportsPauses(true)
                 .build();
         host = new SessionHost(environment.session(), hello, coordinators);
         loop.execute(host::start);

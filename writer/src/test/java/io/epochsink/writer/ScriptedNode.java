@@ -72,6 +72,14 @@ final class ScriptedNode implements Transport.Stream {
         loop.runDueTasks();
     }
 
+    /** Sends a last heartbeat, which starts a pause. */
+    void sendPause(Duration duration) {
+        isSilent = true;
+        listener.onBatch(CoordinatorBatch.newBuilder()
+                .setPauseMs((int) duration.toMillis())
+                .build());
+    }
+
     void resetStream() {
         listener.onClosed("connection reset");
         loop.runDueTasks();

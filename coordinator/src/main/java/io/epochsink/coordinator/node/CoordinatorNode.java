@@ -199,6 +199,10 @@ public final class CoordinatorNode {
         return timedOutProcessIds;
     }
 
+    boolean ownsJob(String job) {
+        return coordinators.containsKey(job);
+    }
+
     Routing getRouting() {
         return routing;
     }

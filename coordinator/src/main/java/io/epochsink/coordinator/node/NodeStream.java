@@ -31,6 +31,7 @@ public final class NodeStream implements WriterStream, PoolStream {
     private static final int MAX_DESCRIPTION_LENGTH = 200;
     private static final int MAX_BATCH_BYTES = Limits.MAX_MESSAGE_BYTES / 4;
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+    private static final int PAUSE_TICK_COUNT = 20;
 
     private final CoordinatorNode node;
     private final NodeEnvironment environment;
@@ -44,6 +45,11 @@ public final class NodeStream implements WriterStream, PoolStream {
     private boolean closed;
     private final SilenceDetector silence = new SilenceDetector();
     private boolean sentSinceTick;
+    /** False for a process of a pool, whose loss the node that places writers must notice. */
+    private boolean allowsPauses;
+
+    private boolean receivedSincePause;
+    private int remainingPauseTickCount;
 
     NodeStream(CoordinatorNode node, NodeEnvironment environment, WriterConnection connection) {
         this.node = node;
@@ -54,6 +60,8 @@ public final class NodeStream implements WriterStream, PoolStream {
     /** Takes the next batch from the writer process. */
     public void onBatch(WriterBatch batch) {
         silence.recordBatch();
+        receivedSincePause = true;
+        remainingPauseTickCount = 0;
         try {
             for (WriterMessage message : batch.getMessagesList()) {
                 if (!closed) {
@@ -132,6 +140,12 @@ public final class NodeStream implements WriterStream, PoolStream {
     /** Called once per heartbeat interval. */
     void onTick() {
         silence.recordTick();
+        if (remainingPauseTickCount > 0) {
+            // An interval of a pause counts as one with a heartbeat.
+            remainingPauseTickCount--;
+            silence.recordBatch();
+            return;
+        }
         if (silence.hasTimedOut(isHandshakeComplete())) {
             node.getTimedOutProcessIds().add(processId);
             LOG.info("Process {} has been silent for the session timeout", description);
@@ -141,7 +155,7 @@ public final class NodeStream implements WriterStream, PoolStream {
             return;
         }
         if (!sentSinceTick) {
-            connection.send(CoordinatorBatch.getDefaultInstance());
+            sendHeartbeat();
         }
         sentSinceTick = false;
     }
@@ -171,10 +185,24 @@ public final class NodeStream implements WriterStream, PoolStream {
                 .build());
     }
 
+    /** Only the owners of a process's jobs need to notice its loss quickly (journal/heartbeats.md). */
+    private void sendHeartbeat() {
+        CoordinatorBatch.Builder heartbeat = CoordinatorBatch.newBuilder();
+        if (allowsPauses && receivedSincePause && watchedJobs.stream().noneMatch(node::ownsJob)) {
+            receivedSincePause = false;
+            silence.recordBatch();
+            remainingPauseTickCount = PAUSE_TICK_COUNT;
+            heartbeat.setPauseMs(PAUSE_TICK_COUNT
+                    * (int) environment.settings().getHeartbeatInterval().toMillis());
+        }
+        connection.send(heartbeat.build());
+    }
+
     private void onMessage(WriterMessage message) {
         if (!isHandshakeComplete()) {
             onHello(message);
         } else if (message.hasPoolOffer()) {
+            allowsPauses = false;
             node.acceptPoolOffer(this, message.getPoolOffer())
                     .ifPresentOrElse(
                             reason -> refuseStream(RefusalCode.REFUSAL_CODE_INVALID_MESSAGE, reason),
@@ -230,6 +258,7 @@ public final class NodeStream implements WriterStream, PoolStream {
                             .formatted(hello.getProtocolVersion(), Limits.PROTOCOL_VERSION));
         } else {
             processId = hello.getProcessId();
+            allowsPauses = hello.getSupportsPauses();
             featureVersion = Math.max(0, hello.getFeatureVersion());
             if (node.getTimedOutProcessIds().remove(processId)) {
                 silence.extendTimeout();
@@ -258,6 +287,7 @@ public final class NodeStream implements WriterStream, PoolStream {
         if (outbox.getMessagesCount() > 0 && !closed) {
             connection.send(outbox.build());
             sentSinceTick = true;
+            remainingPauseTickCount = 0;
         }
         outbox.clear();
         outboxBytes = 0;

@@ -62,6 +62,8 @@ public final class TransportSecurity {
         InetSocketAddress parsed = checkAddress(address);
         return NettyChannelBuilder.forAddress(parsed.getHostString(), parsed.getPort(), createChannelCredentials())
                 .directExecutor()
+                // A fixed window, because an adaptive one adds a ping to each heartbeat.
+                .flowControlWindow(NettyChannelBuilder.DEFAULT_FLOW_CONTROL_WINDOW)
                 .disableRetry()
                 .disableServiceConfigLookUp()
                 .proxyDetector(target -> null)

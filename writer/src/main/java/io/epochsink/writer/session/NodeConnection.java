@@ -85,6 +85,14 @@ final class NodeConnection {
         }
     }
 
+    /** Ends the stream's pause, if it is in one. */
+    void resumeHeartbeats() {
+        if (attempt != null && attempt.isPaused) {
+            attempt.stream.send(WriterBatch.getDefaultInstance());
+            attempt.endPause();
+        }
+    }
+
     /** Replaces the stream, whatever state the connection is in. */
     void restart() {
         if (attempt == null) {
@@ -103,7 +111,6 @@ final class NodeConnection {
 
     /** Sends what is queued and ends the connection permanently. */
     void close() {
-        cancelTimer();
         if (attempt != null) {
             attempt.flushBatch();
             if (isOpen()) {
@@ -113,6 +120,7 @@ final class NodeConnection {
             }
             attempt = null;
         }
+        cancelTimer();
     }
 
     private void dropStream(String reason, Duration minDelay) {
@@ -149,6 +157,7 @@ final class NodeConnection {
 
         private final WriterBatch.Builder batch = WriterBatch.newBuilder();
         private long batchBytes;
+        private boolean isPaused;
         private Duration tickInterval = HANDSHAKE_TICK_INTERVAL;
         private Duration silenceTimeout = handshakeBackoff.nextDelay();
         private Duration silence = Duration.ZERO;
@@ -162,6 +171,12 @@ final class NodeConnection {
         private void acceptBatch(CoordinatorBatch received) {
             silence = Duration.ZERO;
             silenceUpdateNanos = loop.getNanoTime();
+            endPause();
+            if (welcome != null && received.getPauseMs() > 0) {
+                isPaused = true;
+                cancelTimer();
+                timer = loop.schedule(Duration.ofMillis(received.getPauseMs()), NodeConnection.this::resumeHeartbeats);
+            }
             for (CoordinatorMessage message : received.getMessagesList()) {
                 if (attempt != this) {
                     return;
@@ -211,6 +226,15 @@ final class NodeConnection {
             timer = loop.schedule(tickInterval, this::runTick);
         }
 
+        private void endPause() {
+            if (isPaused) {
+                isPaused = false;
+                silenceUpdateNanos = loop.getNanoTime();
+                cancelTimer();
+                scheduleTick();
+            }
+        }
+
         private void runTick() {
             // A late tick counts as one interval: this process was paused, and the node's batches may be unread.
             Duration elapsed = loop.getElapsed(silenceUpdateNanos);
@@ -242,6 +266,7 @@ final class NodeConnection {
         void flushBatch() {
             if (attempt == this && batch.getMessagesCount() > 0) {
                 stream.send(batch.build());
+                endPause();
                 batch.clear();
                 batchBytes = 0;
             }

@@ -180,6 +180,8 @@ public final class SessionHost {
 
         @Override
         public void onClosed(NodeConnection connection) {
+            // A job may move to another node now, and the stream to that one may have failed as well.
+            connections.values().forEach(NodeConnection::resumeHeartbeats);
             poolLink.onConnectionClosed(connection);
             routers.forEach((job, router) -> getJobLoop(job).runGuarded(() -> router.onConnectionClosed(connection)));
         }

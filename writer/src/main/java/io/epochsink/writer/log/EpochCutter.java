@@ -24,16 +24,10 @@ public final class EpochCutter {
     /**
      * The log at the time of a cut.
      *
-     * @param nextOffsets of the appenders; an old segment can hold later records, which no epoch may take
      * @param idleIndexes of the appenders that were idle
      */
     record Snapshot(
-            LogDisk disk,
-            Backlog backlog,
-            SliceOffsets nextOffsets,
-            BitSet idleIndexes,
-            boolean isFull,
-            LogStatistics statistics) {
+            LogDisk disk, Backlog backlog, LogMark mark, BitSet idleIndexes, boolean isFull, LogStatistics statistics) {
         SliceReplay openReplay(SliceOffsets endOffsets) {
             return new SliceReplay(disk, backlog.extents(), backlog.start(), endOffsets);
         }
@@ -41,17 +35,18 @@ public final class EpochCutter {
 
     private final WriterLog log;
     private final SegmentStore store;
-    private final LogDisk disk;
     private final List<SliceAppender> appenders;
     private ReplayPoint nextStart;
+    /** The end of the log at the latest cut, if that cut took everything. */
+    private @Nullable LogMark completeCutMark;
+
     private long previousFullCount;
     /** The extents of the one epoch that holds a copy of its last frame. */
     private List<Extent> extentsWithCopy = List.of();
 
-    EpochCutter(WriterLog log, SegmentStore store, LogDisk disk, List<SliceAppender> appenders, SliceOffsets offsets) {
+    EpochCutter(WriterLog log, List<SliceAppender> appenders, SliceOffsets offsets) {
         this.log = log;
-        this.store = store;
-        this.disk = disk;
+        store = log.store;
         this.appenders = appenders;
         nextStart = new ReplayPoint(offsets, Collections.nCopies(appenders.size(), FramePosition.LOG_START));
         previousFullCount = log.getStatistics().fullCount();
@@ -75,13 +70,20 @@ public final class EpochCutter {
      */
     public LogEpoch cutEpoch(long maxPayloadBytes, long smallBacklogBytes, Duration idleTimeout) throws IOException {
         Snapshot snapshot = takeSnapshot(idleTimeout);
+        if (completeCutMark != null) {
+            // The appenders have counted the records, so an epoch that takes them all needs no scan.
+            SliceTotals appended = snapshot.mark().totals.subtractTotals(completeCutMark.totals);
+            if (appended.getPayloadBytes() < maxPayloadBytes) {
+                return finishEpoch(snapshot, new ReplayPoint(snapshot.mark().offsets, listLogEnds(snapshot)), appended);
+            }
+        }
         ImmutableLongArray backlogBytes = snapshot.backlog().sliceBytes();
         long shareBytes = FairShares.computeLevel(maxPayloadBytes, backlogBytes.stream());
         IntPredicate isLarge = index -> backlogBytes.get(index) > Math.max(shareBytes, smallBacklogBytes);
         long readAheadBytes =
                 Math.max(MIN_READ_AHEAD_BYTES, LongMath.saturatedMultiply(READ_AHEAD_FACTOR, maxPayloadBytes));
         SliceTotals totals = new SliceTotals(appenders.size());
-        try (SliceReplay replay = snapshot.openReplay(snapshot.nextOffsets())) {
+        try (SliceReplay replay = snapshot.openReplay(snapshot.mark().offsets)) {
             while (totals.getPayloadBytes() < maxPayloadBytes && replay.nextEntry()) {
                 totals.addRecord(replay);
             }
@@ -100,7 +102,7 @@ public final class EpochCutter {
                     skippedBytes = 0;
                 }
             }
-            return finishEpoch(snapshot, replay, totals);
+            return finishEpoch(snapshot, replay.getEnd(listLogEnds(snapshot)), totals);
         }
     }
 
@@ -122,8 +124,7 @@ public final class EpochCutter {
                     totals.addRecord(replay);
                 }
             }
-            nextStart = replay.getEnd(epoch.end.positions());
-            return new LogEpoch(epoch.snapshot, nextStart, appenders, totals);
+            return finishEpoch(epoch.snapshot, replay.getEnd(epoch.end.positions()), totals);
         }
     }
 
@@ -135,7 +136,6 @@ public final class EpochCutter {
     }
 
     private Snapshot takeSnapshot(Duration idleTimeout) {
-        SliceOffsets nextOffsets = nextStart.offsets().copy();
         BitSet idleIndexes = new BitSet();
         synchronized (log) {
             Extent lastFrame = store.flushForCut();
@@ -145,7 +145,6 @@ public final class EpochCutter {
             boolean isFull = statistics.fullCount() > previousFullCount;
             previousFullCount = statistics.fullCount();
             for (int index = 0; index < appenders.size(); index++) {
-                nextOffsets.setOffset(index, appenders.get(index).nextOffset);
                 idleIndexes.set(index, appenders.get(index).isIdle(idleTimeout));
                 isFull |= appenders.get(index).isWaitingForSpace();
             }
@@ -153,7 +152,13 @@ public final class EpochCutter {
                 // Only a sealed segment frees its space when it is saved.
                 store.sealActiveSegment();
             }
-            return new Snapshot(disk, backlog, nextOffsets, idleIndexes, isFull, statistics);
+            return new Snapshot(
+                    log.disk,
+                    backlog,
+                    new LogMark(log, appenders, nextStart.offsets()),
+                    idleIndexes,
+                    isFull,
+                    statistics);
         }
     }
 
@@ -180,9 +185,14 @@ public final class EpochCutter {
         }
     }
 
-    private LogEpoch finishEpoch(Snapshot snapshot, SliceReplay replay, SliceTotals totals) {
-        nextStart = replay.getEnd(
-                Collections.nCopies(appenders.size(), snapshot.backlog().logEnd()));
-        return new LogEpoch(snapshot, nextStart, appenders, totals);
+    private List<FramePosition> listLogEnds(Snapshot snapshot) {
+        return Collections.nCopies(appenders.size(), snapshot.backlog().logEnd());
+    }
+
+    private LogEpoch finishEpoch(Snapshot snapshot, ReplayPoint end, SliceTotals totals) {
+        LogEpoch epoch = new LogEpoch(snapshot, end, appenders, totals);
+        nextStart = end;
+        completeCutMark = epoch.findEndMark().orElse(null);
+        return epoch;
     }
 }

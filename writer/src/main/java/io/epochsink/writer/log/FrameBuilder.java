@@ -85,9 +85,20 @@ final class FrameBuilder {
 
     /** Fills in the frame's header, and returns an array whose first {@link #getSize} bytes are the frame. */
     byte[] finishFrame(SegmentHeader header) {
-        int bodyLength = size - HEADER_BYTES;
-        ByteBuffer.wrap(bytes).putInt(bodyLength).putInt(computeChecksum(header, bytes, HEADER_BYTES, bodyLength));
+        writeHeader(header, bytes, size);
         return bytes;
+    }
+
+    /** Returns a frame of the entries that were added since {@link #getSize} was {@code earlierSize}. */
+    ByteBuffer copyEntries(SegmentHeader header, int earlierSize) {
+        byte[] copy = Arrays.copyOfRange(bytes, Math.max(0, earlierSize - HEADER_BYTES), size);
+        writeHeader(header, copy, copy.length);
+        return ByteBuffer.wrap(copy);
+    }
+
+    private static void writeHeader(SegmentHeader header, byte[] frame, int frameBytes) {
+        int bodyLength = frameBytes - HEADER_BYTES;
+        ByteBuffer.wrap(frame).putInt(bodyLength).putInt(computeChecksum(header, frame, HEADER_BYTES, bodyLength));
     }
 
     /** Copies the frame that was just finished and cleared. It must not have been full, so that its buffer is retained. */

@@ -6,6 +6,7 @@ import io.epochsink.writer.staging.StagingInput;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
@@ -75,7 +76,20 @@ public final class LogEpoch {
         return new StagingInput(
                 recordCount,
                 Arrays.stream(indexes).mapToLong(totals::getPayloadBytes).sum(),
-                () -> new ReplayCursor(snapshot.openReplay(endOffsets), recordCount));
+                () -> new ReplayCursor(snapshot.openReplay(endOffsets), recordCount, appenders));
+    }
+
+    /**
+     * Returns the records after {@code mark}, which was taken between the previous cut and this one. It returns nothing
+     * if the epoch leaves a backlog, because it may then lack records from before the mark.
+     */
+    public Optional<StagingInput> findInputAfter(LogMark mark) {
+        return findEndMark().map(endMark -> mark.createInput(snapshot.backlog().extents(), endMark));
+    }
+
+    /** Returns the end of the log at the cut, if the epoch has everything before it. */
+    public Optional<LogMark> findEndMark() {
+        return Optional.of(snapshot.mark()).filter(mark -> end.offsets().hasSameOffsets(mark.offsets));
     }
 
     /** Returns an estimate of the bytes that the slice at {@code index} had in the log, in this epoch and after it. */
@@ -107,7 +121,7 @@ public final class LogEpoch {
                     .setRecordCount(totals.getRecordCount(index))
                     .build());
             recordCount += totals.getRecordCount(index);
-            if (end.offsets().getOffset(index) < snapshot.nextOffsets().getOffset(index)) {
+            if (end.offsets().getOffset(index) < snapshot.mark().offsets.getOffset(index)) {
                 waitingSlices.add(slice);
             } else if (snapshot.idleIndexes().get(index) && totals.getRecordCount(index) == 0) {
                 // The times of a slice's last records count, even if their epoch closes after the idle timeout.

@@ -5,14 +5,17 @@ import io.epochsink.writer.staging.RecordEncoding;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /** Returns the records of a replay. */
 final class ReplayCursor implements RecordCursor {
     private final EntryReader reader;
     private final SliceReplay replay;
+    private final List<SliceAppender> appenders;
     private long remainingCount;
 
-    ReplayCursor(SliceReplay replay, long recordCount) {
+    ReplayCursor(SliceReplay replay, long recordCount, List<SliceAppender> appenders) {
+        this.appenders = appenders;
         this.replay = replay;
         reader = replay.reader;
         remainingCount = recordCount;
@@ -32,7 +35,7 @@ final class ReplayCursor implements RecordCursor {
             }
             return false;
         } catch (IOException error) {
-            throw new UncheckedIOException(error);
+            throw new UnreadableLogException(appenders.get(0).getSlice(), error);
         }
     }
 

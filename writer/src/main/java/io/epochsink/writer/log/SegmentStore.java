@@ -2,9 +2,11 @@ package io.epochsink.writer.log;
 
 import io.epochsink.writer.staging.RecordEncoding;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -159,6 +161,27 @@ final class SegmentStore {
                         segment.getSize() - size,
                         segment.getSize(),
                         frame.copyLastFrame(size));
+    }
+
+    /** Returns where the current frame will be written. */
+    FramePosition getOpenFramePosition() {
+        return active == null
+                ? new FramePosition(nextSegmentId, SegmentHeader.BYTES)
+                : new FramePosition(active.id, active.getSize());
+    }
+
+    int getOpenFrameBytes() {
+        return frame.getSize();
+    }
+
+    /** Returns, as a frame, the entries that the current frame has gained since it had {@code earlierBytes}. */
+    Optional<Extent> copyOpenFrame(int earlierBytes) {
+        if (active == null || frame.getSize() == earlierBytes) {
+            return Optional.empty();
+        }
+        ByteBuffer copy = frame.copyEntries(active.header, earlierBytes);
+        return Optional.of(
+                new Extent(active.id, active.header, active.getSize(), active.getSize() + copy.capacity(), copy));
     }
 
     /** Deletes the sealed segments that {@code isGarbage} accepts, which is called once for each, oldest first. */

@@ -20,6 +20,9 @@ public final class SliceAppender {
     /** The source's fingerprint at {@link #nextOffset}. */
     long fingerprint;
 
+    long appendedRecordCount;
+    long appendedBytes;
+
     /** The size of the slice's runs that have unsaved entries. */
     long logBytes;
     /** The size of its other runs. */

@@ -33,6 +33,14 @@ final class SliceOffsets {
         offsets[index] = offset;
     }
 
+    void setFingerprint(int index, long fingerprint) {
+        fingerprints[index] = fingerprint;
+    }
+
+    boolean hasSameOffsets(SliceOffsets other) {
+        return Arrays.equals(offsets, other.offsets);
+    }
+
     /** Moves the run's slice to the run's end if the run contains its offset, and returns whether it moved. */
     boolean followRun(OffsetRun run) {
         int index = findIndex(run.slice);

@@ -4,6 +4,7 @@ package io.epochsink.writer.log;
 final class SliceTotals {
     private final long[] recordCounts;
     private final long[] payloadBytes;
+    private long totalRecordCount;
     private long totalPayloadBytes;
 
     SliceTotals(int sliceCount) {
@@ -15,10 +16,31 @@ final class SliceTotals {
     void addRecord(SliceReplay replay) {
         int index = replay.getRecordIndex();
         if (index >= 0) {
-            recordCounts[index]++;
-            payloadBytes[index] += replay.reader.getPayloadLength();
-            totalPayloadBytes += replay.reader.getPayloadLength();
+            addRecords(index, 1, replay.reader.getPayloadLength());
         }
+    }
+
+    void addRecords(int index, long recordCount, long byteCount) {
+        recordCounts[index] += recordCount;
+        payloadBytes[index] += byteCount;
+        totalRecordCount += recordCount;
+        totalPayloadBytes += byteCount;
+    }
+
+    /** Returns the difference, and modifies neither operand. */
+    SliceTotals subtractTotals(SliceTotals earlier) {
+        SliceTotals difference = new SliceTotals(recordCounts.length);
+        for (int index = 0; index < recordCounts.length; index++) {
+            difference.addRecords(
+                    index,
+                    recordCounts[index] - earlier.recordCounts[index],
+                    payloadBytes[index] - earlier.payloadBytes[index]);
+        }
+        return difference;
+    }
+
+    long getRecordCount() {
+        return totalRecordCount;
     }
 
     long getRecordCount(int index) {

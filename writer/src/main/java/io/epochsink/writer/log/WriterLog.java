@@ -28,13 +28,14 @@ public final class WriterLog {
 
     private static final Logger LOG = LoggerFactory.getLogger(WriterLog.class);
 
+    final LogDisk disk;
+    final SegmentStore store;
+
     private final String writerName;
-    private final LogDisk disk;
     private final LogCapacity capacity;
     private final LogMemory memory;
     private final LongSupplier nanoClock;
     private final Executor callbackExecutor;
-    private final SegmentStore store;
     private final NavigableMap<Integer, SliceAppender> appenders = new TreeMap<>();
     private boolean isStopped;
     private boolean isClosed;
@@ -121,7 +122,7 @@ public final class WriterLog {
         signalFreedSpace();
 
         List<SliceAppender> assigned = List.copyOf(appenders.values());
-        EpochCutter cutter = new EpochCutter(this, store, disk, assigned, resumeOffsets);
+        EpochCutter cutter = new EpochCutter(this, assigned, resumeOffsets);
         return new Rewind(assigned, List.copyOf(created), List.copyOf(previous.values()), cutter);
     }
 
@@ -245,6 +246,8 @@ public final class WriterLog {
         store.addEntry(appender, position, encoding, payload, start, length);
         appendedRecordCount += encoding == null ? 0 : 1;
         appendedBytes += length;
+        appender.appendedRecordCount += encoding == null ? 0 : 1;
+        appender.appendedBytes += length;
         return true;
     }
 

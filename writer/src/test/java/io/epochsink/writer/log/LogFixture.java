@@ -8,6 +8,7 @@ import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.testing.ManualEventLoop;
 import io.epochsink.writer.staging.RecordCursor;
 import io.epochsink.writer.staging.RecordEncoding;
+import io.epochsink.writer.staging.StagingInput;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,8 +70,12 @@ public final class LogFixture {
     }
 
     static List<LoggedRecord> readRecords(LogEpoch epoch) {
+        return readRecords(epoch.getInput());
+    }
+
+    static List<LoggedRecord> readRecords(StagingInput input) {
         List<LoggedRecord> records = new ArrayList<>();
-        try (RecordCursor cursor = epoch.getInput().cursors().get()) {
+        try (RecordCursor cursor = input.cursors().get()) {
             while (cursor.next()) {
                 records.add(new LoggedRecord(
                         cursor.getSlice(),

@@ -30,7 +30,10 @@ class WriterLogPropertyTest {
     enum Operation {
         APPEND,
         APPEND_MANY,
+        READ_INCREMENT,
+        APPEND_AND_READ_INCREMENT,
         CUT,
+        CUT_ALL,
         SHORTEN,
         SAVE,
         REALIGN,
@@ -96,6 +99,10 @@ class WriterLogPropertyTest {
         final Random random;
         final long[] savedOffsets = new long[SLICE_COUNT];
         final Deque<LogEpoch> unsaved = new ArrayDeque<>();
+        /** Those between the latest cut and {@link #mark}. */
+        final List<LoggedRecord> earlyRecords = new ArrayList<>();
+
+        LogMark mark;
         long[] cutOffsets;
         MemoryLogDisk disk = new MemoryLogDisk();
         MemoryLogDisk oldDisk = new MemoryLogDisk();
@@ -112,6 +119,12 @@ class WriterLogPropertyTest {
                 case APPEND -> appendRecords(8);
                 case APPEND_MANY -> appendRecords(80);
                 case CUT -> cutEpoch(1 + random.nextInt(3_000));
+                case CUT_ALL -> cutEpoch(Long.MAX_VALUE);
+                case READ_INCREMENT -> readIncrement();
+                case APPEND_AND_READ_INCREMENT -> {
+                    appendRecords(8);
+                    readIncrement();
+                }
                 case SHORTEN -> shortenLastCut();
                 case SAVE -> saveEpoch();
                 case REALIGN -> realign();
@@ -192,6 +205,7 @@ class WriterLogPropertyTest {
             }
             rewind = fixture.rewind(resumeOffsets);
             unsaved.clear();
+            mark = null;
             cutOffsets = savedOffsets.clone();
             assertThat(rewind.revoked()).allMatch(SliceAppender::isClosed);
         }
@@ -212,7 +226,20 @@ class WriterLogPropertyTest {
         }
 
         private void cutEpoch(long maxPayloadBytes) throws IOException {
-            addEpoch(rewind.cutter().cutEpoch(maxPayloadBytes, Duration.ZERO));
+            LogEpoch epoch = rewind.cutter().cutEpoch(maxPayloadBytes, Duration.ZERO);
+            if (mark != null && !epoch.getSummary().hasBacklog()) {
+                earlyRecords.addAll(readRecords(epoch.findInputAfter(mark).orElseThrow()));
+                assertThat(earlyRecords).isEqualTo(readRecords(epoch));
+            }
+            addEpoch(epoch);
+        }
+
+        private void readIncrement() {
+            if (mark != null) {
+                LogMark.Increment increment = mark.findIncrement();
+                earlyRecords.addAll(readRecords(increment.records()));
+                mark = increment.end();
+            }
         }
 
         private void addEpoch(LogEpoch epoch) {
@@ -222,6 +249,8 @@ class WriterLogPropertyTest {
             }
             checkRecords(epoch);
             unsaved.addLast(epoch);
+            mark = epoch.findEndMark().orElse(null);
+            earlyRecords.clear();
         }
 
         private void shortenLastCut() throws IOException {

@@ -30,16 +30,19 @@ public final class ParquetFileWriter {
     /** A merge ends the pages of all columns after this many bytes, which bounds its memory and that of the file's readers. */
     private static final long MAX_OPEN_PAGE_BYTES = 16 << 20;
 
+    private static final long MIN_APPENDED_PAGE_BYTES = 16 << 10;
+
     private static final ColumnOrder TYPE_ORDER = ColumnOrder.TYPE_ORDER(new TypeDefinedOrder());
 
     private final ParquetLayout layout;
     private final ColumnWriter[] columns;
     private final List<RowGroup> rowGroups = new ArrayList<>();
     private final List<byte[]> output = new ArrayList<>(List.of(MAGIC));
-    private final ColumnWriter.PageBuffers buffers = new ColumnWriter.PageBuffers(new ByteSink(0), new ByteSink(0));
+    private ColumnWriter.PageBuffers buffers = new ColumnWriter.PageBuffers(new ByteSink(0), new ByteSink(0));
     private long outputBytes = MAGIC.length;
     private long drainedBytes;
     private long rowGroupBytes;
+    private long rowGroupBlockBytes;
     private long rowGroupRowCount;
     private long bytesSinceCommonPageEnd;
 
@@ -51,22 +54,42 @@ public final class ParquetFileWriter {
         }
     }
 
-    /** Writes the blocks as whole row groups. A page or row group ends only between blocks. */
+    /** Returns the size of blocks below which {@link #appendBlocks} makes pages that compress badly. */
+    public static long getMinAppendBytes(ParquetLayout layout) {
+        return MIN_APPENDED_PAGE_BYTES * layout.getColumns().size();
+    }
+
+    /** Writes the blocks, and ends the row group. A page or row group ends only between blocks. */
     public void writeBlocks(List<RowBlock> blocks) {
+        writeBlocks(blocks, true);
+    }
+
+    private void writeBlocks(List<RowBlock> blocks, boolean endsRowGroup) {
         int start = 0;
-        long sizeBytes = 0;
         for (int end = 1; end <= blocks.size(); end++) {
-            sizeBytes += blocks.get(end - 1).getSizeBytes();
-            if (sizeBytes >= layout.getRowGroupBytes() || end == blocks.size()) {
-                writeRowGroup(blocks.subList(start, end));
+            rowGroupBlockBytes += blocks.get(end - 1).getSizeBytes();
+            boolean isFull = rowGroupBlockBytes >= layout.getRowGroupBytes();
+            if (isFull || end == blocks.size()) {
+                writePages(blocks.subList(start, end), isFull || endsRowGroup);
                 start = end;
-                sizeBytes = 0;
             }
         }
     }
 
+    /** Compresses the blocks, and leaves the row group open for more. It retains only the compressed pages. */
+    public void appendBlocks(List<RowBlock> blocks) {
+        writeBlocks(blocks, false);
+        columns[0].releaseBuffers();
+        buffers = new ColumnWriter.PageBuffers(new ByteSink(0), new ByteSink(0));
+    }
+
+    /** Returns the size of the pages that are compressed so far. */
+    public long getSizeBytes() {
+        return outputBytes + rowGroupBytes;
+    }
+
     /** Writes one column after another, so that only one page is open, however wide the table is. */
-    private void writeRowGroup(List<RowBlock> blocks) {
+    private void writePages(List<RowBlock> blocks, boolean endsRowGroup) {
         for (int index = 0; index < columns.length; index++) {
             ColumnWriter column = columns[index];
             for (RowBlock block : blocks) {
@@ -75,11 +98,13 @@ public final class ParquetFileWriter {
                     flushPage(column, false);
                 }
             }
-            flushPage(column, true);
+            flushPage(column, endsRowGroup);
             column.swapBuffers(columns[(index + 1) % columns.length]);
         }
         blocks.forEach(block -> rowGroupRowCount += block.getRowCount());
-        finishRowGroup();
+        if (endsRowGroup) {
+            finishRowGroup();
+        }
     }
 
     /** Completes the file. The writer cannot be used afterwards. */
@@ -188,6 +213,7 @@ public final class ParquetFileWriter {
                 .setFile_offset(startOffset)
                 .setTotal_compressed_size(outputBytes - startOffset));
         rowGroupBytes = 0;
+        rowGroupBlockBytes = 0;
         rowGroupRowCount = 0;
     }
 

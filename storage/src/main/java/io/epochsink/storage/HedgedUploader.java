@@ -26,10 +26,6 @@ public final class HedgedUploader implements AutoCloseable {
     /** With the requests that hang beyond their owners' shares. An S3 client has this many connections. */
     private static final int MAX_REQUEST_COUNT = 512;
 
-    private static final int MAX_HEDGES_PER_UPLOAD = 2;
-    /** The latency of a larger object depends on its size, so it is neither sampled nor hedged. */
-    private static final int MAX_HEDGED_BYTES = 1 << 20;
-
     private static final Duration WARNING_INTERVAL = Duration.ofSeconds(5);
 
     private final HedgePolicy policy;
@@ -62,16 +58,25 @@ public final class HedgedUploader implements AutoCloseable {
      * Dependent actions may run on an I/O thread, and must not block.
      */
     public CompletableFuture<Void> uploadObject(Object owner, ObjectStorage storage, String location, byte[] content) {
-        return uploadObject(owner, storage, location, content, failureCount -> true);
+        return uploadObject(owner, storage, location, content, 0, failureCount -> true);
     }
 
     /**
      * Like {@link #uploadObject(Object, ObjectStorage, String, byte[])}, but tests the number of failed attempts before each
      * attempt. If the test fails, the future is cancelled, at a time when only a hedge can still use {@code content}.
+     *
+     * @param extraRequestRatio the further requests that the caller pays for, on average, to get an earlier duplicate. With
+     *     0.4 it is sent at the median latency, and from 0.9 at once.
      */
     public CompletableFuture<Void> uploadObject(
-            Object owner, ObjectStorage storage, String location, byte[] content, IntPredicate attemptFilter) {
-        Upload upload = new Upload(blockingThreads.getExecutor(owner), storage, location, content, attemptFilter);
+            Object owner,
+            ObjectStorage storage,
+            String location,
+            byte[] content,
+            double extraRequestRatio,
+            IntPredicate attemptFilter) {
+        Upload upload = new Upload(
+                blockingThreads.getExecutor(owner), storage, location, content, extraRequestRatio, attemptFilter);
         upload.submitRequest(false);
         return upload.result;
     }
@@ -87,12 +92,20 @@ public final class HedgedUploader implements AutoCloseable {
         private final ObjectStorage storage;
         private final String location;
         private final byte[] content;
+        private final double extraRequestRatio;
         private final IntPredicate attemptFilter;
         private final CompletableFuture<Void> result = new CompletableFuture<>();
         private final AtomicInteger failureCount = new AtomicInteger();
 
-        Upload(Executor executor, ObjectStorage storage, String location, byte[] content, IntPredicate attemptFilter) {
+        Upload(
+                Executor executor,
+                ObjectStorage storage,
+                String location,
+                byte[] content,
+                double extraRequestRatio,
+                IntPredicate attemptFilter) {
             this.executor = executor;
+            this.extraRequestRatio = extraRequestRatio;
             this.attemptFilter = attemptFilter;
             this.storage = storage;
             this.location = location;
@@ -114,9 +127,11 @@ public final class HedgedUploader implements AutoCloseable {
             if (result.isDone()) {
                 return;
             }
-            boolean isSmall = content.length <= MAX_HEDGED_BYTES;
-            if (isSmall && !isHedge && failureCount.get() == 0) {
-                policy.registerUpload().ifPresent(delayNanos -> scheduleHedge(delayNanos, MAX_HEDGES_PER_UPLOAD));
+            if (!isHedge && failureCount.get() == 0) {
+                policy.registerUpload(content.length, extraRequestRatio).ifPresent(delays -> {
+                    scheduleTask(delays.firstNanos(), this::submitHedge);
+                    scheduleTask(delays.firstNanos() + delays.secondNanos(), this::submitHedge);
+                });
             }
             long startNanos = System.nanoTime();
             try {
@@ -125,9 +140,7 @@ public final class HedgedUploader implements AutoCloseable {
                 handleFailure(e, isHedge);
                 return;
             }
-            if (isSmall) {
-                policy.recordLatency(System.nanoTime() - startNanos);
-            }
+            policy.recordLatency(content.length, System.nanoTime() - startNanos);
             result.complete(null);
         }
 
@@ -143,15 +156,10 @@ public final class HedgedUploader implements AutoCloseable {
             }
         }
 
-        private void scheduleHedge(long delayNanos, int remainingHedgeCount) {
-            scheduleTask(delayNanos, () -> {
-                if (failureCount.get() == 0 && policy.tryAcquireHedge()) {
-                    submitRequest(true);
-                }
-                if (remainingHedgeCount > 1) {
-                    scheduleHedge(delayNanos, remainingHedgeCount - 1);
-                }
-            });
+        private void submitHedge() {
+            if (failureCount.get() == 0 && policy.tryAcquireHedge()) {
+                submitRequest(true);
+            }
         }
 
         private void scheduleRetry(UncheckedIOException failure) {

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -85,17 +86,17 @@ class HedgedUploaderTest {
 
     @Test
     void followsTheLatencyOfTheStore() {
-        assertThat(policy.registerUpload()).isEmpty();
+        assertThat(policy.registerUpload(1, 0)).isEmpty();
         recordUploads(300, Duration.ofMillis(60));
-        assertThat(policy.registerUpload()).hasValue(Duration.ofMillis(60).toNanos());
+        assertThat(findFirstDelayMillis(1, 0)).hasValue(60L);
         recordUploads(300, Duration.ofMillis(900));
-        assertThat(policy.registerUpload()).hasValue(Duration.ofMillis(900).toNanos());
+        assertThat(findFirstDelayMillis(1, 0)).hasValue(900L);
     }
 
     @Test
     void boundsTheExtraRequestsWhenEveryUploadIsSlow() {
         long hedgeCount = IntStream.range(0, 1_000)
-                .filter(index -> policy.registerUpload().isEmpty() && policy.tryAcquireHedge())
+                .filter(index -> policy.registerUpload(1, 0).isEmpty() && policy.tryAcquireHedge())
                 .count();
         assertThat(hedgeCount).isBetween(100L, 150L);
     }
@@ -108,10 +109,52 @@ class HedgedUploaderTest {
         assertThat(policy.tryAcquireHedge()).isFalse();
     }
 
+    @Test
+    void extraRequestsBuyAnEarlierDuplicate() {
+        IntStream.rangeClosed(1, 160)
+                .forEach(millis ->
+                        policy.recordLatency(1, Duration.ofMillis(millis).toNanos()));
+        assertThat(findFirstDelayMillis(1, 0)).hasValue(145L);
+        assertThat(findFirstDelayMillis(1, 0.4)).hasValue(81L);
+        for (int index = 0; index < 100; index++) {
+            assertThat(findFirstDelayMillis(1, 1)).hasValue(0L);
+            assertThat(policy.tryAcquireHedge()).isTrue();
+        }
+    }
+
+    @Test
+    void sendsNoExtraRequestsToAFastOrFailingStore() {
+        recordUploads(300, Duration.ofMillis(2));
+        assertThat(findFirstDelayMillis(1, 1)).hasValue(50L);
+        recordUploads(300, Duration.ofMillis(60));
+        policy.recordFailure();
+        assertThat(findFirstDelayMillis(1, 1)).hasValue(60L);
+        assertThat(policy.tryAcquireHedge()).isFalse();
+        recordUploads(64, Duration.ofMillis(60));
+        assertThat(findFirstDelayMillis(1, 1)).hasValue(0L);
+    }
+
+    @Test
+    void keepsTheLatenciesOfEachSizeApart() {
+        recordUploads(16, Duration.ofMillis(60));
+        for (int index = 0; index < 16; index++) {
+            policy.recordLatency(2 << 20, Duration.ofMillis(90).toNanos());
+            policy.recordLatency(5 << 20, Duration.ofMillis(500).toNanos());
+        }
+        assertThat(findFirstDelayMillis(1 << 20, 0)).hasValue(60L);
+        assertThat(findFirstDelayMillis(4 << 20, 0)).hasValue(90L);
+        assertThat(findFirstDelayMillis(5 << 20, 1)).isEmpty();
+    }
+
+    private Optional<Long> findFirstDelayMillis(int sizeBytes, double extraRequestRatio) {
+        return policy.registerUpload(sizeBytes, extraRequestRatio)
+                .map(delays -> Duration.ofNanos(delays.firstNanos()).toMillis());
+    }
+
     private void recordUploads(int count, Duration latency) {
         for (int index = 0; index < count; index++) {
-            policy.registerUpload();
-            policy.recordLatency(latency.toNanos());
+            policy.registerUpload(1, 0);
+            policy.recordLatency(1, latency.toNanos());
         }
     }
 }

@@ -15,6 +15,7 @@ import io.epochsink.testing.ManualEventLoop;
 import io.epochsink.writer.log.MemoryLogDisk;
 import io.epochsink.writer.session.SessionContext;
 import io.epochsink.writer.staging.EpochStager;
+import io.epochsink.writer.staging.OpenEpoch;
 import io.epochsink.writer.staging.RecordCursor;
 import io.epochsink.writer.staging.RecordEncoding;
 import io.epochsink.writer.staging.SliceEventTime;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -73,7 +75,7 @@ final class ClientFixture implements WriterListener {
         SessionContext context = new SessionContext(
                 new PausableLoop(),
                 (address, listener) -> getNode(address).acceptStream(listener),
-                request -> stager.stageEpoch(request),
+                new ReplaceableStager(),
                 this::runLogTask,
                 new Random(1));
         WriterEnvironment environment = new WriterEnvironment(
@@ -219,6 +221,23 @@ final class ClientFixture implements WriterListener {
 
     private ScriptedNode getNode(String address) {
         return address.equals(owner.address) ? owner : otherNode;
+    }
+
+    private final class ReplaceableStager implements EpochStager {
+        @Override
+        public CompletableFuture<StagedEpoch> stageEpoch(StagingRequest request) {
+            return stager.stageEpoch(request);
+        }
+
+        @Override
+        public List<Duration> listLeadTimes(long payloadBytes) {
+            return stager.listLeadTimes(payloadBytes);
+        }
+
+        @Override
+        public Optional<OpenEpoch> openEpoch() {
+            return stager.openEpoch();
+        }
     }
 
     private final class PausableLoop implements EventLoop {

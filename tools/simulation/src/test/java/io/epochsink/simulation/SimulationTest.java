@@ -38,6 +38,7 @@ class SimulationTest {
                         "rollback undone",
                         "truncated object read",
                         "epoch shortened by its file budget",
+                        "epoch finished from early parts",
                         "file of several writers committed",
                         "inline rows stored",
                         "dead letters replayed",

@@ -173,3 +173,39 @@
   guard: 'appender.getSavedOffset() > resumeOffsets.getOffset(index)'
   replacement: 'false'
   test: 'writer.MembershipTest'
+
+- mechanism: a cut skips its scan only after a cut that took everything
+  file: EpochCutter
+  guard: 'epoch.findEndMark().orElse(null)'
+  replacement: 'snapshot.mark()'
+  test: 'writer.StagingGroupTest'
+
+- mechanism: an early part starts where the previous one ended
+  file: EarlyStaging
+  guard: 'increments.stream().map(LogMark.Increment::end).toList()'
+  replacement: 'List.copyOf(speculation.marks)'
+  test: 'writer.EarlyStagingTest'
+
+- mechanism: early parts are used only by a cut that takes everything
+  file: LogEpoch
+  guard: '<<findEndMark()>>.map(endMark'
+  replacement: 'Optional.of(snapshot.mark())'
+  test: 'writer.EarlyStagingTest'
+
+- mechanism: no early part is read after the close
+  file: EarlyStaging
+  guard: '!speculation.isClosed'
+  replacement: 'true'
+  test: 'writer.EarlyStagingTest'
+
+- mechanism: early files are not reported after a pause
+  file: EarlyStaging
+  guard: 'loop.getNanoTime() - speculation.deadlineNanos < 0'
+  replacement: 'true'
+  test: 'writer.EarlyStagingTest'
+
+- mechanism: a group that stops discards its early parts
+  file: StagingGroup
+  guard: 'earlyStaging.discardEpoch("the group has stopped");'
+  replacement: ''
+  test: 'writer.EarlyStagingTest'

@@ -15,8 +15,10 @@ import io.epochsink.protocol.v1.StagingStatus;
 import io.epochsink.protocol.v1.WriterMessage;
 import io.epochsink.runtime.EventLoop;
 import io.epochsink.writer.log.LogEpoch;
+import io.epochsink.writer.log.LogMark;
 import io.epochsink.writer.log.Rewind;
 import io.epochsink.writer.log.SliceAppender;
+import io.epochsink.writer.log.UnreadableLogException;
 import io.epochsink.writer.record.SchemaChangeException;
 import io.epochsink.writer.staging.BadRecordException;
 import io.epochsink.writer.staging.StagedEpoch;
@@ -76,7 +78,9 @@ final class StagingGroup {
     // For each closed_epoch that has not been reported yet, when it was due.
     private final NavigableMap<Long, Instant> closeTimes = new TreeMap<>();
     private final Deque<ReportedEpoch> unsaved = new ArrayDeque<>();
+    private final EarlyStaging earlyStaging;
     private StagingLimits limits = DEFAULT_LIMITS;
+    private double extraRequestCount;
     private boolean isDeferred;
     private GroupCutter.History history = GroupCutter.History.NONE;
     private @Nullable GroupCutter cutter;
@@ -100,6 +104,9 @@ final class StagingGroup {
         this.sender = sender;
         loop = context.loop();
         nextEpoch = align.getResumeEpoch();
+        earlyStaging = new EarlyStaging(
+                context,
+                Duration.ofMillis(Integer.toUnsignedLong(align.getSpec().getEpochIntervalMs())));
     }
 
     /** Announces the members' assignments once {@code revocations} is complete, and then starts closing epochs. */
@@ -118,6 +125,7 @@ final class StagingGroup {
     void stop() {
         isStopped = true;
         stopMonitor();
+        earlyStaging.discardEpoch("the group has stopped");
         if (staging != null) {
             staging.cancel(false);
         }
@@ -147,12 +155,16 @@ final class StagingGroup {
             }
         }
         if (progress.getClosedEpoch() >= nextEpoch) {
-            closeTimes.putIfAbsent(progress.getClosedEpoch(), Instant.ofEpochMilli(progress.getScheduledCloseUnixMs()));
+            Instant scheduledCloseTime = Instant.ofEpochMilli(progress.getScheduledCloseUnixMs());
+            if (closeTimes.putIfAbsent(progress.getClosedEpoch(), scheduledCloseTime) == null) {
+                earlyStaging.recordClose();
+            }
             if (closeTimes.size() > MAX_UNSAVED_EPOCH_COUNT) {
                 closeTimes.pollFirstEntry();
             }
             limits = progress.hasBudget() ? toLimits(progress.getBudget()) : DEFAULT_LIMITS;
             isDeferred = progress.getBudget().getIsDeferred();
+            extraRequestCount = progress.getBudget().getExtraRequestCount();
         }
         startDueEpoch();
         if (progress.getIsIdleProbe()) {
@@ -214,22 +226,20 @@ final class StagingGroup {
         StagingMonitor epochMonitor = Objects.requireNonNull(monitor);
         List<StagingInput> inputs = epochMonitor.observeInputs(getCutter().listInputs(records));
         if (inputs.isEmpty()) {
+            earlyStaging.discardEpoch("the group is deferred");
             reportEpoch(records, records, StagedEpoch.EMPTY);
             return;
         }
         long number = nextEpoch;
-        staging = context.stager()
-                .stageEpoch(
-                        new StagingRequest(
-                                align,
-                                members.get(0).assignment.getMemberIndex(),
-                                number,
-                                inputs,
-                                limits,
-                                epochMonitor::countWork),
-                        encoded -> continueAfter(
-                                CompletableFuture.completedFuture(encoded),
-                                draft -> sendDraftReport(number, records, draft)));
+        // In a backlog, throughput matters more than the latency of one upload.
+        boolean hasBacklog =
+                records.stream().anyMatch(epoch -> epoch.getSummary().hasBacklog());
+        staging = earlyStaging.stageEpoch(
+                createRequest(inputs, hasBacklog ? 0 : extraRequestCount, epochMonitor::countWork),
+                records,
+                epochMonitor::observeInputs,
+                encoded -> continueAfter(
+                        CompletableFuture.completedFuture(encoded), draft -> sendDraftReport(number, records, draft)));
         continueAfter(staging, staged -> {
             checkState(!staged.recordCounts().isEmpty(), "The stager omitted every record of epoch %s", nextEpoch);
             if (records.stream().allMatch(epoch -> GroupCutter.hasRecordCounts(epoch, staged.recordCounts()))) {
@@ -338,17 +348,30 @@ final class StagingGroup {
                         .addAllPeerReports(parts.subList(1, parts.size()))));
         unsaved.addLast(new ReportedEpoch(nextEpoch, records, reports, staged.withoutRows(), scheduledCloseTime));
         getCutter().recordReportedEpoch(offered, records, staged.countDataFiles(), staged.isMemoryExhausted());
-        finishEpoch();
+        finishEpoch(records);
     }
 
-    private void finishEpoch() {
+    private void finishEpoch(List<LogEpoch> records) {
         previousUploadTime = Objects.requireNonNull(monitor).getUploadTime();
         stopMonitor();
         closeTimes.remove(nextEpoch);
         nextEpoch++;
         staging = null;
         isEpochInProgress = false;
+        List<LogMark> marks =
+                records.stream().flatMap(epoch -> epoch.findEndMark().stream()).toList();
+        if (!isStopped && marks.size() == records.size() && closeTimes.ceilingKey(nextEpoch) == null) {
+            earlyStaging.scheduleEpoch(
+                    createRequest(List.of(), extraRequestCount, context.workCount()::incrementAndGet),
+                    marks,
+                    records.stream().mapToLong(LogEpoch::getPayloadBytes).sum());
+        }
         startDueEpoch();
+    }
+
+    private StagingRequest createRequest(List<StagingInput> inputs, double requestCount, Runnable onProgress) {
+        return new StagingRequest(
+                align, members.get(0).assignment.getMemberIndex(), nextEpoch, inputs, limits, requestCount, onProgress);
     }
 
     private void sendStatus() {
@@ -408,14 +431,20 @@ final class StagingGroup {
         List<GroupMember> failed = members;
         if (error instanceof GroupCutter.UnreadableLogException unreadable) {
             failed = List.of(members.get(unreadable.indexInGroup));
+        } else if (error instanceof UnreadableLogException unreadable) {
+            failed = listOwners(unreadable.getSlice());
         } else if (error instanceof SchemaChangeException) {
             failed = members.subList(0, 1);
         } else if (error instanceof BadRecordException badRecord) {
-            failed = members.stream()
-                    .filter(member -> member.assignment.getSlicesList().contains(badRecord.getSlice()))
-                    .toList();
+            failed = listOwners(badRecord.getSlice());
         }
         failed.forEach(member -> member.session.onFailure(error));
+    }
+
+    private List<GroupMember> listOwners(int slice) {
+        return members.stream()
+                .filter(member -> member.assignment.getSlicesList().contains(slice))
+                .toList();
     }
 
     private static StagingLimits toLimits(FileBudget budget) {

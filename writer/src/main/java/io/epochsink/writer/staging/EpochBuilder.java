@@ -1,8 +1,10 @@
 package io.epochsink.writer.staging;
 
-import io.epochsink.parquet.EncodedFile;
+import com.google.common.primitives.Ints;
+import io.epochsink.parquet.ParquetFileWriter;
 import io.epochsink.protocol.v1.InlineRows;
 import io.epochsink.protocol.v1.PartitionValue;
+import io.epochsink.protocol.v1.StagedFile;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -27,13 +29,16 @@ final class EpochBuilder {
     private static final int MAX_UNRESERVED_COPY_BYTES = 512 << 10;
 
     private final StagingPlan plan;
-    private final StagingLimits limits;
+    private StagingLimits limits;
     private final StagingMemory.Lease lease;
     private final long maxBytes;
     private final Map<List<@Nullable Object>, FileBuilder> lastFileByPartition = new HashMap<>();
     private final List<FileBuilder> dataFiles = new ArrayList<>();
     private @Nullable FileBuilder deadLetterFile;
-    private final DescriptionBudget descriptions;
+    /** Of all data files, including those that were stored before the close. */
+    private final List<List<PartitionValue>> admittedPartitions = new ArrayList<>();
+
+    private DescriptionBudget descriptions;
     /** Limits the memory of footers, and that of statistics, so that many files leave half of the lease to their rows. */
     private final long maxOverheadBytes;
 
@@ -77,7 +82,7 @@ final class EpochBuilder {
     /** Reserves {@code byteCount} and returns the partition's file, or does nothing and returns null at a limit. */
     synchronized @Nullable FileBuilder tryReserveDataFile(List<@Nullable Object> partition, long byteCount) {
         FileBuilder file = lastFileByPartition.get(partition);
-        if (file != null && file.getDecodedBytes() < plan.maxDecodedFileBytes()) {
+        if (file != null && !file.isTaken && file.getDecodedBytes() < plan.maxDecodedFileBytes()) {
             long copyBytes = isBatched
                     ? Math.max(0, file.getDecodedBytes() - MAX_UNRESERVED_COPY_BYTES - file.reservedCopyBytes)
                     : 0;
@@ -102,7 +107,10 @@ final class EpochBuilder {
         isBatched = !extendsBatch;
         statisticsBytes += addedStatisticsBytes;
         descriptions.addFile(values);
+        admittedPartitions.add(values);
+        boolean isContinuation = file != null && file.isTaken;
         file = new FileBuilder(plan.parquetLayout(), values);
+        file.isContinuation = isContinuation;
         lastFileByPartition.put(partition, file);
         dataFiles.add(file);
         return file;
@@ -119,13 +127,49 @@ final class EpochBuilder {
         return deadLetterFile;
     }
 
+    /** Applies the limits of the close, and returns false if the files so far exceed them. */
+    synchronized boolean tryReplaceLimits(StagingLimits newLimits) {
+        limits = newLimits;
+        descriptions = new DescriptionBudget(newLimits, maxOverheadBytes);
+        for (List<PartitionValue> partition : admittedPartitions) {
+            if (!descriptions.hasSpace(partition)) {
+                return false;
+            }
+            descriptions.addFile(partition);
+        }
+        return true;
+    }
+
+    /** Returns the data files that are too large to be sent inline, and have enough new rows for a page of each column. */
+    synchronized List<FileBuilder> listCompressibleFiles() {
+        long minBytes = ParquetFileWriter.getMinAppendBytes(plan.parquetLayout());
+        return dataFiles.stream()
+                .filter(file -> file.getUncompressedBytes() >= minBytes
+                        && file.computeInlineBytes() > limits.maxInlinePartitionBytes())
+                .toList();
+    }
+
+    /**
+     * Removes up to {@code maxCount} data files whose rows are all compressed, to at least {@code minBytes}. Later rows of
+     * their partitions start new files, so it takes none once half of the file limit is used.
+     */
+    synchronized List<FileBuilder> takeCompressedFiles(long minBytes, int maxCount) {
+        List<FileBuilder> taken = dataFiles.stream()
+                .filter(file -> file.getUncompressedBytes() == 0 && file.getCompressedBytes() >= minBytes)
+                .limit(Ints.constrainToRange(limits.maxFileCount() / 2 - admittedPartitions.size(), 0, maxCount))
+                .toList();
+        taken.forEach(file -> file.isTaken = true);
+        dataFiles.removeIf(file -> file.isTaken);
+        return taken;
+    }
+
     /** Removes the data files that fit the inline limits, the smallest first, and returns their rows. */
     synchronized List<InlineRows> takeInlineRows() {
         List<InlineRows> inlineRows = new ArrayList<>();
         if (dataFiles.size() > MAX_INLINE_PARTITION_COUNT) {
             return inlineRows;
         }
-        dataFiles.sort(Comparator.comparingLong(FileBuilder::getDecodedBytes));
+        dataFiles.sort(Comparator.comparingLong(FileBuilder::computeInlineBytes));
         long remainingBytes = limits.maxInlineBytes();
         long[] smallFileBytes = dataFiles.stream()
                 .mapToLong(FileBuilder::computeInlineBytes)
@@ -182,8 +226,8 @@ final class EpochBuilder {
     }
 
     /** It may be called from any thread once decoding has ended. */
-    EncodedFile trimStatistics(EncodedFile dataFile) {
-        return new EncodedFile(dataFile.content(), descriptions.trimStatistics(dataFile.description()));
+    StagedFile trimStatistics(StagedFile dataFile) {
+        return descriptions.trimStatistics(dataFile);
     }
 
     synchronized long getStatisticsBytes() {

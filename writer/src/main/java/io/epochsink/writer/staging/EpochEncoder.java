@@ -6,21 +6,21 @@ import io.epochsink.writer.record.RowBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
+import java.util.function.IntConsumer;
 
 /**
- * Encodes one request in memory, in two parallel phases. First threads take inputs, and sort their decoded rows into
+ * Encodes one epoch in memory, each part of it in two parallel phases. First threads take inputs, and sort their decoded rows into
  * one draft per file. Then threads take drafts, so each has one Parquet file open. See journal/writer-memory.md.
  */
 final class EpochEncoder {
@@ -39,46 +39,74 @@ final class EpochEncoder {
     }
 
     private final StagingPlan plan;
-    private final StagingRequest request;
     private final EpochBuilder draft;
     private final EncoderPool pool;
-    private final Queue<StagingInput> remainingInputs;
-    private final Map<Integer, SliceEventTime> eventTimes = new HashMap<>();
-    private final Map<Integer, Long> recordCounts = new HashMap<>();
-    private final Map<Integer, Long> deadLetterCounts = new HashMap<>();
+    private final EpochProgress progress = new EpochProgress();
+    private final Queue<StagingInput> remainingInputs = new ConcurrentLinkedQueue<>();
     private final Queue<Optional<Set<String>>> unmatchedKeys = new ConcurrentLinkedQueue<>();
     private CompletableFuture<Void> otherDecoders = CompletableFuture.completedFuture(null);
     private volatile EpochLimit limit = EpochLimit.EPOCH_LIMIT_FILES;
     private boolean hasFirstRecord;
+    private boolean hasEarlyPart;
     private StagedEpoch summary = StagedEpoch.EMPTY;
     private Iterator<List<FileBuilder>> batches = Collections.emptyIterator();
 
-    EpochEncoder(StagingPlan plan, StagingRequest request, EpochBuilder draft, EncoderPool pool) {
+    EpochEncoder(StagingPlan plan, EpochBuilder draft, EncoderPool pool) {
         this.plan = plan;
-        this.request = request;
         this.draft = draft;
         this.pool = pool;
-        remainingInputs = new ConcurrentLinkedQueue<>(request.inputs());
+    }
+
+    EpochBuilder getDraft() {
+        return draft;
+    }
+
+    /** Like {@link #encodeLastPart}, but only compresses the rows of large files. The future has the draft. */
+    CompletableFuture<EpochBuilder> encodeEarlyPart(StagingRequest part) {
+        hasEarlyPart = true;
+        return decodePart(part)
+                .thenCompose(ignored -> {
+                    if (draft.isBatched()) {
+                        throw new CancellationException("The footers of the epoch's files exceed their memory");
+                    }
+                    List<FileBuilder> files = draft.listCompressibleFiles();
+                    return processFiles(part, files, index -> files.get(index).compressRows());
+                })
+                .thenApply(ignored -> draft);
     }
 
     /**
-     * Is called once, on a thread of the pool, which does a share of the work. The future has the first batch, and completes when no thread uses
+     * Is called on a thread of the pool, which does a share of the work. The future has the first batch, and completes when no thread uses
      * the draft any more. It can fail with {@link BadRecordException} or {@link LeaseTooSmallException}.
      */
-    CompletableFuture<EncodedEpoch> encodeEpoch() {
-        CompletableFuture<Void> ownDecoder = runOnThisThread(this::decodeInputs);
-        return CompletableFuture.allOf(ownDecoder, otherDecoders).thenCompose(ignored -> {
+    CompletableFuture<EncodedEpoch> encodeLastPart(StagingRequest part) {
+        if (hasEarlyPart && !draft.tryReplaceLimits(part.limits())) {
+            throw new CancellationException("The files of the epoch's early parts exceed " + part.limits());
+        }
+        return decodePart(part).thenCompose(ignored -> {
             summary = new StagedEpoch(
                     List.of(),
                     List.of(),
-                    eventTimes,
-                    recordCounts,
-                    deadLetterCounts,
+                    progress.eventTimes,
+                    progress.collectCounts(slice -> slice.recordCount),
+                    progress.collectCounts(slice -> slice.deadLetterCount),
                     draft.takeInlineRows(),
                     draft.getRefusedBytes() > 0 ? EpochLimit.EPOCH_LIMIT_STAGING_MEMORY : limit,
                     mergeUnmatchedKeys());
             batches = draft.listDataFileBatches().iterator();
-            return encodeNextBatch();
+            return encodeNextBatch(part);
+        });
+    }
+
+    private CompletableFuture<Void> decodePart(StagingRequest part) {
+        remainingInputs.addAll(part.inputs());
+        hasFirstRecord = false;
+        CompletableFuture<Void> ownDecoder = runOnThisThread(() -> decodeInputs(part));
+        return CompletableFuture.allOf(ownDecoder, otherDecoders).thenRun(() -> {
+            // Early parts ignore the priority of inputs, so they must not decide which records are omitted.
+            if (hasEarlyPart && progress.isTruncated()) {
+                throw new CancellationException("An epoch with early parts has reached a limit");
+            }
         });
     }
 
@@ -86,19 +114,19 @@ final class EpochEncoder {
         return CompletableFuture.runAsync(task, Runnable::run);
     }
 
-    private void decodeInputs() {
-        InputDecoder decoder = new InputDecoder(plan, request, draft, pool.getLargeRecordLock());
+    private void decodeInputs(StagingRequest part) {
+        InputDecoder decoder = new InputDecoder(plan, part, draft, progress, pool.getLargeRecordLock());
         for (StagingInput input = remainingInputs.poll(); input != null; input = remainingInputs.poll()) {
             try (RecordCursor cursor = input.cursors().get()) {
                 if (!hasFirstRecord && cursor.next()) {
-                    addFirstRecord(decoder, cursor);
+                    addFirstRecord(part, decoder, cursor);
                 }
                 while (cursor.next()) {
                     decoder.tryAddRecord(cursor);
                 }
             }
         }
-        addSummary(decoder.finishDecoding());
+        decoder.finishDecoding();
         unmatchedKeys.addAll(decoder.listUnmatchedKeys());
         if (decoder.hasDeferredSchemaChange()) {
             limit = EpochLimit.EPOCH_LIMIT_SCHEMA_CHANGE;
@@ -106,24 +134,17 @@ final class EpochEncoder {
     }
 
     /** Other threads start after the record with the highest priority, so they cannot take its file or memory. */
-    private void addFirstRecord(InputDecoder decoder, RecordCursor cursor) {
+    private void addFirstRecord(StagingRequest part, InputDecoder decoder, RecordCursor cursor) {
         if (!decoder.tryAddRecord(cursor)) {
             throw new LeaseTooSmallException(draft.getRefusedBytes());
         }
         hasFirstRecord = true;
-        int threadCount = pool.selectThreadCount(remainingInputs.size() + 1, request.getPayloadBytes());
-        otherDecoders = pool.runTasks(request.align(), threadCount - 1, this::decodeInputs);
-    }
-
-    /** Inputs hold disjoint slices, so the threads' summaries do too. */
-    private synchronized void addSummary(StagedEpoch part) {
-        eventTimes.putAll(part.eventTimes());
-        recordCounts.putAll(part.recordCounts());
-        deadLetterCounts.putAll(part.deadLetterCounts());
+        int threadCount = pool.selectThreadCount(remainingInputs.size() + 1, part.getPayloadBytes());
+        otherDecoders = pool.runTasks(part.align(), threadCount - 1, () -> decodeInputs(part));
     }
 
     /** Is called on a thread of the pool, once the previous batch is stored. The last batch has the dead-letter file. */
-    CompletableFuture<EncodedEpoch> encodeNextBatch() {
+    CompletableFuture<EncodedEpoch> encodeNextBatch(StagingRequest lastPart) {
         List<FileBuilder> drafts = new ArrayList<>(batches.next());
         int dataFileCount = drafts.size();
         boolean isLastBatch = !batches.hasNext();
@@ -131,23 +152,40 @@ final class EpochEncoder {
             draft.findDeadLetterFile().ifPresent(drafts::add);
         }
         List<EncodedFile> files = Arrays.asList(new EncodedFile[drafts.size()]);
-        AtomicInteger nextIndex = new AtomicInteger();
-        Runnable task = () -> {
-            for (int index = nextIndex.getAndIncrement(); index < drafts.size(); index = nextIndex.getAndIncrement()) {
-                EncodedFile file = encodeFile(drafts.get(index));
-                files.set(index, index < dataFileCount ? draft.trimStatistics(file) : file);
-                request.onProgress().run();
-            }
-        };
-        CompletableFuture<Void> otherTasks = pool.runTasks(
-                request.align(), pool.selectThreadCount(drafts.size(), draft.getReservedBytes()) - 1, task);
-
-        return CompletableFuture.allOf(runOnThisThread(task), otherTasks)
+        return processFiles(lastPart, drafts, index -> {
+                    EncodedFile file = drafts.get(index).encodeFile();
+                    files.set(
+                            index,
+                            index < dataFileCount
+                                    ? new EncodedFile(file.content(), draft.trimStatistics(file.description()))
+                                    : file);
+                    lastPart.onProgress().run();
+                })
                 .thenApply(ignored -> new EncodedEpoch(
                         files.subList(0, dataFileCount),
                         files.subList(dataFileCount, files.size()),
                         summary,
                         isLastBatch));
+    }
+
+    /** Calls {@code action} with each index of {@code files}, in parallel. */
+    private CompletableFuture<Void> processFiles(StagingRequest part, List<FileBuilder> files, IntConsumer action) {
+        AtomicInteger nextIndex = new AtomicInteger();
+        Runnable task = () -> {
+            for (int index = nextIndex.getAndIncrement(); index < files.size(); index = nextIndex.getAndIncrement()) {
+                processFile(files.get(index), index, action);
+            }
+        };
+        // Like a reservation, this counts each row decoded and encoded.
+        long workBytes = hasEarlyPart
+                ? files.stream()
+                        .mapToLong(file -> 2 * file.getUncompressedBytes()
+                                + plan.sizeBounds().getFileOverheadBytes())
+                        .sum()
+                : draft.getReservedBytes();
+        CompletableFuture<Void> otherTasks =
+                pool.runTasks(part.align(), pool.selectThreadCount(files.size(), workBytes) - 1, task);
+        return CompletableFuture.allOf(runOnThisThread(task), otherTasks);
     }
 
     private Optional<Set<String>> mergeUnmatchedKeys() {
@@ -156,14 +194,15 @@ final class EpochEncoder {
         return unmatchedKeys.stream().allMatch(Optional::isPresent) ? Optional.of(merged) : Optional.empty();
     }
 
-    private EncodedFile encodeFile(FileBuilder file) {
+    private void processFile(FileBuilder file, int index, IntConsumer action) {
         if (file.getMaxBlockBytes() <= LARGE_BLOCK_BYTES) {
-            return file.encodeFile();
+            action.accept(index);
+            return;
         }
         Lock lock = pool.getLargeRecordLock();
         lock.lock();
         try {
-            return file.encodeFile();
+            action.accept(index);
         } finally {
             lock.unlock();
         }

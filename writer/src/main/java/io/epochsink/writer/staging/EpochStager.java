@@ -1,6 +1,9 @@
 package io.epochsink.writer.staging;
 
 import io.epochsink.protocol.v1.Align;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -22,6 +25,16 @@ public interface EpochStager {
      */
     default CompletableFuture<StagedEpoch> stageEpoch(StagingRequest request, Consumer<StagedEpoch> onEncoded) {
         return stageEpoch(request);
+    }
+
+    /** Returns how long before its close an epoch of {@code payloadBytes} should get each {@link OpenEpoch#addRecords}. */
+    default List<Duration> listLeadTimes(long payloadBytes) {
+        return List.of();
+    }
+
+    /** Starts an epoch before its close, unless closed epochs need the memory. */
+    default Optional<OpenEpoch> openEpoch() {
+        return Optional.empty();
     }
 
     /** Prepares in the background for the first epoch of a round. */

@@ -3,7 +3,6 @@ package io.epochsink.writer.staging;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -17,12 +16,17 @@ final class EventTimeTracker {
     private static final Duration MAX_ZONE_OFFSET = Duration.ofHours(14);
 
     private final long limitMicros;
-    private final Map<Integer, SliceEventTime> timesBySlice = new HashMap<>();
+    private final Map<Integer, SliceEventTime> timesBySlice;
     private SliceEventTime lastTimes = new SliceEventTime();
     private int lastSlice = -1;
 
-    /** If {@code hasZone} is false, event times are local times, which can be ahead of UTC. */
-    EventTimeTracker(Instant now, boolean hasZone) {
+    /**
+     * Creates a tracker that extends {@code timesBySlice}. A slice that has only times in the future gets no entry.
+     *
+     * @param hasZone false if event times are local times, which can be ahead of UTC
+     */
+    EventTimeTracker(Instant now, boolean hasZone, Map<Integer, SliceEventTime> timesBySlice) {
+        this.timesBySlice = timesBySlice;
         Instant limit = now.plus(MAX_CLOCK_SKEW).plus(hasZone ? Duration.ZERO : MAX_ZONE_OFFSET);
         limitMicros = ChronoUnit.MICROS.between(Instant.EPOCH, limit);
     }
@@ -37,10 +41,5 @@ final class EventTimeTracker {
             lastSlice = slice;
         }
         lastTimes.addTime(micros);
-    }
-
-    /** A slice that has only times in the future is absent. */
-    Map<Integer, SliceEventTime> getTimesBySlice() {
-        return Map.copyOf(timesBySlice);
     }
 }

@@ -7,11 +7,11 @@ import io.epochsink.writer.record.RecordDecoder;
 import io.epochsink.writer.record.RecordLimits;
 import io.epochsink.writer.record.RowBuilder;
 import io.epochsink.writer.record.SchemaChangeException;
+import io.epochsink.writer.staging.EpochProgress.SliceProgress;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,13 +29,6 @@ final class InputDecoder {
     /** Bounds the time that is spent on records that will be decoded again. */
     private static final int MAX_SCHEMA_CHANGE_RECORD_COUNT = 10_000;
 
-    private static final class SliceProgress {
-        long recordCount;
-        long deadLetterCount;
-        /** A record did not fit, so it and all later ones stay in the log. */
-        boolean isTruncated;
-    }
-
     private final StagingPlan plan;
     private final StagingRequest request;
     private final Lock largeRecordLock;
@@ -44,7 +37,7 @@ final class InputDecoder {
     private final DeadLetterWriter deadLetters;
     private final EventTimeTracker eventTimes;
     private final Map<RecordEncoding, RecordDecoder> decoders = new EnumMap<>(RecordEncoding.class);
-    private final Map<Integer, SliceProgress> progressBySlice = new HashMap<>();
+    private final EpochProgress epochProgress;
     private List<@Nullable Object> partition;
     private SliceProgress progress = new SliceProgress();
     private int progressSlice = -1;
@@ -53,7 +46,13 @@ final class InputDecoder {
     private int schemaChangeRecordCount;
     private boolean hasDeferredSchemaChange;
 
-    InputDecoder(StagingPlan plan, StagingRequest request, EpochBuilder draft, Lock largeRecordLock) {
+    InputDecoder(
+            StagingPlan plan,
+            StagingRequest request,
+            EpochBuilder draft,
+            EpochProgress epochProgress,
+            Lock largeRecordLock) {
+        this.epochProgress = epochProgress;
         this.plan = plan;
         this.request = request;
         this.largeRecordLock = largeRecordLock;
@@ -62,7 +61,7 @@ final class InputDecoder {
         row = new RowBuilder(plan.root(), batch.getColumns(), this::acquireLargeRecordLock);
         partition = plan.partitioner().createNullPartition();
         deadLetters = new DeadLetterWriter(request, draft);
-        eventTimes = new EventTimeTracker(Instant.now(), plan.hasEventTimeZone());
+        eventTimes = new EventTimeTracker(Instant.now(), plan.hasEventTimeZone(), epochProgress.eventTimes);
     }
 
     /**
@@ -73,7 +72,7 @@ final class InputDecoder {
     boolean tryAddRecord(RecordCursor cursor) {
         if (cursor.getSlice() != progressSlice) {
             progressSlice = cursor.getSlice();
-            progress = progressBySlice.computeIfAbsent(progressSlice, slice -> new SliceProgress());
+            progress = epochProgress.getSliceProgress(progressSlice);
             decoders.values().forEach(decoder -> decoder.startSlice(getSliceName()));
         }
         if (progress.isTruncated) {
@@ -93,27 +92,16 @@ final class InputDecoder {
     }
 
     /**
-     * Moves the remaining rows to the draft, and returns this thread's counts and times, without files.
+     * Moves the remaining rows to the draft.
      *
      * @throws SchemaChangeException if a record needs a change of the table
      */
-    StagedEpoch finishDecoding() {
+    void finishDecoding() {
         if (schemaChange != null) {
             throw schemaChange;
         }
         batch.flushRows();
         deadLetters.flushRows();
-        Map<Integer, Long> recordCounts = new HashMap<>();
-        Map<Integer, Long> deadLetterCounts = new HashMap<>();
-        progressBySlice.forEach((slice, counts) -> {
-            if (counts.recordCount > 0) {
-                recordCounts.put(slice, counts.recordCount);
-            }
-            if (counts.deadLetterCount > 0) {
-                deadLetterCounts.put(slice, counts.deadLetterCount);
-            }
-        });
-        return new StagedEpoch(List.of(), List.of(), eventTimes.getTimesBySlice(), recordCounts, deadLetterCounts);
     }
 
     boolean hasDeferredSchemaChange() {

@@ -1,13 +1,16 @@
 package io.epochsink.writer.staging;
 
+import com.google.common.collect.ImmutableSortedMap;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.storage.HedgedUploader;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.writer.record.RecordDecoderFactory;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,6 +21,10 @@ import org.slf4j.LoggerFactory;
 /** The stager of a process, shared by all its writers and jobs. */
 public final class ParquetEpochStager implements EpochStager, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ParquetEpochStager.class);
+
+    /** Each part has a fixed cost, so an epoch gets only those that leave the next one time to finish. */
+    private static final ImmutableSortedMap<Long, Duration> LEAD_TIMES_BY_MIN_BYTES = ImmutableSortedMap.of(
+            256L << 10, Duration.ofMillis(60), 1L << 20, Duration.ofMillis(200), 4L << 20, Duration.ofMillis(500));
 
     private final ObjectStorage storage;
     private final boolean ownsStorage;
@@ -59,14 +66,31 @@ public final class ParquetEpochStager implements EpochStager, AutoCloseable {
 
     @Override
     public CompletableFuture<StagedEpoch> stageEpoch(StagingRequest request, Consumer<StagedEpoch> onEncoded) {
+        return startTask(request, onEncoded, StagingTask::requestLease);
+    }
+
+    @Override
+    public List<Duration> listLeadTimes(long payloadBytes) {
+        return LEAD_TIMES_BY_MIN_BYTES.headMap(payloadBytes, true).values().asList();
+    }
+
+    @Override
+    public Optional<OpenEpoch> openEpoch() {
+        return resources
+                .memory()
+                .tryAcquireSpareLease(StagingTask.MIN_LEASE_BYTES)
+                .map(lease -> new OpenAttempt(new StagingAttempt(resources, storage, lease, Long.MAX_VALUE)));
+    }
+
+    private CompletableFuture<StagedEpoch> startTask(
+            StagingRequest request, Consumer<StagedEpoch> onEncoded, Consumer<StagingTask> firstStep) {
         StagingTask task = new StagingTask(resources, storage, request, onEncoded);
         pendingTasks.add(task);
         var unused = task.getResult().whenComplete((staged, failure) -> pendingTasks.remove(task));
         if (isClosed) {
             task.getResult().cancel(false);
-        } else {
-            task.requestLease();
         }
+        firstStep.accept(task);
         return task.getResult();
     }
 
@@ -107,5 +131,29 @@ public final class ParquetEpochStager implements EpochStager, AutoCloseable {
                 .warmUp(storage.withProperties(layout.getStoragePropertiesList()), layout.getDataLocation() + "/");
         // Any file loads the encoder's classes.
         new FileBuilder(resources.plans().getPlan(align).parquetLayout(), List.of()).encodeFile();
+    }
+
+    private final class OpenAttempt implements OpenEpoch {
+        private final StagingAttempt attempt;
+
+        OpenAttempt(StagingAttempt attempt) {
+            this.attempt = attempt;
+        }
+
+        @Override
+        public CompletableFuture<Void> addRecords(StagingRequest part) {
+            return attempt.stageEarlyPart(part);
+        }
+
+        @Override
+        public CompletableFuture<StagedEpoch> finishEpoch(
+                StagingRequest request, List<StagingInput> remainingInputs, Consumer<StagedEpoch> onEncoded) {
+            return startTask(request, onEncoded, task -> task.continueAttempt(attempt, remainingInputs));
+        }
+
+        @Override
+        public void discardEpoch() {
+            attempt.abandonAttempt();
+        }
     }
 }

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -135,6 +136,16 @@ final class StagingMemory {
         }
         grantLeases();
         return lease;
+    }
+
+    /** Returns a granted lease at once, or none if memory is scarce. */
+    synchronized Optional<Lease> tryAcquireSpareLease(long estimatedBytes) {
+        Lease lease = new Lease(0, estimatedBytes, granted -> {});
+        if (!isScarce() && lease.tryGrant()) {
+            return Optional.of(lease);
+        }
+        lease.account.close();
+        return Optional.empty();
     }
 
     /** With smaller shares, many backlogs would all make small files. Some of them wait instead. */

@@ -9,6 +9,7 @@ import java.util.List;
  * @param align the round, job and table layout; one instance is shared by the process's writers of the job
  * @param memberIndex of the group's first member, which is part of each file's name
  * @param inputs hold disjoint slices; if not all records fit, those of earlier inputs have priority
+ * @param extraRequestCount as in {@code FileBudget}
  * @param onProgress runs on any thread whenever a file has been encoded or stored
  */
 public record StagingRequest(
@@ -17,10 +18,15 @@ public record StagingRequest(
         long epoch,
         List<StagingInput> inputs,
         StagingLimits limits,
+        double extraRequestCount,
         Runnable onProgress) {
 
     public StagingRequest(Align align, int memberIndex, long epoch, List<StagingInput> inputs, StagingLimits limits) {
-        this(align, memberIndex, epoch, inputs, limits, () -> {});
+        this(align, memberIndex, epoch, inputs, limits, 0, () -> {});
+    }
+
+    public StagingRequest withInputs(List<StagingInput> newInputs) {
+        return new StagingRequest(align, memberIndex, epoch, newInputs, limits, extraRequestCount, onProgress);
     }
 
     long getPayloadBytes() {

@@ -1,24 +1,17 @@
 package io.epochsink.writer.staging;
 
-import io.epochsink.parquet.EncodedFile;
-import io.epochsink.protocol.StagedFileNames;
-import io.epochsink.protocol.v1.Align;
-import io.epochsink.protocol.v1.StagedFile;
-import io.epochsink.protocol.v1.TableLayout;
-import io.epochsink.runtime.Futures;
 import io.epochsink.storage.HedgedUploader;
 import io.epochsink.storage.ObjectStorage;
 import java.security.SecureRandom;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Takes one request through lease, encoding and upload. The lease ends only when nothing references the files.
+ * Takes one request through lease, encoding and upload, in as many attempts as it needs.
  *
  * <p>If uploads fail while memory is scarce, the task discards its files, whose records are still in the
  * log. It then stages a small prefix of the request, and retries that until storage recovers.
@@ -29,10 +22,9 @@ final class StagingTask {
             StagingMemory memory, EncoderPool pool, PlanCache plans, HedgedUploader uploader, SecureRandom random) {}
 
     /** Covers the first file and the first reservation step of a narrow table. */
-    private static final long MIN_LEASE_BYTES = 64 << 10;
+    static final long MIN_LEASE_BYTES = 64 << 10;
 
-    /** A request in flight cannot free its bytes, so after this time other requests share the rest of the memory. */
-    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(3);
+    private static final Logger LOG = LoggerFactory.getLogger(StagingTask.class);
 
     private final Resources resources;
     private final StagingMemory memory;
@@ -62,24 +54,37 @@ final class StagingTask {
         var unused = result.whenComplete((staged, failure) -> lease.cancelRequest());
     }
 
+    /** Completes {@code attempt}, which has staged the records before {@code remainingInputs}, or else starts again. */
+    void continueAttempt(StagingAttempt attempt, List<StagingInput> remainingInputs) {
+        finishAttempt(attempt, request.withInputs(remainingInputs), failure -> {
+            LOG.debug(
+                    "Staging epoch {} from the log, because the work before its close was discarded",
+                    request.epoch(),
+                    failure);
+            requestLease();
+        });
+    }
+
     private void startAttempt(StagingMemory.Lease lease) {
-        var unused = resources
-                .pool()
-                .composeTask(request.align(), () -> stageEpoch(lease))
-                .whenComplete((staged, failure) -> {
-                    lease.close();
-                    if (failure == null) {
-                        result.complete(staged);
-                    } else {
-                        handleFailure(Futures.unwrapError(failure));
-                    }
-                });
+        long maxBytes = isProbe ? Math.max(memory.getProbeBytes(), firstRecordBytes) : Long.MAX_VALUE;
+        finishAttempt(new StagingAttempt(resources, storage, lease, maxBytes), request, this::handleFailure);
+    }
+
+    private void finishAttempt(StagingAttempt attempt, StagingRequest lastPart, Consumer<Throwable> failureHandler) {
+        var unused = result.whenComplete((staged, failure) -> attempt.abandonAttempt());
+        unused = attempt.stageLastPart(lastPart, onEncoded).whenComplete((staged, failure) -> {
+            if (failure == null) {
+                result.complete(staged);
+            } else if (!result.isDone()) {
+                if (attempt.isEvicted()) {
+                    isProbe = true;
+                }
+                failureHandler.accept(failure);
+            }
+        });
     }
 
     private void handleFailure(Throwable failure) {
-        if (result.isDone()) {
-            return;
-        }
         if (failure instanceof EpochEncoder.LeaseTooSmallException tooSmall) {
             firstRecordBytes = tooSmall.requiredBytes;
             requestLease();
@@ -87,97 +92,6 @@ final class StagingTask {
             requestLease();
         } else {
             result.completeExceptionally(failure);
-        }
-    }
-
-    private CompletableFuture<StagedEpoch> stageEpoch(StagingMemory.Lease lease) {
-        if (result.isDone()) {
-            throw new CancellationException();
-        }
-        StagingPlan plan = resources.plans().getPlan(request.align());
-        long maxBytes = isProbe ? Math.max(memory.getProbeBytes(), firstRecordBytes) : Long.MAX_VALUE;
-        EpochBuilder draft = new EpochBuilder(plan, request.limits(), lease, maxBytes);
-        EpochEncoder encoder = new EpochEncoder(plan, request, draft, resources.pool());
-        return encoder.encodeEpoch().thenCompose(new Uploads(encoder, draft, lease)::uploadBatch);
-    }
-
-    /** The uploads of one attempt, which end together once one of them is abandoned. */
-    private final class Uploads {
-        private final ObjectStorage tableStorage =
-                storage.withProperties(request.align().getLayout().getStoragePropertiesList());
-        private final List<CompletableFuture<Void>> futures = new ArrayList<>();
-        private final List<StagedFile> dataFiles = new ArrayList<>();
-        private final EpochEncoder encoder;
-        private final EpochBuilder draft;
-        private final StagingMemory.Lease lease;
-        private volatile boolean isEvictable;
-        private volatile boolean isAbandoned;
-
-        Uploads(EpochEncoder encoder, EpochBuilder draft, StagingMemory.Lease lease) {
-            this.encoder = encoder;
-            this.draft = draft;
-            this.lease = lease;
-        }
-
-        /** Stores {@code batch}, and then encodes and stores the remaining ones. */
-        CompletableFuture<StagedEpoch> uploadBatch(EncodedEpoch batch) {
-            isEvictable =
-                    (batch.isLastBatch() ? batch.getSizeBytes() : draft.getReservedBytes()) > memory.getProbeBytes();
-            TableLayout layout = request.align().getLayout();
-            dataFiles.addAll(startFiles(batch.files(), layout.getDataLocation()));
-            if (!batch.isLastBatch()) {
-                return combineUploads()
-                        .thenCompose(ignored -> resources.pool().composeTask(request.align(), encoder::encodeNextBatch))
-                        .thenCompose(this::uploadBatch);
-            }
-            lease.resizeTo(batch.getSizeBytes() + draft.getStatisticsBytes());
-            StagedEpoch staged = batch.summary()
-                    .withFiles(dataFiles, startFiles(batch.deadLetterFiles(), layout.getDeadLetterDataLocation()));
-            onEncoded.accept(staged);
-            return combineUploads().thenApply(ignored -> staged);
-        }
-
-        private CompletableFuture<Void> combineUploads() {
-            CompletableFuture<Void> stored = CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
-            var unused = stored.copy()
-                    .orTimeout(STALL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                    .exceptionally(failure -> {
-                        lease.markStalled();
-                        return null;
-                    });
-            return stored;
-        }
-
-        /** Every encoding gets new random names, so an object is never replaced with other content. */
-        List<StagedFile> startFiles(List<EncodedFile> files, String dataLocation) {
-            Align align = request.align();
-            StagedFileNames names = new StagedFileNames(align.getRound(), request.epoch(), request.memberIndex());
-            String directory = StagedFileNames.getStagingLocation(dataLocation, align.getJobUuid());
-            List<StagedFile> stagedFiles = new ArrayList<>(files.size());
-            for (EncodedFile file : files) {
-                String name = names.createName(resources.random().nextLong());
-                futures.add(resources
-                        .uploader()
-                        .uploadObject(
-                                align.getJobUuid(), tableStorage, directory + name, file.content(), this::permitAttempt)
-                        .whenComplete((ignored, failure) -> {
-                            if (failure == null) {
-                                request.onProgress().run();
-                            } else if (!(failure instanceof CancellationException)) {
-                                result.completeExceptionally(failure);
-                            }
-                        }));
-                stagedFiles.add(file.description().toBuilder().setName(name).build());
-            }
-            return stagedFiles;
-        }
-
-        private boolean permitAttempt(int failureCount) {
-            if (failureCount > 0 && isEvictable && memory.isScarce()) {
-                isProbe = true;
-                isAbandoned = true;
-            }
-            return !isAbandoned && !result.isDone();
         }
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,12 +29,13 @@ class EventTimeTrackerTest {
         "a local time, false, 10600 20000, 10600"
     })
     void findsTheHighestPlausibleTime(String description, boolean hasZone, String minutes, long expectedMinutes) {
-        EventTimeTracker tracker = new EventTimeTracker(NOW, hasZone);
+        Map<Integer, SliceEventTime> timesBySlice = new HashMap<>();
+        EventTimeTracker tracker = new EventTimeTracker(NOW, hasZone, timesBySlice);
         for (String minute : minutes.split(" ", -1)) {
             tracker.addEventTime(3, TimeUnit.MINUTES.toMicros(Long.parseLong(minute)));
             tracker.addEventTime(4, Long.MAX_VALUE);
         }
-        assertThat(Maps.transformValues(tracker.getTimesBySlice(), SliceEventTime::getMicros))
+        assertThat(Maps.transformValues(timesBySlice, SliceEventTime::getMicros))
                 .as(description)
                 .isEqualTo(Map.of(3, TimeUnit.MINUTES.toMicros(expectedMinutes)));
     }

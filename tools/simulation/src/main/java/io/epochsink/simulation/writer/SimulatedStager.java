@@ -1,5 +1,7 @@
 package io.epochsink.simulation.writer;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.epochsink.protocol.StagedFileNames;
@@ -16,9 +18,11 @@ import io.epochsink.simulation.store.ObjectStore;
 import io.epochsink.simulation.store.SimulatedInlineRows;
 import io.epochsink.writer.staging.DescriptionBudget;
 import io.epochsink.writer.staging.EpochStager;
+import io.epochsink.writer.staging.OpenEpoch;
 import io.epochsink.writer.staging.RecordCursor;
 import io.epochsink.writer.staging.SliceEventTime;
 import io.epochsink.writer.staging.StagedEpoch;
+import io.epochsink.writer.staging.StagingInput;
 import io.epochsink.writer.staging.StagingRequest;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -36,6 +40,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Reads an epoch from the group's logs, and uploads one file for each table partition, up to the request's limit. In a
@@ -57,6 +62,9 @@ public record SimulatedStager(
         implements EpochStager {
     /** The production stager discards encoded files when uploads fail and memory is short. */
     private static final double DISCARD_PROBABILITY = 0.01;
+
+    private static final double EARLY_PART_PROBABILITY = 0.4;
+    private static final Duration MAX_OPEN_EPOCH_TIME = Duration.ofSeconds(2);
     /** In a job with a dead-letter table, one in this many offsets is a bad record. */
     private static final int BAD_OFFSET_INTERVAL = 5;
 
@@ -79,6 +87,88 @@ public record SimulatedStager(
         Staging staging = new Staging(request, onEncoded);
         staging.readRecords();
         return staging.result;
+    }
+
+    /** A lead time near 0 makes a part race with the close. */
+    @Override
+    public List<Duration> listLeadTimes(long payloadBytes) {
+        return Stream.of(5, 50, 500)
+                .filter(maxMillis -> payloadBytes > 0 && scheduler.drawChance(EARLY_PART_PROBABILITY))
+                .map(maxMillis -> Duration.ofMillis(scheduler.getRandom().nextInt(maxMillis)))
+                .toList();
+    }
+
+    @Override
+    public Optional<OpenEpoch> openEpoch() {
+        return scheduler.drawChance(DISCARD_PROBABILITY) ? Optional.empty() : Optional.of(new EarlyRecords());
+    }
+
+    /**
+     * Keeps the records of the early parts. The epoch's files get those and the remaining inputs, and never the request's
+     * own inputs, so a record that the parts miss or repeat is missing or repeated in the table.
+     */
+    private final class EarlyRecords implements OpenEpoch {
+        private final List<StagingInput> inputs = new ArrayList<>();
+        private boolean isDiscarded;
+        private boolean hasEnded;
+
+        EarlyRecords() {
+            process.schedule(MAX_OPEN_EPOCH_TIME, () -> {
+                // Timers that a pause has delayed run first.
+                process.schedule(MAX_OPEN_EPOCH_TIME, () -> {
+                    if (!hasEnded) {
+                        scheduler.reportViolation(
+                                "P7: " + machine + " has neither finished nor discarded an open epoch");
+                    }
+                });
+            });
+        }
+
+        @Override
+        public CompletableFuture<Void> addRecords(StagingRequest part) {
+            checkState(!hasEnded, "A part was added to an epoch that has ended");
+            CompletableFuture<Void> result = new CompletableFuture<>();
+            isDiscarded |= !tryCopyRecords(part) || scheduler.drawChance(DISCARD_PROBABILITY);
+            if (isDiscarded) {
+                result.cancel(false);
+            }
+            process.schedule(encodingTime.get(), () -> result.complete(null));
+            return result;
+        }
+
+        @Override
+        public CompletableFuture<StagedEpoch> finishEpoch(
+                StagingRequest request, List<StagingInput> remainingInputs, Consumer<StagedEpoch> onEncoded) {
+            discardEpoch();
+            if (isDiscarded || !tryCopyRecords(request.withInputs(remainingInputs)) || !hasFilesForRecords(request)) {
+                return stageEpoch(request, onEncoded);
+            }
+            scheduler.countBranch("epoch finished from early parts");
+            return stageEpoch(request.withInputs(inputs), onEncoded);
+        }
+
+        @Override
+        public void discardEpoch() {
+            checkState(!hasEnded, "An open epoch was ended twice");
+            hasEnded = true;
+        }
+
+        private boolean tryCopyRecords(StagingRequest part) {
+            try {
+                inputs.add(CopiedRecords.copyRecords(part));
+                return true;
+            } catch (UncheckedIOException error) {
+                return false;
+            }
+        }
+
+        private boolean hasFilesForRecords(StagingRequest request) {
+            DescriptionBudget descriptions = new DescriptionBudget(request.limits(), Long.MAX_VALUE);
+            for (int fileCount = 1; fileCount < partitionCount; fileCount++) {
+                descriptions.addFile(List.of());
+            }
+            return descriptions.hasSpace(List.of());
+        }
     }
 
     private final class Staging {

@@ -1,0 +1,39 @@
+package io.epochsink.writer.staging;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongFunction;
+
+/** What has been decoded of each slice in one epoch. It is thread-safe, provided that one thread at a time has a slice. */
+final class EpochProgress {
+    static final class SliceProgress {
+        long recordCount;
+        long deadLetterCount;
+        /** A record did not fit, so it and all later ones stay in the log. */
+        boolean isTruncated;
+    }
+
+    final Map<Integer, SliceEventTime> eventTimes = new ConcurrentHashMap<>();
+    private final Map<Integer, SliceProgress> progressBySlice = new ConcurrentHashMap<>();
+
+    SliceProgress getSliceProgress(int slice) {
+        return progressBySlice.computeIfAbsent(slice, unused -> new SliceProgress());
+    }
+
+    boolean isTruncated() {
+        return progressBySlice.values().stream().anyMatch(progress -> progress.isTruncated);
+    }
+
+    /** Returns the counts that are not 0, by slice. */
+    Map<Integer, Long> collectCounts(ToLongFunction<SliceProgress> counter) {
+        Map<Integer, Long> counts = new HashMap<>();
+        progressBySlice.forEach((slice, progress) -> {
+            long count = counter.applyAsLong(progress);
+            if (count > 0) {
+                counts.put(slice, count);
+            }
+        });
+        return counts;
+    }
+}

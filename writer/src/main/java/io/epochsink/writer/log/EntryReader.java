@@ -28,9 +28,12 @@ final class EntryReader implements Closeable {
     private long framePosition;
     private FramePosition frame = FramePosition.LOG_START;
     private LogDisk.@Nullable FileReader file;
-    private byte[] body = new byte[0];
+    private byte[] fileBuffer = new byte[0];
+    /** Either {@link #fileBuffer}, or the array of an extent in memory. */
+    private byte[] body = fileBuffer;
+
     private ByteBuffer payload = ByteBuffer.wrap(body);
-    private int bodyLength;
+    private int bodyEnd;
     private int bodyIndex;
 
     EntryReader(LogDisk disk, List<Extent> extents) {
@@ -39,14 +42,14 @@ final class EntryReader implements Closeable {
     }
 
     boolean hasNext() {
-        return bodyIndex < bodyLength
+        return bodyIndex < bodyEnd
                 || extentIndex + 1 < extents.size()
                 || (extentIndex >= 0 && framePosition < extents.get(extentIndex).end());
     }
 
     /** Moves to the next entry, and returns false if there is none. */
     boolean next() throws IOException {
-        if (bodyIndex == bodyLength) {
+        if (bodyIndex == bodyEnd) {
             if (!hasNext()) {
                 return false;
             }
@@ -74,18 +77,26 @@ final class EntryReader implements Closeable {
         if (length <= 0 || length > FrameBuilder.MAX_BODY_BYTES || length > extent.end() - bodyPosition) {
             throw createError("an invalid length of " + length);
         }
-        if (body.length < length) {
-            body = new byte[length + length / 8];
-            payload = ByteBuffer.wrap(body);
+        ByteBuffer content = extent.content();
+        int bodyStart = 0;
+        if (content == null) {
+            if (fileBuffer.length < length) {
+                fileBuffer = new byte[length + length / 8];
+            }
+            readBytes(extent, bodyPosition, fileBuffer, length);
+            body = fileBuffer;
+        } else {
+            body = content.array();
+            bodyStart = content.arrayOffset() + (int) (bodyPosition - extent.start());
         }
-        readBytes(extent, bodyPosition, body, length);
-        if (header.getInt() != FrameBuilder.computeChecksum(extent.header(), body, 0, length)) {
+        if (header.getInt() != FrameBuilder.computeChecksum(extent.header(), body, bodyStart, length)) {
             throw createError("a wrong checksum");
         }
+        payload = ByteBuffer.wrap(body);
         frame = new FramePosition(extent.segmentId(), framePosition);
         framePosition = bodyPosition + length;
-        bodyLength = length;
-        bodyIndex = 0;
+        bodyIndex = bodyStart;
+        bodyEnd = bodyStart + length;
     }
 
     private void parseEntry() throws IOException {
@@ -97,7 +108,7 @@ final class EntryReader implements Closeable {
         offset = startOffset + readVarint(Long.MAX_VALUE - startOffset);
         endOffset = offset + readVarint(Long.MAX_VALUE - offset);
         int payloadLength = (int) readVarint(Integer.MAX_VALUE);
-        if (kind > ENCODINGS.length || endOffset == offset || payloadLength > bodyLength - bodyIndex) {
+        if (kind > ENCODINGS.length || endOffset == offset || payloadLength > bodyEnd - bodyIndex) {
             throw createError("an invalid entry");
         }
         payloadStart = bodyIndex;
@@ -135,7 +146,7 @@ final class EntryReader implements Closeable {
         if (target.compareTo(frame) <= 0) {
             return;
         }
-        bodyIndex = bodyLength;
+        bodyIndex = bodyEnd;
         while (hasNext()) {
             Extent extent = openNextExtent();
             if (extent.segmentId() <= target.segmentId()) {
@@ -172,7 +183,7 @@ final class EntryReader implements Closeable {
 
     private long readVarint(long maxValue) throws IOException {
         long value = 0;
-        for (int shift = 0; shift < Long.SIZE - 1 && bodyIndex < bodyLength; shift += 7) {
+        for (int shift = 0; shift < Long.SIZE - 1 && bodyIndex < bodyEnd; shift += 7) {
             byte part = body[bodyIndex++];
             value |= (long) (part & 0x7F) << shift;
             if (part >= 0) {

@@ -86,6 +86,8 @@ public final class FileLogDisk implements LogDisk {
     public FileReader openFile(String name) throws IOException {
         RandomAccessFile file = new RandomAccessFile(getFile(name), "r");
         return new FileReader() {
+            private long filePosition;
+
             @Override
             public long getSize() throws IOException {
                 return file.length();
@@ -93,8 +95,13 @@ public final class FileLogDisk implements LogDisk {
 
             @Override
             public void readFully(long position, byte[] target, int length) throws IOException {
-                file.seek(position);
+                if (position != filePosition) {
+                    file.seek(position);
+                }
+                // A read that fails leaves the position unknown.
+                filePosition = -1;
                 file.readFully(target, 0, length);
+                filePosition = position + length;
             }
 
             @Override

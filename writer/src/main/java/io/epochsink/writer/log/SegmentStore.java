@@ -18,6 +18,9 @@ final class SegmentStore {
 
     // Only a sealed segment is deleted, and each round's first cut reads through the saved records of the others.
     private static final long SEAL_AT_CUT_BYTES = 128 << 10;
+    // That cost follows the number of entries, while creating and deleting a file costs as much as writing 100 KiB.
+    private static final int SEAL_AT_CUT_ENTRY_COUNT = 1_024;
+    private static final long MAX_UNSEALED_BYTES = 1 << 20;
 
     private final String writerName;
     private final LogDisk disk;
@@ -27,6 +30,7 @@ final class SegmentStore {
     private final FrameBuilder frame;
     private @Nullable SegmentHeader header;
     private @Nullable Segment active;
+    private int activeEntryCount;
     private long nextSegmentId;
     private long totalBytes;
     private long memoryBytes;
@@ -102,6 +106,7 @@ final class SegmentStore {
         appender.fingerprint = position.endFingerprint();
         appender.logBytes += size;
         totalBytes += size;
+        activeEntryCount++;
         if (frame.isFull() || memory.isFrameFull(frame.getSize())) {
             flushFrame();
         }
@@ -115,6 +120,7 @@ final class SegmentStore {
         segments.add(segment);
         totalBytes += SegmentHeader.BYTES;
         active = segment;
+        activeEntryCount = 0;
         return segment;
     }
 
@@ -150,7 +156,9 @@ final class SegmentStore {
         Segment segment = active;
         int size = frame.getSize();
         flushFrame();
-        if (active != null && active.getSize() >= SEAL_AT_CUT_BYTES) {
+        if (active != null
+                && active.getSize()
+                        >= (activeEntryCount < SEAL_AT_CUT_ENTRY_COUNT ? MAX_UNSEALED_BYTES : SEAL_AT_CUT_BYTES)) {
             active = null;
         }
         return segment == null || size == 0 || isDiskFailing

@@ -27,11 +27,12 @@ final class JsonReader {
     /** The {@link #scale} of a number that has an exponent or too many digits for {@link #unscaledValue}. */
     static final int NO_SCALE = -1;
 
+    static final long LOW_BITS = 0x0101_0101_0101_0101L;
+    static final long HIGH_BITS = 0x8080_8080_8080_8080L;
+
     private static final int END_OF_INPUT = -1;
     private static final int MAX_UNSCALED_DIGITS = 18;
     private static final int MAX_RETAINED_BYTES = 64 << 10;
-    private static final long LOW_BITS = 0x0101_0101_0101_0101L;
-    private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
 
     // The text of the last scalar token; for a string, valid UTF-8 without quotes and escapes.
     byte[] text = {};

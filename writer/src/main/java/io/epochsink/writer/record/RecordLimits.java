@@ -1,7 +1,10 @@
 package io.epochsink.writer.record;
 
-import com.google.common.primitives.Bytes;
+import static io.epochsink.writer.record.JsonReader.HIGH_BITS;
+import static io.epochsink.writer.record.JsonReader.LOW_BITS;
+
 import io.epochsink.storage.DeadLetterReason;
+import io.epochsink.storage.LittleEndian;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 
@@ -30,8 +33,23 @@ public final class RecordLimits {
 
     /** Returns false if {@code bytes}, from {@link String#getBytes}, has a question mark for an unpaired surrogate. */
     public static boolean isExactUtf8(String text, byte[] bytes) {
-        return !Bytes.contains(bytes, (byte) '?')
+        return !containsQuestionMark(bytes)
                 || StandardCharsets.UTF_8.newEncoder().canEncode(text);
+    }
+
+    /** Tests eight bytes at a time. */
+    private static boolean containsQuestionMark(byte[] bytes) {
+        int index = 0;
+        for (; index + Long.BYTES <= bytes.length; index += Long.BYTES) {
+            long difference = LittleEndian.getLong(bytes, index) ^ (LOW_BITS * '?');
+            if (((difference - LOW_BITS) & ~difference & HIGH_BITS) != 0) {
+                return true;
+            }
+        }
+        while (index < bytes.length && bytes[index] != '?') {
+            index++;
+        }
+        return index < bytes.length;
     }
 
     /** Returns the payload of a rejected record for the remaining bytes of {@code record}. */

@@ -29,6 +29,8 @@ public final class RowDecoder implements RecordDecoder {
     static final int END_OF_STRUCT = 0;
 
     private boolean hasBadRecord;
+    private byte[] recordBytes = {};
+    private int recordStart;
 
     /** A row names its columns by id, so only a bad one can have a value for a column that the schema lacks. */
     @Override
@@ -38,6 +40,8 @@ public final class RowDecoder implements RecordDecoder {
 
     @Override
     public void decodeRecord(byte[] bytes, int offset, int length, RowBuilder row) throws InvalidValueException {
+        recordBytes = bytes;
+        recordStart = offset;
         CodedInputStream input = CodedInputStream.newInstance(bytes, offset, length);
         try {
             int version = input.readRawByte();
@@ -57,7 +61,7 @@ public final class RowDecoder implements RecordDecoder {
         }
     }
 
-    private static void readFields(Field struct, CodedInputStream input, RowBuilder row)
+    private void readFields(Field struct, CodedInputStream input, RowBuilder row)
             throws IOException, InvalidValueException {
         int expectedIndex = 0;
         for (int key = input.readRawVarint32(); key != END_OF_STRUCT; key = input.readRawVarint32()) {
@@ -67,7 +71,7 @@ public final class RowDecoder implements RecordDecoder {
         }
     }
 
-    private static void readValue(Field field, CodedInputStream input, RowBuilder row)
+    private void readValue(Field field, CodedInputStream input, RowBuilder row)
             throws IOException, InvalidValueException {
         int tag = input.readRawByte();
         if (tag != field.kind.tag) {
@@ -84,7 +88,12 @@ public final class RowDecoder implements RecordDecoder {
                 int scale = input.readRawVarint32();
                 row.writeDecimal(field, new BigDecimal(new BigInteger(input.readByteArray()), scale));
             }
-            case STRING, BINARY, UUID, FIXED -> row.writeBytes(field, input.readByteArray());
+            case STRING, BINARY, UUID, FIXED -> {
+                int length = input.readRawVarint32();
+                int start = recordStart + input.getTotalBytesRead();
+                input.skipRawBytes(length);
+                row.writeBytes(field, recordBytes, start, length);
+            }
             case STRUCT -> {
                 row.startStruct(field);
                 readFields(field, input, row);
@@ -107,7 +116,7 @@ public final class RowDecoder implements RecordDecoder {
         }
     }
 
-    private static void readElements(Field list, CodedInputStream input, RowBuilder row)
+    private void readElements(Field list, CodedInputStream input, RowBuilder row)
             throws IOException, InvalidValueException {
         int count = input.readRawVarint32();
         if (count < 0 || count > RecordLimits.MAX_RECORD_BYTES) {

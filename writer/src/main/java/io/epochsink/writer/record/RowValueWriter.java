@@ -20,13 +20,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates Java values and writes one payload in the format that {@link RowDecoder} defines. */
 public final class RowValueWriter {
-    private static final int INITIAL_CAPACITY = 256;
+    /** The field id and the tag of a value, and a number or the length of a string. */
+    private static final int FIXED_BYTES_PER_VALUE = 14;
 
-    private final ByteSink output = new ByteSink(INITIAL_CAPACITY);
+    private final ByteSink output;
     private final boolean truncatesTimestamps;
 
-    public RowValueWriter(boolean truncatesTimestamps) {
+    /** {@code values} are those of the row's top-level fields. They only determine the initial capacity. */
+    public RowValueWriter(boolean truncatesTimestamps, @Nullable Object[] values) {
         this.truncatesTimestamps = truncatesTimestamps;
+        long capacity = FIXED_BYTES_PER_VALUE * (values.length + 1L);
+        for (Object value : values) {
+            capacity += value instanceof String text ? text.length() : 0;
+        }
+        output = new ByteSink((int) Math.min(capacity, RecordLimits.MAX_RECORD_BYTES));
         output.write(RowDecoder.VERSION);
     }
 

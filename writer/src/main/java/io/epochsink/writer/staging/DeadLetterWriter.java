@@ -25,6 +25,7 @@ final class DeadLetterWriter {
         this.request = request;
         batch = new PartitionedBatch(
                 LAYOUT,
+                new ColumnBatch(LAYOUT),
                 SIZE_BOUNDS,
                 draft,
                 (partition, byteCount) -> draft.tryReserveDeadLetterFile(byteCount),

@@ -1,9 +1,14 @@
 package io.epochsink.writer.staging;
 
+import com.google.common.collect.EvictingQueue;
+import io.epochsink.parquet.ColumnBatch;
+import io.epochsink.parquet.ParquetLayout;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.storage.ElasticThreadPool;
 import io.epochsink.storage.ThreadPools;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -20,15 +25,38 @@ final class EncoderPool implements AutoCloseable {
     private final int threadCount;
     private final ElasticThreadPool threads;
     private final Lock largeRecordLock = new ReentrantLock(true);
+    /** At most one for each thread. A new batch would allocate three times its rows while its buffers grow. */
+    private final Queue<Map.Entry<ParquetLayout, ColumnBatch>> idleBatches;
 
     EncoderPool(int threadCount) {
         this.threadCount = threadCount;
+        idleBatches = EvictingQueue.create(threadCount);
         threads = ThreadPools.createFairPool("encoder", threadCount, threadCount);
     }
 
     /** Returns the lock that a thread holds while one record takes it beyond its own memory. */
     Lock getLargeRecordLock() {
         return largeRecordLock;
+    }
+
+    ColumnBatch acquireBatch(ParquetLayout layout) {
+        synchronized (idleBatches) {
+            for (var entries = idleBatches.iterator(); entries.hasNext(); ) {
+                var entry = entries.next();
+                if (entry.getKey().equals(layout)) {
+                    entries.remove();
+                    return entry.getValue();
+                }
+            }
+        }
+        return new ColumnBatch(layout);
+    }
+
+    /** {@code batch} must be empty. */
+    void releaseBatch(ParquetLayout layout, ColumnBatch batch) {
+        synchronized (idleBatches) {
+            idleBatches.add(Map.entry(layout, batch));
+        }
     }
 
     /** Returns how many threads should share {@code itemCount} items of {@code totalBytes}: at least 1. */

@@ -26,6 +26,9 @@ import java.util.function.IntConsumer;
 final class EpochEncoder {
     private static final int LARGE_BLOCK_BYTES = PartitionedBatch.MAX_BATCH_BYTES + RowBuilder.LARGE_ROW_BYTES;
 
+    /** No report waits for an early part, so each thread takes more of it. */
+    private static final int EARLY_BYTES_PER_THREAD_FACTOR = 4;
+
     /** The request's first record needs a larger lease than the pool could give. */
     static final class LeaseTooSmallException extends RuntimeException {
         private static final long serialVersionUID = 1L;
@@ -46,6 +49,9 @@ final class EpochEncoder {
     private final Queue<Optional<Set<String>>> unmatchedKeys = new ConcurrentLinkedQueue<>();
     private CompletableFuture<Void> otherDecoders = CompletableFuture.completedFuture(null);
     private volatile EpochLimit limit = EpochLimit.EPOCH_LIMIT_FILES;
+    /** Determines how many threads decode the current part. */
+    private long parallelBytes;
+
     private boolean hasFirstRecord;
     private boolean hasEarlyPart;
     private StagedEpoch summary = StagedEpoch.EMPTY;
@@ -64,6 +70,7 @@ final class EpochEncoder {
     /** Like {@link #encodeLastPart}, but only compresses the rows of large files. The future has the draft. */
     CompletableFuture<EpochBuilder> encodeEarlyPart(StagingRequest part) {
         hasEarlyPart = true;
+        parallelBytes = part.getPayloadBytes() / EARLY_BYTES_PER_THREAD_FACTOR;
         return decodePart(part)
                 .thenCompose(ignored -> {
                     if (draft.isBatched()) {
@@ -83,6 +90,7 @@ final class EpochEncoder {
         if (hasEarlyPart && !draft.tryReplaceLimits(part.limits())) {
             throw new CancellationException("The files of the epoch's early parts exceed " + part.limits());
         }
+        parallelBytes = part.getPayloadBytes();
         return decodePart(part).thenCompose(ignored -> {
             summary = new StagedEpoch(
                     List.of(),
@@ -115,7 +123,7 @@ final class EpochEncoder {
     }
 
     private void decodeInputs(StagingRequest part) {
-        InputDecoder decoder = new InputDecoder(plan, part, draft, progress, pool.getLargeRecordLock());
+        InputDecoder decoder = new InputDecoder(plan, part, draft, progress, pool);
         for (StagingInput input = remainingInputs.poll(); input != null; input = remainingInputs.poll()) {
             try (RecordCursor cursor = input.cursors().get()) {
                 if (!hasFirstRecord && cursor.next()) {
@@ -139,7 +147,7 @@ final class EpochEncoder {
             throw new LeaseTooSmallException(draft.getRefusedBytes());
         }
         hasFirstRecord = true;
-        int threadCount = pool.selectThreadCount(remainingInputs.size() + 1, part.getPayloadBytes());
+        int threadCount = pool.selectThreadCount(remainingInputs.size() + 1, parallelBytes);
         otherDecoders = pool.runTasks(part.align(), threadCount - 1, () -> decodeInputs(part));
     }
 

@@ -31,6 +31,7 @@ final class InputDecoder {
 
     private final StagingPlan plan;
     private final StagingRequest request;
+    private final EncoderPool pool;
     private final Lock largeRecordLock;
     private final PartitionedBatch batch;
     private final RowBuilder row;
@@ -51,13 +52,19 @@ final class InputDecoder {
             StagingRequest request,
             EpochBuilder draft,
             EpochProgress epochProgress,
-            Lock largeRecordLock) {
+            EncoderPool pool) {
         this.epochProgress = epochProgress;
         this.plan = plan;
         this.request = request;
-        this.largeRecordLock = largeRecordLock;
+        this.pool = pool;
+        largeRecordLock = pool.getLargeRecordLock();
         batch = new PartitionedBatch(
-                plan.parquetLayout(), plan.sizeBounds(), draft, draft::tryReserveDataFile, draft::isBatched);
+                plan.parquetLayout(),
+                pool.acquireBatch(plan.parquetLayout()),
+                plan.sizeBounds(),
+                draft,
+                draft::tryReserveDataFile,
+                draft::isBatched);
         row = new RowBuilder(plan.root(), batch.getColumns(), this::acquireLargeRecordLock);
         partition = plan.partitioner().createNullPartition();
         deadLetters = new DeadLetterWriter(request, draft);
@@ -92,7 +99,7 @@ final class InputDecoder {
     }
 
     /**
-     * Moves the remaining rows to the draft.
+     * Moves the remaining rows to the draft. The decoder cannot be used afterwards.
      *
      * @throws SchemaChangeException if a record needs a change of the table
      */
@@ -102,6 +109,7 @@ final class InputDecoder {
         }
         batch.flushRows();
         deadLetters.flushRows();
+        pool.releaseBatch(plan.parquetLayout(), batch.getColumns());
     }
 
     boolean hasDeferredSchemaChange() {

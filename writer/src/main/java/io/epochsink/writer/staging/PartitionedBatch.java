@@ -52,6 +52,7 @@ final class PartitionedBatch {
 
     PartitionedBatch(
             ParquetLayout layout,
+            ColumnBatch columns,
             FileSizeBounds bounds,
             EpochBuilder draft,
             FileAllocator allocator,
@@ -61,7 +62,7 @@ final class PartitionedBatch {
         this.bounds = bounds;
         this.draft = draft;
         this.allocator = allocator;
-        columns = new ColumnBatch(layout);
+        this.columns = columns;
     }
 
     ColumnBatch getColumns() {

@@ -72,7 +72,7 @@ public final class RowEncoder {
                 throw InvalidValueException.ofMalformedRecord(
                         "expected " + selectedColumns.length + " values, but found " + values.length);
             }
-            RowValueWriter writer = new RowValueWriter(truncatesTimestamps);
+            RowValueWriter writer = new RowValueWriter(truncatesTimestamps, values);
             writer.writeFields(selectedColumns, values);
             return writer.toPayload();
         } catch (InvalidValueException e) {
@@ -87,7 +87,8 @@ public final class RowEncoder {
      */
     public byte[] encodeRow(Map<String, ? extends @Nullable Object> row) {
         try {
-            RowValueWriter writer = new RowValueWriter(truncatesTimestamps);
+            RowValueWriter writer =
+                    new RowValueWriter(truncatesTimestamps, row.values().toArray());
             writer.writeStruct(root, row);
             return writer.toPayload();
         } catch (InvalidValueException e) {

@@ -94,6 +94,14 @@ final class CoordinatorOptions {
     private int maxInlineBytes = JobSettings.DEFAULTS.maxInlineBytes();
 
     @Option(
+            names = "--extra-uploads-per-second",
+            paramLabel = "N",
+            description =
+                    "The PUT requests that the writers of this node's jobs may together spend on duplicate uploads and on small"
+                            + " files before a close, to report their epochs sooner (default: ${DEFAULT-VALUE}).")
+    private int extraUploadsPerSecond = JobSettings.DEFAULTS.extraUploadsPerSecond();
+
+    @Option(
             names = "--hedging",
             paramLabel = "MODE",
             description = "Whether a slow commit call is raced by another: adaptive (the default), off or always.")
@@ -176,6 +184,10 @@ final class CoordinatorOptions {
         checkArgument(
                 reportTimeout.toMillis() >= 100, "--report-timeout is %s ms, below 100 ms", reportTimeout.toMillis());
         checkArgument(maxInlineBytes >= 0, "--max-inline-bytes must not be negative, but is %s", maxInlineBytes);
+        checkArgument(
+                extraUploadsPerSecond >= 0,
+                "--extra-uploads-per-second must not be negative, but is %s",
+                extraUploadsPerSecond);
         JobSettings job = JobSettings.DEFAULTS;
         return new NodeSettings(
                 sessionTimeout,
@@ -184,7 +196,8 @@ final class CoordinatorOptions {
                         job.maxJoinPeriod(),
                         reportTimeout,
                         Runtime.getRuntime().maxMemory() / 3,
-                        maxInlineBytes),
+                        maxInlineBytes,
+                        extraUploadsPerSecond),
                 new CommitSettings(hedging, pollDuringCalls, CommitSettings.DEFAULTS.idleLoadInterval()));
     }
 

@@ -38,10 +38,13 @@ public final class JobBudget {
 
     private final ReportMemory.Account account;
     private final int maxInlinePartitionBytes;
+    private final double nodeExtraRequestCount;
     /** The groups that have been deferred for the longest time come first. */
     private final Map<String, GroupDemand> demandsByProcessId = new LinkedHashMap<>();
 
-    public JobBudget(ReportMemory memory, int maxInlinePartitionBytes) {
+    /** {@code nodeExtraRequestCount} is what all jobs of the node may spend during one epoch of this job. */
+    public JobBudget(ReportMemory memory, int maxInlinePartitionBytes, double nodeExtraRequestCount) {
+        this.nodeExtraRequestCount = nodeExtraRequestCount;
         account = memory.openAccount();
         this.maxInlinePartitionBytes = maxInlinePartitionBytes;
     }
@@ -91,6 +94,7 @@ public final class JobBudget {
         inlineBytes = Math.min(inlineBytes, reservation.getReservedBytes() / 2);
         divideFiles(groups, fileDemands, reservation.getReservedBytes() - inlineBytes);
         divideInlineBytes(groups, inlineBytes);
+        divideExtraRequests(groups);
         moveServedGroupsLast();
         return reservation;
     }
@@ -134,6 +138,15 @@ public final class JobBudget {
                     .setMaxInlineBytes((int) (fraction * totalBytes))
                     .setMaxInlinePartitionBytes(getInlinePartitionBytes())
                     .build();
+        }
+    }
+
+    /** The price of the extra requests is fixed, so their gain falls as the cluster grows; see journal/upload-hedging.md. */
+    private void divideExtraRequests(List<GroupDemand> groups) {
+        float requestCount = (float) (nodeExtraRequestCount / account.getJobCount() / groups.size());
+        for (GroupDemand group : groups) {
+            group.budget =
+                    group.budget.toBuilder().setExtraRequestCount(requestCount).build();
         }
     }
 

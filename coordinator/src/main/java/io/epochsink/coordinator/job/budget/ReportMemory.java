@@ -42,6 +42,11 @@ public final class ReportMemory {
             share.setDemandBytes(MAX_EPOCH_BYTES);
         }
 
+        /** Returns how many job coordinators the node has. */
+        int getJobCount() {
+            return accountCount;
+        }
+
         /** Returns what every job asks for at least, so that a burst of records needs no shortened epoch. */
         long getMinDemandBytes() {
             return Math.min(memory.getCapacityBytes() / 2 / accountCount, MAX_EPOCH_BYTES);

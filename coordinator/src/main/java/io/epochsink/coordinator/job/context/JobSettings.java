@@ -10,17 +10,25 @@ import java.time.Duration;
  * @param reportTimeout how long after the others' last report a member is excluded, if the job has no backlog
  * @param reportMemoryBytes the capacity of a node's report memory
  * @param maxInlineBytes up to which uncompressed size a group sends a partition's rows instead of storing a file
+ * @param extraUploadsPerSecond what the groups of all jobs of a node may spend on duplicate uploads and early files
  */
 public record JobSettings(
         Duration joinQuietPeriod,
         Duration maxJoinPeriod,
         Duration reportTimeout,
         long reportMemoryBytes,
-        int maxInlineBytes) {
-    public static final JobSettings DEFAULTS =
-            new JobSettings(Duration.ofMillis(400), Duration.ofSeconds(5), Duration.ofSeconds(4), 500 << 20, 512 << 10);
+        int maxInlineBytes,
+        int extraUploadsPerSecond) {
+    public static final JobSettings DEFAULTS = new JobSettings(
+            Duration.ofMillis(400), Duration.ofSeconds(5), Duration.ofSeconds(4), 500 << 20, 512 << 10, 16);
 
     public JobSettings withMemoryLimits(long newReportMemoryBytes, int newMaxInlineBytes) {
-        return new JobSettings(joinQuietPeriod, maxJoinPeriod, reportTimeout, newReportMemoryBytes, newMaxInlineBytes);
+        return new JobSettings(
+                joinQuietPeriod,
+                maxJoinPeriod,
+                reportTimeout,
+                newReportMemoryBytes,
+                newMaxInlineBytes,
+                extraUploadsPerSecond);
     }
 }

@@ -18,7 +18,9 @@ public final class EpochContext {
         schedule = new CloseSchedule(context.loop, context.getJob().getSpec());
         budget = new JobBudget(
                 context.environment.reportMemory(),
-                context.environment.settings().maxInlineBytes());
+                context.environment.settings().maxInlineBytes(),
+                context.environment.settings().extraUploadsPerSecond()
+                        * (context.getJob().getSpec().getEpochIntervalMs() / 1_000.0));
         delayMonitor = new DelayMonitor(context);
         window = new EpochWindow(context.loop);
     }

@@ -116,8 +116,20 @@ class JobBudgetTest {
         return stagedPartitions.size();
     }
 
+    @Test
+    void extraRequestsAreDividedAmongJobsAndThenGroups() {
+        JobBudget job = createJob(8);
+        JobBudget other = createJob(1);
+        runEpoch(job, 8, group -> 1);
+        assertThat(job.getBudget("7").getExtraRequestCount()).isEqualTo(1);
+
+        other.close();
+        runEpoch(job, 8, group -> 1);
+        assertThat(job.getBudget("7").getExtraRequestCount()).isEqualTo(2);
+    }
+
     private JobBudget createJob(int groupCount) {
-        JobBudget job = new JobBudget(memory, JobSettings.DEFAULTS.maxInlineBytes());
+        JobBudget job = new JobBudget(memory, JobSettings.DEFAULTS.maxInlineBytes(), 16);
         job.setGroups(Maps.toMap(
                 IntStream.range(0, groupCount).mapToObj(String::valueOf).toList(), process -> 4_999));
         return job;

@@ -40,7 +40,7 @@ class ReportMemoryTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 10, 100, 2_000})
     void reportThatFillsItsBudgetNeedsNoFurtherMemory(int columnCount) {
-        JobBudget job = new JobBudget(memory, 0);
+        JobBudget job = new JobBudget(memory, 0, 0);
         job.setGroups(Map.of("process", Integer.MAX_VALUE));
         ReportMemory.Reservation reservation = job.reserveEpoch();
         long reservedBytes = memory.getReservedBytes();

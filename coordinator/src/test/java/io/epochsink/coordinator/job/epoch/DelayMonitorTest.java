@@ -30,7 +30,7 @@ class DelayMonitorTest {
         assertThat(getBlockedBy(monitor)).isEqualTo("The job has not caught up since this node took it");
 
         monitor.recordSavedEpoch(
-                new PendingEpoch(loop, 1, loop.getNanoTime(), 1, new JobBudget(job.reportMemory, 0).reserveEpoch()));
+                new PendingEpoch(loop, 1, loop.getNanoTime(), 1, new JobBudget(job.reportMemory, 0, 0).reserveEpoch()));
 
         assertThat(getBlockedBy(monitor)).isEmpty();
     }

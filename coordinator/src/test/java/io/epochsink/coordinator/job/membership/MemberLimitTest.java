@@ -26,7 +26,7 @@ class MemberLimitTest {
         MemberLimit limit = new MemberLimit(new JobContext(environment, job.getJob(), () -> {}));
 
         for (int expectedMinutes : List.of(1, 2, 4)) {
-            limit.recordOverflow(new JobBudget(memory, 0).reserveEpoch());
+            limit.recordOverflow(new JobBudget(memory, 0, 0).reserveEpoch());
             loop.advance(Duration.ofMinutes(expectedMinutes));
             assertThat(limit.getTargetMemberCount()).isEqualTo(1);
 

@@ -32,13 +32,18 @@ public final class ParquetFileWriter {
 
     private static final long MIN_APPENDED_PAGE_BYTES = 16 << 10;
 
+    /** New buffers would allocate twice the size of a small file. */
+    private static final ThreadLocal<ColumnWriter.PageBuffers> PAGE_BUFFERS =
+            ThreadLocal.withInitial(() -> new ColumnWriter.PageBuffers(new ByteSink(0), new ByteSink(0)));
+
+    private static final int MAX_RETAINED_PAGE_BYTES = 2 << 20;
+
     private static final ColumnOrder TYPE_ORDER = ColumnOrder.TYPE_ORDER(new TypeDefinedOrder());
 
     private final ParquetLayout layout;
     private final ColumnWriter[] columns;
     private final List<RowGroup> rowGroups = new ArrayList<>();
     private final List<byte[]> output = new ArrayList<>(List.of(MAGIC));
-    private ColumnWriter.PageBuffers buffers = new ColumnWriter.PageBuffers(new ByteSink(0), new ByteSink(0));
     private long outputBytes = MAGIC.length;
     private long drainedBytes;
     private long rowGroupBytes;
@@ -80,7 +85,6 @@ public final class ParquetFileWriter {
     public void appendBlocks(List<RowBlock> blocks) {
         writeBlocks(blocks, false);
         columns[0].releaseBuffers();
-        buffers = new ColumnWriter.PageBuffers(new ByteSink(0), new ByteSink(0));
     }
 
     /** Returns the size of the pages that are compressed so far. */
@@ -187,10 +191,15 @@ public final class ParquetFileWriter {
 
     private void flushPage(ColumnWriter column, boolean endsChunk) {
         long previousBytes = column.getChunkBytes();
+        ColumnWriter.PageBuffers buffers = PAGE_BUFFERS.get();
         try {
             column.flushPage(buffers, endsChunk);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot encode a Parquet page", e);
+        } finally {
+            if (buffers.uncompressed().getArray().length > MAX_RETAINED_PAGE_BYTES) {
+                PAGE_BUFFERS.remove();
+            }
         }
         rowGroupBytes += column.getChunkBytes() - previousBytes;
     }
@@ -222,8 +231,7 @@ public final class ParquetFileWriter {
                 .setKey_value_metadata(List.of(new KeyValue(SCHEMA_KEY).setValue(layout.getSchemaJson())))
                 .setCreated_by(CREATED_BY)
                 .setColumn_orders(Collections.nCopies(columns.length, TYPE_ORDER));
-        ByteSink footer = buffers.uncompressed();
-        footer.truncate(0);
+        ByteSink footer = new ByteSink(4 * layout.getSchemaJson().length());
         try {
             Util.writeFileMetaData(metadata, footer);
         } catch (IOException e) {

@@ -16,6 +16,16 @@ class PayloadTest {
     }
 
     @Test
+    void unpairedSurrogateIsFoundAtEveryIndex() {
+        for (int index = 0; index <= 20; index++) {
+            Payload payload =
+                    Payload.ofJson("é".repeat(index / 2) + " ".repeat(index % 2) + "\uD83D" + " ".repeat(20 - index));
+
+            assertThat(new String(payload.bytes, UTF_8)).contains("unpaired UTF-16 surrogate");
+        }
+    }
+
+    @Test
     void textWithAQuestionMarkAndASurrogatePairIsKept() {
         String json = "{\"name\":\"?\uD83D\uDE00\"}";
 

@@ -69,9 +69,11 @@ core of a loaded machine and with the class archive, took 1.09 and 1.15 s with o
 | `--record-bytes 16384` | 16,369 | 6,470 | 106 |
 | `--record-bytes 264 --extra-columns 90` | 2,164 | 29,900 | 65 |
 
-## Decoding on arrival: not adopted
+## Decoding on arrival
 
-`CloseLatencyBenchmark` has a prototype that decodes in ten steps during the epoch, from memory and without uploads.
+This trial with small records rejected it. [Large records](early-staging.md) later reversed that decision.
+
+`CloseLatencyBenchmark`, in commit 5ffc3fa, has a prototype that decodes in ten steps during the epoch, from memory and without uploads.
 Milliseconds from the close until the file is encoded, at the median of 30 epochs, and CPU milliseconds per epoch:
 
 | Rows per epoch | At the close, 1 thread | At the close, up to 8 threads (**chosen**) | On arrival |

@@ -34,6 +34,11 @@ public final class OffsetCounts {
             positions.add(encodePosition(slice, offset));
         }
 
+        /** {@code other} cannot be used afterwards. */
+        public void addOffsets(Builder other) {
+            other.positions.build().forEach(positions);
+        }
+
         public OffsetCounts build() {
             long[] sorted = positions.build().sorted().toArray();
             var counts = new OffsetCounts();

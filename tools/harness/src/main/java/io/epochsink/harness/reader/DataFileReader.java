@@ -10,7 +10,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionKey;
 import org.apache.iceberg.PartitionSpec;
@@ -27,9 +29,15 @@ import org.apache.iceberg.types.Types.NestedField;
 
 /** Reads one Parquet file with Iceberg's reader, and verifies its rows and its manifest entry. */
 final class DataFileReader {
+    /** The row groups of a large file are read in parallel. Each belongs to the split that has its midpoint. */
+    static final int SPLIT_BYTES = 8 << 20;
+
     private final Map<String, OffsetCounts.Builder> rowsByJob = new HashMap<>();
+    private final DataFile file;
+    private final Schema schema;
     private final List<Bounds> bounds = new ArrayList<>();
     private long rowCount;
+    private Optional<String> error = Optional.empty();
 
     /** By job, the rows of a file as in {@link OffsetCounts#encodeRuns}; and the first error, if any. */
     record Content(Map<String, long[]> rows, List<String> errors) {}
@@ -38,6 +46,8 @@ final class DataFileReader {
     private record Bounds(int columnIndex, NestedField column, Comparator<Object> order, Object lower, Object upper) {}
 
     private DataFileReader(DataFile file, Schema schema) {
+        this.file = file;
+        this.schema = schema;
         for (int index = 0; index < schema.columns().size(); index++) {
             NestedField column = schema.columns().get(index);
             ByteBuffer lower =
@@ -57,32 +67,55 @@ final class DataFileReader {
 
     static Content readFile(
             DataFile file, byte[] bytes, Schema schema, PartitionSpec spec, Function<Record, RowId> verifier) {
-        var reader = new DataFileReader(file, schema);
-        List<String> errors = List.of();
+        var input = new InMemoryInputFile(file.location(), bytes);
+        DataFileReader total = IntStream.rangeClosed(0, bytes.length / SPLIT_BYTES)
+                .parallel()
+                .mapToObj(index -> {
+                    var reader = new DataFileReader(file, schema);
+                    reader.readSplit(
+                            Parquet.read(input).split((long) index * SPLIT_BYTES, SPLIT_BYTES), spec, verifier);
+                    return reader;
+                })
+                .reduce(DataFileReader::mergeSplit)
+                .orElseThrow();
+        if (total.error.isEmpty() && (total.rowCount != file.recordCount() || bytes.length != file.fileSizeInBytes())) {
+            total.error = Optional.of("it has %d rows and %d bytes, but its manifest says %d and %d"
+                    .formatted(total.rowCount, bytes.length, file.recordCount(), file.fileSizeInBytes()));
+        }
+        Map<String, long[]> rows = new HashMap<>();
+        total.rowsByJob.forEach(
+                (job, counts) -> rows.put(job.intern(), counts.build().encodeRuns()));
+        return new Content(
+                Map.copyOf(rows),
+                total.error.map(text -> "file " + file.location() + ": " + text).stream()
+                        .toList());
+    }
+
+    private void readSplit(Parquet.ReadBuilder split, PartitionSpec spec, Function<Record, RowId> verifier) {
         var internalValues = new InternalRecordWrapper(schema.asStruct());
         var partition = new PartitionKey(spec, schema);
-        try (CloseableIterable<Record> rows = Parquet.read(new InMemoryInputFile(file.location(), bytes))
-                .project(schema)
+        try (CloseableIterable<Record> rows = split.project(schema)
                 .reuseContainers()
                 .createReaderFunc(fileSchema -> GenericParquetReaders.buildReader(schema, fileSchema))
                 .build()) {
             for (Record row : rows) {
-                reader.addRow(verifier.apply(row));
-                reader.checkBounds(internalValues.wrap(row));
+                addRow(verifier.apply(row));
+                checkBounds(internalValues.wrap(row));
                 partition.partition(internalValues);
                 checkPartition(file, partition);
             }
-            if (reader.rowCount != file.recordCount() || bytes.length != file.fileSizeInBytes()) {
-                throw new IllegalArgumentException("it has %d rows and %d bytes, but its manifest says %d and %d"
-                        .formatted(reader.rowCount, bytes.length, file.recordCount(), file.fileSizeInBytes()));
-            }
         } catch (IOException | RuntimeException e) {
-            errors = List.of("file " + file.location() + ": " + e);
+            error = Optional.of(e.toString());
         }
-        Map<String, long[]> rows = new HashMap<>();
-        reader.rowsByJob.forEach(
-                (job, counts) -> rows.put(job.intern(), counts.build().encodeRuns()));
-        return new Content(Map.copyOf(rows), errors);
+    }
+
+    private DataFileReader mergeSplit(DataFileReader other) {
+        rowCount += other.rowCount;
+        error = error.or(() -> other.error);
+        other.rowsByJob.forEach((job, rows) -> rowsByJob
+                .computeIfAbsent(job, unused -> new OffsetCounts.Builder())
+                .addOffsets(rows));
+        return this;
     }
 
     /** A wrong partition value makes a filtered query lose rows. */

@@ -27,6 +27,7 @@ import org.apache.iceberg.Metrics;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.IcebergGenerics;
@@ -135,6 +136,26 @@ class TableReaderTest {
         table.newFastAppend().appendFile(EventFiles.writeFile(table, events)).commit();
         assertThat(getRuns(scanNewSnapshots().get(0)))
                 .containsExactly(new Run(0, 0, 1, 1), new Run(0, 1, 2, 2), new Run(0, 2, 3, 1), new Run(0, 5, 6, 1));
+    }
+
+    @Test
+    void readsEachRowGroupOfALargeFileOnce() throws IOException {
+        JobLoad largeLoad = HistoryFixture.createPlan(Map.of("payload_bytes", "20000"))
+                .createJobLoads()
+                .get(0);
+        table.updateProperties()
+                .set(TableProperties.PARQUET_ROW_GROUP_SIZE_BYTES, "1000000")
+                .commit();
+        DataFile file = EventFiles.writeFile(
+                table,
+                LongStream.range(0, 1_500)
+                        .mapToObj(offset -> largeLoad.model().createEvent(0, offset))
+                        .toList());
+        table.newFastAppend().appendFile(file).commit();
+        reader = new TableReader(access, load.table(), List.of(largeLoad), observations::add);
+
+        assertThat(file.splitOffsets()).anyMatch(offset -> offset > DataFileReader.SPLIT_BYTES);
+        assertThat(getRuns(scanNewSnapshots().get(0))).containsExactly(new Run(0, 0, 1_500, 1));
     }
 
     @Test

@@ -48,14 +48,19 @@ public final class Prefetcher<I, R> implements AutoCloseable {
      */
     public R takeNext() {
         startCalls();
+        R result = awaitResult(results.element());
+        pendingBytes -= sizeFunction.applyAsLong(inputs.get(startedCount - results.size()));
+        var unused = results.remove();
+        return result;
+    }
+
+    /** Blocks for the result of one call, and fails as {@link #takeNext} does. */
+    public static <T> T awaitResult(Future<T> result) {
         try {
             if (Thread.interrupted()) {
                 throw new InterruptedException();
             }
-            R result = results.element().get();
-            pendingBytes -= sizeFunction.applyAsLong(inputs.get(startedCount - results.size()));
-            var unused = results.remove();
-            return result;
+            return result.get();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new CancellationException("Interrupted while waiting for storage");

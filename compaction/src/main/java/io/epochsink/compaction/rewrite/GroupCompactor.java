@@ -1,8 +1,8 @@
 package io.epochsink.compaction.rewrite;
 
 import com.google.common.collect.Lists;
-import io.epochsink.compaction.rewrite.rows.OutputFormat;
-import io.epochsink.compaction.rewrite.rows.RowRewriter;
+import io.epochsink.compaction.rewrite.columns.ColumnRewriter;
+import io.epochsink.compaction.rewrite.columns.OutputFormat;
 import io.epochsink.parquet.ParquetMerger;
 import io.epochsink.storage.Prefetcher;
 import io.epochsink.table.api.CompactionStage;
@@ -39,7 +39,7 @@ final class GroupCompactor implements AutoCloseable {
     private static final double MAX_SPECULATIVE_SHARE = 0.7;
 
     private final ParquetMerger merger = new ParquetMerger();
-    private final RowRewriter rewriter = new RowRewriter();
+    private final ColumnRewriter rewriter = new ColumnRewriter();
     private final ExecutorService threads;
     private final MemoryBudget memory;
 
@@ -89,7 +89,7 @@ final class GroupCompactor implements AutoCloseable {
 
     private Optional<Replacement> compactGroup(TaskContext context, List<LiveFile> group, DeletedRows deletes) {
         List<DataFile> files = Lists.transform(group, LiveFile::file);
-        List<RowRewriter.Input> inputs = resolveDeletes(context, files, deletes);
+        List<ColumnRewriter.Input> inputs = resolveDeletes(context, files, deletes);
         long purgedRowCount = inputs.stream()
                 .mapToLong(input -> input.deletedPositions().cardinality())
                 .sum();
@@ -112,7 +112,7 @@ final class GroupCompactor implements AutoCloseable {
             added = writeWithinBudget(
                     context,
                     group,
-                    estimate -> estimate.estimateRowRewriteBytes(format),
+                    estimate -> estimate.estimateFinalRewriteBytes(format),
                     onDecodedBytes -> rewriter.rewriteFiles(
                             context.storage(),
                             inputs,
@@ -162,9 +162,9 @@ final class GroupCompactor implements AutoCloseable {
                         context.task(), estimateResolutionBytes(file, deletes), () -> deletes.findPositions(file));
     }
 
-    private List<RowRewriter.Input> resolveDeletes(TaskContext context, List<DataFile> files, DeletedRows deletes) {
-        Function<DataFile, RowRewriter.Input> resolver =
-                file -> new RowRewriter.Input(file, findDeletedPositions(context, file, deletes));
+    private List<ColumnRewriter.Input> resolveDeletes(TaskContext context, List<DataFile> files, DeletedRows deletes) {
+        Function<DataFile, ColumnRewriter.Input> resolver =
+                file -> new ColumnRewriter.Input(file, findDeletedPositions(context, file, deletes));
         return files.stream().allMatch(file -> deletes.findCandidates(file).isEmpty())
                 ? files.stream().map(resolver).toList()
                 : new Prefetcher<>(
@@ -203,10 +203,10 @@ final class GroupCompactor implements AutoCloseable {
     }
 
     /** Only a group that was packed by an estimate is split. Splitting another could reproduce its inputs for ever. */
-    private static RowRewriter.Output createOutput(
+    private static ColumnRewriter.Output createOutput(
             TaskContext context, List<LiveFile> group, DataFiles.Builder partition) {
         long targetBytes = context.task().getTargetFileBytes();
-        return new RowRewriter.Output(
+        return new ColumnRewriter.Output(
                 partition,
                 () -> context.locations().createFinalFileLocation(context.task().getMaxBaseSequenceNumber()),
                 LiveFile.sumBytes(group) > targetBytes ? targetBytes : Long.MAX_VALUE);

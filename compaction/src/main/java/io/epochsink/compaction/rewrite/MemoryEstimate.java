@@ -1,8 +1,8 @@
 package io.epochsink.compaction.rewrite;
 
 import com.google.common.primitives.Longs;
-import io.epochsink.compaction.rewrite.rows.OutputFormat;
-import io.epochsink.compaction.rewrite.rows.RowRewriter;
+import io.epochsink.compaction.rewrite.columns.ColumnRewriter;
+import io.epochsink.compaction.rewrite.columns.OutputFormat;
 import io.epochsink.table.rows.DeletedRows;
 import java.util.List;
 import org.apache.iceberg.DataFile;
@@ -29,12 +29,16 @@ record MemoryEstimate(int columnCount, int fileCount, long rowCount, long stored
     private static final long MAX_PREFETCHED_FOOTER_BYTES = 128 * MIB;
     private static final long MAX_PREFETCHED_FILE_COUNT = 384;
 
-    /** The empty buffers of parquet-java's reader and writer, and the footer. */
-    private static final long ROW_CODEC_BYTES_PER_COLUMN = 64 << 10;
-    /** The hash table of a dictionary takes this many times the bytes of its values. */
-    private static final long DICTIONARY_EXPANSION = 8;
-    /** A dictionary is abandoned after the first page, of at most 20,000 values, unless values repeat. */
-    private static final long TYPICAL_DICTIONARY_BYTES = 128 << 10;
+    /** The empty buffers of the decoder, the sorter and the writer, and the footers. */
+    private static final long CODEC_BYTES_PER_COLUMN = 32 << 10;
+
+    private static final long MAX_PREFETCHED_FILE_BYTES = 16 * MIB;
+    /** One part in flight, the next, and a copy of the last. */
+    private static final long MAX_FINAL_UPLOAD_BYTES = 48 * MIB;
+    /** A growable buffer takes up to this many times the bytes of its content. */
+    private static final long BUFFER_EXPANSION = 2;
+    /** The same for a dictionary with its hash table. */
+    private static final long DICTIONARY_EXPANSION = 4;
 
     private static final long MAX_ROW_BYTES = 4 * MIB;
     private static final long HIGH_COMPRESSION_RATIO = 1_000;
@@ -58,17 +62,27 @@ record MemoryEstimate(int columnCount, int fileCount, long rowCount, long stored
                         MAX_PREFETCHED_FOOTER_BYTES);
     }
 
-    long estimateRowRewriteBytes(OutputFormat format) {
+    long estimateFinalRewriteBytes(OutputFormat format) {
         // The writer holds the Bloom filters and the whole minimum and maximum of each row group until the file ends.
         long rowBytes = Math.min(
                 MAX_ROW_BYTES, Math.min(decodedBytes, storedBytes * HIGH_COMPRESSION_RATIO) / Math.max(1, rowCount));
-        return estimateTransferBytes()
-                + columnCount * ROW_CODEC_BYTES_PER_COLUMN
+        long pageBytes = BUFFER_EXPANSION
+                * Longs.min(decodedBytes, columnCount * MIB + rowBytes, OutputFormat.MAX_OPEN_PAGE_BYTES);
+        long readBytes = pageBytes
+                + Math.min(
+                        2 * storedBytes,
+                        MAX_PREFETCHED_FILE_BYTES
+                                + 2 * Math.max(MAX_MERGED_ROW_GROUP_BYTES, format.getRowGroupBytes()));
+        long writeBytes = pageBytes
                 + (format.getBloomFilterBytes() + 2 * rowBytes) * (1 + storedBytes / format.getRowGroupBytes())
                 + Math.min(decodedBytes, format.getRowGroupBytes())
                 + DICTIONARY_EXPANSION
-                        * Longs.min(decodedBytes, columnCount * TYPICAL_DICTIONARY_BYTES, format.getDictionaryBytes())
-                + (format.getOrder().isSorted() ? Math.min(decodedBytes, RowRewriter.SORT_BUFFER_BYTES) : 0);
+                        * Math.min(decodedBytes, format.getDictionaryMemoryBytes() / DICTIONARY_EXPANSION)
+                + Math.min(3 * storedBytes, MAX_FINAL_UPLOAD_BYTES);
+        long sortBytes = BUFFER_EXPANSION * Math.min(decodedBytes, ColumnRewriter.SORT_BUFFER_BYTES);
+        // A sort has read all inputs before it writes.
+        return columnCount * CODEC_BYTES_PER_COLUMN
+                + (format.getOrder().isSorted() ? sortBytes + Math.max(readBytes, writeBytes) : readBytes + writeBytes);
     }
 
     /** Returns the heap that is needed to find the rows that {@code deletes} name in {@code file}. */

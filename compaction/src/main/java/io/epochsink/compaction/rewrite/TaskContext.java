@@ -2,7 +2,7 @@ package io.epochsink.compaction.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochsink.compaction.rewrite.rows.OutputFormat;
+import io.epochsink.compaction.rewrite.columns.OutputFormat;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.table.metadata.TableLocations;

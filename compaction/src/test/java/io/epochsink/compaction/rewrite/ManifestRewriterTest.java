@@ -3,7 +3,7 @@ package io.epochsink.compaction.rewrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
-import io.epochsink.compaction.rewrite.rows.OutputFormat;
+import io.epochsink.compaction.rewrite.columns.OutputFormat;
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;

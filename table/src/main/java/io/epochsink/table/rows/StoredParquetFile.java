@@ -1,9 +1,18 @@
 package io.epochsink.table.rows;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.metadata.DamagedFileException;
+import java.io.IOException;
 import java.io.InputStream;
+import java.util.function.UnaryOperator;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.parquet.ParquetSchemaUtil;
+import org.apache.parquet.ParquetReadOptions;
+import org.apache.parquet.conf.HadoopParquetConfiguration;
+import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.io.DelegatingSeekableInputStream;
 import org.apache.parquet.io.InputFile;
 import org.apache.parquet.io.SeekableInputStream;
@@ -14,6 +23,10 @@ public final class StoredParquetFile implements InputFile {
 
     /** Covers most footers. */
     private static final int TAIL_BYTES = 256 << 10;
+
+    /** Without Hadoop's defaults, which would be parsed from XML for each file. */
+    private static final HadoopParquetConfiguration CONFIGURATION =
+            new HadoopParquetConfiguration(new Configuration(false));
 
     private final ObjectStorage storage;
     private final String location;
@@ -37,9 +50,33 @@ public final class StoredParquetFile implements InputFile {
         }
     }
 
-    /** Returns the row count in the file's manifest entry. */
-    long getRowCount() {
-        return rowCount;
+    /** Returns how much of a file of {@code sizeBytes} the constructor reads. */
+    public static long getFirstReadBytes(long sizeBytes) {
+        return sizeBytes > MAX_WHOLE_READ_BYTES ? TAIL_BYTES : sizeBytes;
+    }
+
+    /** Reads the footer, and compares its row count with that of the manifest entry. The reader verifies page checksums. */
+    public ParquetFileReader openReader(UnaryOperator<ParquetReadOptions.Builder> customizeOptions) {
+        ParquetFileReader reader;
+        try {
+            reader = ParquetFileReader.open(
+                    this,
+                    customizeOptions
+                            .apply(ParquetReadOptions.builder(CONFIGURATION))
+                            .usePageChecksumVerification()
+                            .build());
+        } catch (IOException e) {
+            throw new DamagedFileException(location, e);
+        }
+        checkState(
+                ParquetSchemaUtil.hasIds(reader.getFileMetaData().getSchema()),
+                "Cannot read %s: its columns have no field ids",
+                location);
+        if (reader.getRecordCount() != rowCount) {
+            throw new DamagedFileException(
+                    location, "it has %d rows, expected %d".formatted(reader.getRecordCount(), rowCount));
+        }
+        return reader;
     }
 
     @Override

@@ -1,0 +1,165 @@
+package io.epochsink.compaction.rewrite.columns;
+
+import io.epochsink.parquet.ValueStatistics;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.apache.iceberg.FieldMetrics;
+import org.apache.parquet.bytes.BytesInput;
+import org.apache.parquet.bytes.HeapByteBufferAllocator;
+import org.apache.parquet.column.ParquetProperties;
+import org.apache.parquet.column.page.DictionaryPage;
+import org.apache.parquet.column.page.PageWriter;
+import org.apache.parquet.column.statistics.Statistics;
+import org.apache.parquet.column.values.bloomfilter.BloomFilter;
+import org.apache.parquet.hadoop.ColumnChunkPageWriteStore;
+import org.apache.parquet.hadoop.ParquetFileWriter;
+import org.apache.parquet.io.api.Binary;
+import org.jspecify.annotations.Nullable;
+
+/** Buffers one column's open page, and the compressed pages, the dictionary and the Bloom filter of its open chunk. */
+final class ColumnChunkWriter {
+    private final ColumnSettings settings;
+    private final ParquetColumn column;
+    private final PageEncoder encoder;
+    private final PageCompressor compressor;
+    private final ValueStatistics fileStatistics;
+    private final ColumnVector page;
+    private ColumnChunkPageWriteStore store;
+    private PageWriter pages;
+    private @Nullable ValueDictionary dictionary;
+    private @Nullable BloomFilter bloomFilter;
+    /** The stored size of the last page, as a share of its size in memory. */
+    private double compressionRatio = 1;
+
+    ColumnChunkWriter(ColumnSettings settings, PageCompressor compressor) {
+        this.settings = settings;
+        this.compressor = compressor;
+        column = settings.column();
+        encoder = new PageEncoder(column, settings.isVersion2());
+        fileStatistics = new ValueStatistics(settings.leaf());
+        page = new ColumnVector(column);
+        startChunk();
+    }
+
+    void appendRows(ColumnVector source, int firstRow, int endRow) throws IOException {
+        for (int row = firstRow; row < endRow; ) {
+            int start = row;
+            row += RowBatch.countFittingRows(
+                    Math.min(endRow - start, settings.pageRowLimit() - page.getRowCount()),
+                    settings.pageBytes() - page.getSizeBytes(),
+                    count -> source.getSizeBytes(start, start + count));
+            page.appendRange(source, start, row);
+            if (page.getRowCount() == settings.pageRowLimit() || page.getSizeBytes() >= settings.pageBytes()) {
+                flushPage();
+            }
+        }
+    }
+
+    long getOpenPageBytes() {
+        return page.getSizeBytes();
+    }
+
+    long getDictionaryMemoryBytes() {
+        return dictionary == null ? 0 : dictionary.getMemoryBytes();
+    }
+
+    long estimateChunkBytes() {
+        return pages.getMemSize()
+                + (dictionary == null ? 0 : dictionary.getPageBytes())
+                + (long) Math.ceil(compressionRatio * (double) page.getSizeBytes());
+    }
+
+    void flushPage() throws IOException {
+        if (page.getRowCount() == 0) {
+            return;
+        }
+        ValueStatistics statistics = addStatistics(page);
+        int valueCount = (int) (statistics.getValueCount() - statistics.getNullCount());
+        addToBloomFilter();
+        PageEncoder.Values values = encodeValues(valueCount);
+        long previousBytes = pages.getMemSize();
+        encoder.writePage(
+                page,
+                values,
+                settings.hasStatistics()
+                        ? PageStatistics.convertToParquet(column, statistics)
+                        : Statistics.noopStats(column.getType()),
+                valueCount,
+                pages);
+        compressionRatio = (double) (pages.getMemSize() - previousBytes) / (double) page.getSizeBytes();
+        page.clearRows();
+    }
+
+    /** Counts {@code rows} in {@link #findFieldMetrics}. */
+    ValueStatistics addStatistics(ColumnVector rows) {
+        ValueStatistics statistics = new ValueStatistics(settings.leaf());
+        statistics.addPage(rows.definitionLevels.getSize(), rows.values.getArray(), rows.values.getSize());
+        if (PageStatistics.needsFieldMetrics(settings.leaf())) {
+            fileStatistics.addStatistics(statistics);
+        }
+        return statistics;
+    }
+
+    void finishChunk(ParquetFileWriter file) throws IOException {
+        flushPage();
+        finishDictionary();
+        if (bloomFilter != null) {
+            store.getBloomFilterWriter(column.descriptor()).writeBloomFilter(bloomFilter);
+        }
+        store.flushToFileWriter(file);
+        startChunk();
+    }
+
+    /** Returns the file's metrics of this column, unless they follow from the footer. */
+    Optional<FieldMetrics<?>> findFieldMetrics() {
+        return PageStatistics.needsFieldMetrics(settings.leaf())
+                ? Optional.of(PageStatistics.convertToIceberg(settings.leaf(), fileStatistics))
+                : Optional.empty();
+    }
+
+    private void startChunk() {
+        store = new ColumnChunkPageWriteStore(
+                compressor,
+                column.toSchema(),
+                HeapByteBufferAllocator.getInstance(),
+                ParquetProperties.DEFAULT_COLUMN_INDEX_TRUNCATE_LENGTH);
+        pages = store.getPageWriter(column.descriptor());
+        dictionary = settings.hasDictionary() && encoder.supportsDictionary() ? new ValueDictionary() : null;
+        bloomFilter = null;
+    }
+
+    private PageEncoder.Values encodeValues(int valueCount) throws IOException {
+        if (dictionary != null) {
+            Optional<BytesInput> ids = dictionary.encodePage(page, valueCount, settings.dictionaryBytes());
+            if (ids.isPresent()) {
+                return encoder.wrapIds(ids.get());
+            }
+            finishDictionary();
+        }
+        return encoder.encodeValues(page);
+    }
+
+    private void finishDictionary() throws IOException {
+        Optional<DictionaryPage> dictionaryPage =
+                Optional.ofNullable(dictionary).flatMap(used -> used.createPage(encoder.getDictionaryPageEncoding()));
+        if (dictionaryPage.isPresent()) {
+            compressor.resetLevel();
+            pages.writeDictionaryPage(dictionaryPage.get());
+            compressor.resetLevel();
+        }
+        dictionary = null;
+    }
+
+    /** The hash of a value is that of its plain encoding without a length prefix. */
+    private void addToBloomFilter() {
+        if (bloomFilter == null) {
+            bloomFilter = settings.bloomFilterFactory().map(Supplier::get).orElse(null);
+        }
+        for (int offset = 0; bloomFilter != null && offset < page.values.getSize(); offset = page.getValueEnd(offset)) {
+            int start = page.getContentOffset(offset);
+            bloomFilter.insertHash(bloomFilter.hash(
+                    Binary.fromReusedByteArray(page.values.getArray(), start, page.getValueEnd(offset) - start)));
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package io.epochsink.compaction.rewrite.columns;
+
+import io.epochsink.parquet.LevelCodec;
+import io.epochsink.storage.ByteSink;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Objects;
+import org.apache.parquet.bytes.ByteBufferInputStream;
+import org.apache.parquet.bytes.BytesInput;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.column.Encoding;
+import org.apache.parquet.column.ValuesType;
+import org.apache.parquet.column.page.DataPage;
+import org.apache.parquet.column.page.DataPageV1;
+import org.apache.parquet.column.page.DataPageV2;
+import org.apache.parquet.column.page.DictionaryPage;
+import org.apache.parquet.column.page.PageReader;
+import org.apache.parquet.column.values.ValuesReader;
+import org.apache.parquet.column.values.rle.RunLengthBitPackingHybridDecoder;
+import org.apache.parquet.io.ParquetDecodingException;
+import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.schema.PrimitiveType;
+
+/** Decodes the pages of one column chunk, of either version and any encoding. */
+final class PageDecoder {
+    private final ParquetColumn column;
+    private final PageReader pages;
+    private final ColumnVector dictionary;
+
+    PageDecoder(ParquetColumn column, PageReader pages) throws IOException {
+        this.column = column;
+        this.pages = pages;
+        dictionary = new ColumnVector(column.getValueWidth(), 0, false);
+        DictionaryPage page = pages.readDictionaryPage();
+        if (page != null) {
+            page.getBytes().writeAllTo(dictionary.values);
+            dictionary.definitionLevels.writeRepeated(0, page.getDictionarySize());
+            dictionary.indexRows();
+        }
+    }
+
+    /** Replaces the rows of {@code target} by those of the next page. */
+    void readPage(ColumnVector target) throws IOException {
+        DataPage page = pages.readPage();
+        if (page instanceof DataPageV1 first) {
+            decodePage(first.getBytes(), page.getValueCount(), first.getValueEncoding(), target);
+        } else if (page instanceof DataPageV2 second) {
+            BytesInput content = BytesInput.concat(
+                    prefixLength(second.getRepetitionLevels()),
+                    prefixLength(second.getDefinitionLevels()),
+                    second.getData());
+            decodePage(content, page.getValueCount(), second.getDataEncoding(), target);
+        } else {
+            throw new ParquetDecodingException("column " + column.descriptor() + " has fewer rows than its row group");
+        }
+    }
+
+    /** Copies {@code bytes} only if they are not contiguous. */
+    static ByteBuffer toBuffer(BytesInput bytes) throws IOException {
+        return bytes.toInputStream().slice((int) bytes.size()).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    /** Consumes the next page, and returns whether there was one. */
+    boolean skipPage() {
+        return pages.readPage() != null;
+    }
+
+    /** Converts the levels of a version 2 page to the layout of version 1. */
+    private static BytesInput prefixLength(BytesInput levels) {
+        return levels.size() == 0 ? levels : BytesInput.concat(BytesInput.fromInt((int) levels.size()), levels);
+    }
+
+    private void decodePage(BytesInput content, int entryCount, Encoding encoding, ColumnVector target)
+            throws IOException {
+        ByteBuffer source = toBuffer(content);
+        ColumnDescriptor descriptor = column.descriptor();
+        target.clearRows();
+        if (target.isRepeated) {
+            LevelCodec.decodeLevels(source, entryCount, descriptor.getMaxRepetitionLevel(), target.repetitionLevels);
+        }
+        if (descriptor.getMaxDefinitionLevel() > 0) {
+            LevelCodec.decodeLevels(source, entryCount, descriptor.getMaxDefinitionLevel(), target.definitionLevels);
+        } else {
+            target.definitionLevels.writeRepeated(0, entryCount);
+        }
+        if (encoding == Encoding.PLAIN && column.getTypeName() != PrimitiveType.PrimitiveTypeName.BOOLEAN) {
+            int offset = source.arrayOffset() + source.position();
+            target.values.write(source.array(), offset, source.remaining());
+        } else {
+            decodeValues(source, target.countValues(), encoding, target.values);
+        }
+        target.indexRows();
+    }
+
+    private void decodeValues(ByteBuffer source, int valueCount, Encoding encoding, ByteSink target)
+            throws IOException {
+        if (valueCount == 0) {
+            return;
+        }
+        if (encoding == Encoding.PLAIN) {
+            LevelCodec.unpackBits(source, valueCount, 1, target);
+        } else if (encoding.usesDictionary()) {
+            int bitWidth = source.get();
+            var ids = new RunLengthBitPackingHybridDecoder(bitWidth, ByteBufferInputStream.wrap(source));
+            for (int index = 0; index < valueCount; index++) {
+                int id = Objects.checkIndex(ids.readInt(), dictionary.getRowCount());
+                int start = dictionary.getValueOffset(id);
+                target.write(dictionary.values.getArray(), start, dictionary.getValueOffset(id + 1) - start);
+            }
+        } else {
+            ValuesReader reader = encoding.getValuesReader(column.descriptor(), ValuesType.VALUES);
+            reader.initFromPage(valueCount, ByteBufferInputStream.wrap(source));
+            for (int index = 0; index < valueCount; index++) {
+                copyValue(reader, target);
+            }
+        }
+    }
+
+    private void copyValue(ValuesReader reader, ByteSink target) throws IOException {
+        switch (column.getTypeName()) {
+            case BOOLEAN -> target.write(reader.readBoolean() ? 1 : 0);
+            case INT32 -> target.writeInt(reader.readInteger());
+            case INT64 -> target.writeLong(reader.readLong());
+            case FLOAT -> target.writeInt(Float.floatToRawIntBits(reader.readFloat()));
+            case DOUBLE -> target.writeLong(Double.doubleToRawLongBits(reader.readDouble()));
+            default -> {
+                Binary value = reader.readBytes();
+                if (dictionary.valueWidth == 0) {
+                    target.writeInt(value.length());
+                }
+                value.writeTo(target);
+            }
+        }
+    }
+}

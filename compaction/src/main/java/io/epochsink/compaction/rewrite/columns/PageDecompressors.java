@@ -1,0 +1,44 @@
+package io.epochsink.compaction.rewrite.columns;
+
+import io.epochsink.parquet.PageCodec;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.apache.parquet.bytes.BytesInput;
+import org.apache.parquet.compression.CompressionCodecFactory;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
+
+/** Decompresses with a reused context. The codecs of parquet-java create one for each page, which costs more than a small page. */
+final class PageDecompressors implements CompressionCodecFactory {
+    @Override
+    public CompressionCodecFactory.BytesInputDecompressor getDecompressor(CompressionCodecName codec) {
+        return new CompressionCodecFactory.BytesInputDecompressor() {
+            @Override
+            public BytesInput decompress(BytesInput page, int uncompressedBytes) throws IOException {
+                return BytesInput.from(decompressPage(codec, PageDecoder.toBuffer(page), uncompressedBytes));
+            }
+
+            @Override
+            public void decompress(ByteBuffer input, int compressedBytes, ByteBuffer output, int uncompressedBytes) {
+                throw new UnsupportedOperationException("Pages are read into heap buffers");
+            }
+
+            @Override
+            public void release() {}
+        };
+    }
+
+    @Override
+    public CompressionCodecFactory.BytesInputCompressor getCompressor(CompressionCodecName codec) {
+        throw new UnsupportedOperationException("A reader compresses no page");
+    }
+
+    @Override
+    public void release() {}
+
+    private static byte[] decompressPage(CompressionCodecName codec, ByteBuffer page, int uncompressedBytes)
+            throws IOException {
+        int offset = page.arrayOffset() + page.position();
+        return PageCodec.decompressPage(
+                codec.getParquetCompressionCodec(), page.array(), offset, page.remaining(), uncompressedBytes);
+    }
+}

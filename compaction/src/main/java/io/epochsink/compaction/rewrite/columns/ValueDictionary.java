@@ -1,0 +1,134 @@
+package io.epochsink.compaction.rewrite.columns;
+
+import io.epochsink.storage.ByteSink;
+import io.epochsink.storage.LittleEndian;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.parquet.bytes.BytesInput;
+import org.apache.parquet.bytes.BytesUtils;
+import org.apache.parquet.bytes.HeapByteBufferAllocator;
+import org.apache.parquet.column.Encoding;
+import org.apache.parquet.column.page.DictionaryPage;
+import org.apache.parquet.column.values.rle.RunLengthBitPackingHybridEncoder;
+
+/** The dictionary of one column chunk. It compares plain encodings, so it needs no object for a value and serves every type. */
+final class ValueDictionary {
+    private static final int INITIAL_SLOT_COUNT = 64;
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+    /** No file depends on it. It keeps a set of values from colliding in every process. */
+    private static final long HASH_SEED = ThreadLocalRandom.current().nextLong();
+
+    private final ByteSink entries = new ByteSink(0);
+    /** The offset at which each entry starts, and then the end of the last. */
+    private int[] entryOffsets = new int[INITIAL_SLOT_COUNT / 2 + 1];
+    /** An open-addressing table, at most half full, of ids plus 1. */
+    private int[] slots = new int[INITIAL_SLOT_COUNT];
+
+    private int entryCount;
+    /** The entries that pages use. */
+    private int usedEntryCount;
+
+    /**
+     * Returns the values of {@code page} as ids. Returns nothing if the dictionary would exceed {@code maxBytes}, or saves nothing on
+     * its first page; it then takes no further page.
+     */
+    Optional<BytesInput> encodePage(ColumnVector page, int valueCount, int maxBytes) throws IOException {
+        int[] ids = new int[valueCount];
+        int offset = 0;
+        for (int index = 0; index < valueCount && entries.getSize() <= maxBytes; index++) {
+            int end = page.getValueEnd(offset);
+            ids[index] = findOrAddEntry(page.values.getArray(), offset, end);
+            offset = end;
+        }
+        long maxIdBytes = usedEntryCount == 0 ? page.values.getSize() - entries.getSize() : Long.MAX_VALUE;
+        BytesInput encoded = entries.getSize() <= maxBytes && maxIdBytes > 0 ? encodeIds(ids) : null;
+        if (encoded == null || encoded.size() >= maxIdBytes) {
+            return Optional.empty();
+        }
+        usedEntryCount = entryCount;
+        return Optional.of(encoded);
+    }
+
+    /** Returns nothing if no page uses the dictionary. */
+    Optional<DictionaryPage> createPage(Encoding encoding) {
+        return usedEntryCount == 0
+                ? Optional.empty()
+                : Optional.of(new DictionaryPage(
+                        BytesInput.from(entries.getArray(), 0, getPageBytes()), usedEntryCount, encoding));
+    }
+
+    int getPageBytes() {
+        return entryOffsets[usedEntryCount];
+    }
+
+    long getMemoryBytes() {
+        return entries.getArray().length + (long) Integer.BYTES * (slots.length + entryOffsets.length);
+    }
+
+    private BytesInput encodeIds(int[] ids) throws IOException {
+        int bitWidth = BytesUtils.getWidthFromMaxInt(entryCount - 1);
+        int capacity = (int) ((long) ids.length * bitWidth / Byte.SIZE) + INITIAL_SLOT_COUNT;
+        var encoder = new RunLengthBitPackingHybridEncoder(
+                bitWidth, capacity, capacity, HeapByteBufferAllocator.getInstance());
+        for (int id : ids) {
+            encoder.writeInt(id);
+        }
+        return BytesInput.concat(BytesInput.from(new byte[] {(byte) bitWidth}), encoder.toBytes());
+    }
+
+    private int findOrAddEntry(byte[] values, int start, int end) {
+        int slot = findSlot(values, start, end);
+        if (slots[slot] != 0) {
+            return slots[slot] - 1;
+        }
+        entries.write(values, start, end - start);
+        slots[slot] = ++entryCount;
+        entryOffsets[entryCount] = entries.getSize();
+        if (2 * entryCount == slots.length) {
+            growTable();
+        }
+        return entryCount - 1;
+    }
+
+    /** Returns the slot that has the value, or the free one that it belongs in. */
+    private int findSlot(byte[] values, int start, int end) {
+        int mask = slots.length - 1;
+        for (int slot = hashValue(values, start, end) & mask; ; slot = (slot + 1) & mask) {
+            int id = slots[slot] - 1;
+            if (id < 0
+                    || Arrays.equals(entries.getArray(), entryOffsets[id], entryOffsets[id + 1], values, start, end)) {
+                return slot;
+            }
+        }
+    }
+
+    private void growTable() {
+        slots = new int[2 * slots.length];
+        entryOffsets = Arrays.copyOf(entryOffsets, slots.length / 2 + 1);
+        for (int id = 0; id < entryCount; id++) {
+            slots[findSlot(entries.getArray(), entryOffsets[id], entryOffsets[id + 1])] = id + 1;
+        }
+    }
+
+    private static int hashValue(byte[] values, int start, int end) {
+        long hash = HASH_SEED;
+        if (end - start >= Long.BYTES) {
+            for (int offset = start; offset < end - Long.BYTES; offset += Long.BYTES) {
+                hash = mixBits(hash ^ LittleEndian.getLong(values, offset));
+            }
+            hash ^= LittleEndian.getLong(values, end - Long.BYTES);
+        } else {
+            for (int offset = start; offset < end; offset++) {
+                hash = Long.rotateLeft(hash, Byte.SIZE) ^ (values[offset] & 0xFF);
+            }
+        }
+        return (int) mixBits(mixBits(hash));
+    }
+
+    private static long mixBits(long value) {
+        long product = value * HASH_MULTIPLIER;
+        return product ^ (product >>> Integer.SIZE);
+    }
+}

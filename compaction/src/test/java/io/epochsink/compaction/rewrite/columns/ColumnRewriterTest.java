@@ -1,0 +1,233 @@
+package io.epochsink.compaction.rewrite.columns;
+
+import static org.apache.iceberg.types.Types.NestedField.optional;
+import static org.apache.iceberg.types.Types.NestedField.required;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Ints;
+import io.epochsink.table.metadata.DamagedFileException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.types.Types;
+import org.apache.parquet.hadoop.ParquetFileReader;
+import org.apache.parquet.hadoop.metadata.BlockMetaData;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Limits and failures. {@link DifferentialRewriteTest} covers the content of the files. */
+class ColumnRewriterTest {
+    private static final Schema SCHEMA = new Schema(
+            required(1, "id", Types.LongType.get()),
+            optional(2, "bytes", Types.BinaryType.get()),
+            optional(3, "uuid", Types.UUIDType.get()));
+    private static final OutputFormat FORMAT = createFormat(SCHEMA, Map.of());
+
+    private final Random random = new Random(1);
+    private TestFiles files;
+
+    @TempDir
+    Path directory;
+
+    @BeforeEach
+    void openFiles() {
+        files = new TestFiles(directory, ColumnRewriter.SORT_BUFFER_BYTES);
+    }
+
+    @AfterEach
+    void closeFiles() {
+        files.close();
+    }
+
+    @Test
+    void uuidColumnHasNoBounds() throws IOException {
+        DataFile output = files.rewriteFiles(FORMAT, files.writeFile(FORMAT, createRows(100, 1)));
+
+        assertThat(output.lowerBounds()).containsOnlyKeys(1, 2);
+        assertThat(listRowGroups(output).get(0).getColumns())
+                .map(chunk -> chunk.getStatistics().hasNonNullValue())
+                .containsExactly(true, true, false);
+    }
+
+    @Test
+    void uuidsAreSortedAsUnsignedBytes() throws IOException {
+        SortOrder order = SortOrder.builderFor(SCHEMA).asc("uuid").build();
+
+        DataFile output = files.rewriteFiles(
+                new OutputFormat(SCHEMA, order, Map.of()), files.writeFile(FORMAT, createRows(100, 1)));
+
+        assertThat(files.readRows(List.of(output), SCHEMA))
+                .map(row -> row.get(2, UUID.class).toString())
+                .hasSize(100)
+                .isSorted();
+    }
+
+    @Test
+    void structWhoseFieldsWereAllReplacedKeepsItsNulls() throws IOException {
+        Schema before = new Schema(optional(
+                1,
+                "depot",
+                Types.StructType.of(optional(2, "tags", Types.ListType.ofRequired(3, Types.LongType.get())))));
+        Schema after =
+                new Schema(optional(1, "depot", Types.StructType.of(optional(4, "city", Types.StringType.get()))));
+        Object depot = GenericRecord.create(before.findType(1).asStructType()).copy("tags", List.of(1L, 2L));
+        DataFile input = files.writeFile(
+                createFormat(before, Map.of()),
+                List.of(GenericRecord.create(before).copy("depot", depot), GenericRecord.create(before)));
+
+        DataFile output = files.rewriteFiles(createFormat(after, Map.of()), input);
+
+        assertThat(files.readRows(List.of(output), after))
+                .map(row -> row.get(0, Object.class))
+                .containsExactly(GenericRecord.create(after.findType(1).asStructType()), null);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 9})
+    void rowWithoutAValueForARequiredFieldFailsTheRewrite(int fieldId) throws IOException {
+        DataFile input =
+                files.writeFile(FORMAT, List.of(GenericRecord.create(SCHEMA).copy("id", 1L)));
+        OutputFormat format = createFormat(new Schema(required(fieldId, "bytes", Types.BinaryType.get())), Map.of());
+
+        assertThatThrownBy(() -> files.rewriteFiles(format, input))
+                .hasMessageContainingAll(input.location(), "required field of column bytes");
+    }
+
+    @Test
+    void readsAndWritesLargeFilesInParts() throws IOException {
+        List<StructLike> rows = createRows(400, 100_000);
+
+        DataFile output = files.rewriteFiles(FORMAT, files.writeFile(FORMAT, rows));
+
+        assertThat(output.fileSizeInBytes()).isGreaterThan(32 << 20);
+        assertThat(files.readRows(List.of(output), SCHEMA)).isEqualTo(rows);
+    }
+
+    @Test
+    void largeRowsAfterManySmallOnesDoNotOverfillARowGroupOrAFile() throws IOException {
+        DataFile input = files.writeFile(
+                FORMAT,
+                Stream.concat(createRows(1_000, 1).stream(), createRows(300, 50_000).stream())
+                        .toList());
+
+        List<DataFile> outputs = files.rewriteFiles(
+                createFormat(SCHEMA, Map.of("write.parquet.row-group-size-bytes", "1000000")),
+                List.of(new ColumnRewriter.Input(input, new BitSet())),
+                5_500_000);
+
+        assertThat(outputs).hasSize(3).allSatisfy(output -> {
+            assertThat(output.fileSizeInBytes()).isLessThan(5_700_000);
+            assertThat(listRowGroups(output)).allMatch(rowGroup -> rowGroup.getTotalByteSize() < 2_000_000);
+        });
+    }
+
+    @Test
+    void fileEndsAtTheLimitOnRowGroups() throws IOException {
+        Schema wide = createWideSchema();
+        int limit = OutputFormat.getMaxRowGroupCount(OutputFormat.countColumns(wide));
+        List<StructLike> rows = new RandomRows(random).drawRows(wide, limit + 10);
+
+        List<DataFile> outputs = files.rewriteFiles(
+                createFormat(
+                        wide,
+                        Map.of(
+                                "write.parquet.row-group-size-bytes",
+                                "1",
+                                "write.parquet.compression-codec",
+                                "uncompressed")),
+                List.of(new ColumnRewriter.Input(files.writeFile(createFormat(wide, Map.of()), rows), new BitSet())),
+                Long.MAX_VALUE);
+
+        assertThat(outputs).map(file -> file.splitOffsets().size()).containsExactly(limit, 10);
+        assertThat(files.readRows(outputs.subList(1, 2), wide)).isEqualTo(rows.subList(limit, limit + 10));
+    }
+
+    @Test
+    void columnOfAWideTableKeepsALargeDictionaryIfTheOthersNeedLittle() throws IOException {
+        Schema wide = createWideSchema();
+        List<StructLike> rows = IntStream.range(0, 30_000)
+                .<StructLike>mapToObj(index -> GenericRecord.create(wide)
+                        .copy(
+                                "c1",
+                                UUID.nameUUIDFromBytes(Ints.toByteArray(random.nextInt(10_000)))
+                                        .toString()))
+                .toList();
+        OutputFormat format = createFormat(wide, Map.of());
+
+        DataFile output = files.rewriteFiles(format, files.writeFile(format, rows));
+
+        assertThat(listRowGroups(output)
+                        .get(0)
+                        .getColumns()
+                        .get(0)
+                        .getEncodingStats()
+                        .hasNonDictionaryEncodedPages())
+                .isFalse();
+    }
+
+    @Test
+    void damagedPageFailsTheRewriteAndLeavesNoOutput() throws IOException {
+        DataFile input = files.writeFile(FORMAT, createRows(2_000, 10));
+        byte[] content = files.storage.getObject(input.location());
+        content[500] ^= 1;
+        files.storage.putObject(input.location(), content);
+
+        assertThatThrownBy(() -> files.rewriteFiles(FORMAT, input))
+                .isInstanceOf(DamagedFileException.class)
+                .hasMessageContaining("checksum");
+        assertThat(files.storage.listObjects("file:" + directory + "/"))
+                .toIterable()
+                .hasSize(1);
+    }
+
+    private List<BlockMetaData> listRowGroups(DataFile file) throws IOException {
+        try (ParquetFileReader reader = files.openReader(file)) {
+            return reader.getRowGroups();
+        }
+    }
+
+    private static OutputFormat createFormat(Schema schema, Map<String, String> properties) {
+        return new OutputFormat(schema, SortOrder.unsorted(), properties);
+    }
+
+    private static Schema createWideSchema() {
+        return new Schema(IntStream.rangeClosed(1, 100)
+                .mapToObj(id -> optional(id, "c" + id, Types.StringType.get()))
+                .toList());
+    }
+
+    private List<StructLike> createRows(int rowCount, int valueBytes) {
+        return LongStream.range(0, rowCount)
+                .<StructLike>mapToObj(id -> {
+                    byte[] bytes = new byte[valueBytes];
+                    random.nextBytes(bytes);
+                    return GenericRecord.create(SCHEMA)
+                            .copy(
+                                    "id",
+                                    id,
+                                    "bytes",
+                                    ByteBuffer.wrap(bytes),
+                                    "uuid",
+                                    new UUID(random.nextLong(), random.nextLong()));
+                })
+                .toList();
+    }
+}

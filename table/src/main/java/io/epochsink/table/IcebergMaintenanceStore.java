@@ -36,12 +36,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Runs the storage operations of one table's maintenance on the warehouse's threads. */
 final class IcebergMaintenanceStore implements MaintenanceStore {
@@ -146,37 +143,34 @@ final class IcebergMaintenanceStore implements MaintenanceStore {
     }
 
     @Override
-    public Set<String> getCustomDirectories(TableView view) {
-        return findCustomLocations((LoadedTable) view).values().stream()
-                .flatMap(locations -> Stream.of(locations.data(), locations.metadata()))
-                .collect(Collectors.toSet());
+    public Set<String> getCustomPrefixes(TableView view, DirectoryOwner owner) {
+        LoadedTable table = (LoadedTable) view;
+        return findLocations(table, owner)
+                .filter(locations -> {
+                    // A link lacks the table's location, which is the parent of both default directories.
+                    String root = owner == DirectoryOwner.TABLE
+                            ? table.getMetadata().location()
+                            : locations.data().replaceFirst("/[^/]*$", "");
+                    return !locations.equals(locations.withDefaultDirectories(root));
+                })
+                .map(TableFiles::getPrefixes)
+                .orElse(Set.of());
     }
 
     @Override
-    public CompletableFuture<?> recordCustomDirectories(TableView view) {
-        Map<String, TableLocations> locationsByTable = findCustomLocations((LoadedTable) view);
+    public CompletableFuture<?> recordCustomPrefixes(TableView view, DirectoryOwner owner, Set<String> prefixes) {
+        String table =
+                owner == DirectoryOwner.TABLE ? client.getName() : DeadLetterTable.getTableName(client.getName());
         return calls.submitCall(() -> {
-            locationsByTable.forEach((table, locations) -> MarkerFiles.writePrefixRecord(
-                    storage,
-                    locations.getPrefixRecordDirectory(),
-                    TableFiles.getPrefixes(locations),
-                    getPrefixScope(table)));
-            return locationsByTable;
+            findLocations((LoadedTable) view, owner)
+                    .ifPresent(locations -> MarkerFiles.writePrefixRecord(
+                            storage, locations.getPrefixRecordDirectory(), prefixes, getPrefixScope(table)));
+            return prefixes;
         });
     }
 
-    private Map<String, TableLocations> findCustomLocations(LoadedTable table) {
-        Map<String, TableLocations> locationsByTable = new TreeMap<>();
-        TableLocations own = table.getLocations();
-        if (!own.equals(own.withDefaultDirectories(table.getMetadata().location()))) {
-            locationsByTable.put(client.getName(), own);
-        }
-        // The link lacks the table's location, which is the parent of both default directories.
-        findLinkedLocations(table)
-                .filter(linked -> !linked.equals(
-                        linked.withDefaultDirectories(linked.data().replaceFirst("/[^/]*$", ""))))
-                .ifPresent(linked -> locationsByTable.put(DeadLetterTable.getTableName(client.getName()), linked));
-        return locationsByTable;
+    private static Optional<TableLocations> findLocations(LoadedTable table, DirectoryOwner owner) {
+        return owner == DirectoryOwner.TABLE ? Optional.of(table.getLocations()) : findLinkedLocations(table);
     }
 
     /** No dead letter is staged by an unreadable link, and the jobs that need it report it. */

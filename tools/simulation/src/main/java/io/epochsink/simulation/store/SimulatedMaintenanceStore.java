@@ -113,14 +113,16 @@ record SimulatedMaintenanceStore(StoreConnection connection, ObjectStore objects
     }
 
     @Override
-    public Set<String> getCustomDirectories(TableView view) {
+    public Set<String> getCustomPrefixes(TableView view, DirectoryOwner owner) {
         String directory = view.getVersion().locations();
-        return directory.endsWith(TableState.MOVED_DIRECTORY_SUFFIX) ? Set.of(directory + "/") : Set.of();
+        return owner == DirectoryOwner.TABLE && directory.endsWith(TableState.MOVED_DIRECTORY_SUFFIX)
+                ? Set.of(directory + "/")
+                : Set.of();
     }
 
     @Override
-    public CompletableFuture<?> recordCustomDirectories(TableView view) {
-        return recordFilePrefixes(view, getCustomDirectories(view), false);
+    public CompletableFuture<?> recordCustomPrefixes(TableView view, DirectoryOwner owner, Set<String> prefixes) {
+        return recordFilePrefixes(view, prefixes, false);
     }
 
     @Override

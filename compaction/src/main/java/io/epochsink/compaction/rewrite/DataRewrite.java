@@ -37,7 +37,7 @@ final class DataRewrite {
         this.inputs = inputs;
         files = inputs.stream().flatMap(input -> input.getFiles().stream()).toList();
         task = context.task();
-        grouper = new FileGrouper(task);
+        grouper = new FileGrouper(task, context.columnCount());
         deletes = context.readDeletes(task.getDeleteManifestsList().stream()
                 .filter(manifest ->
                         task.getInputsList().stream().anyMatch(input -> Rewrite.mayDeleteFrom(manifest, input)))

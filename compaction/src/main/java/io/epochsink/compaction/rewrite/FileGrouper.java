@@ -32,9 +32,22 @@ final class FileGrouper {
     /** A task's time follows its rows, so a file of very small rows is full at this count. */
     private static final double MAX_ROWS_PER_FILE = 100e6;
 
-    private final RewriteTask task;
+    /** Staged files of this mean size go to the final encoding as they are; see journal/columnar-compaction.md. */
+    private static final long MIN_UNMERGED_FILE_BYTES = 256 << 10;
 
-    FileGrouper(RewriteTask task) {
+    /** A file of a wide table can be large for its footer alone, and so is its manifest entry. */
+    private static final long MIN_UNMERGED_BYTES_PER_COLUMN = 2 << 10;
+
+    private static final int MAX_UNMERGED_FILES_PER_FINAL_FILE = 2_048;
+
+    private final RewriteTask task;
+    private final long minUnmergedBytes;
+
+    FileGrouper(RewriteTask task, int columnCount) {
+        minUnmergedBytes = Longs.max(
+                MIN_UNMERGED_FILE_BYTES,
+                MIN_UNMERGED_BYTES_PER_COLUMN * columnCount,
+                task.getTargetFileBytes() / MAX_UNMERGED_FILES_PER_FINAL_FILE);
         this.task = task;
     }
 
@@ -77,7 +90,7 @@ final class FileGrouper {
     private Stream<List<LiveFile>> groupPartition(List<LiveFile> files) {
         List<LiveFile> plain = files.stream().filter(LiveFile::isPlain).toList();
         if (CompactionStage.isMerge(task)) {
-            return groupSmallFiles(plain).filter(group -> group.size() > 1);
+            return needsMerge(plain) ? groupSmallFiles(plain).filter(group -> group.size() > 1) : Stream.empty();
         }
         boolean isActive =
                 files.stream().anyMatch(file -> file.getDataSequenceNumber() > task.getInactiveSequenceNumber());
@@ -86,6 +99,11 @@ final class FileGrouper {
                 groupSmallFiles(files.stream().filter(file -> !file.isPlain()).toList())
                         .map(group -> isActive ? restrictActiveGroup(group) : group)
                         .filter(group -> group.size() > 1));
+    }
+
+    /** It decides for all files of a partition, because a merge of some would put their rows after later rows of the others. */
+    private boolean needsMerge(List<LiveFile> staged) {
+        return LiveFile.sumBytes(staged) < minUnmergedBytes * staged.size();
     }
 
     private Stream<List<LiveFile>> groupSmallFiles(List<LiveFile> files) {

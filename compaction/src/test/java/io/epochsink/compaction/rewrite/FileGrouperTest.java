@@ -69,6 +69,18 @@ class FileGrouperTest {
                 .containsExactly(List.of(500_000L, 500_001L), List.of(500_002L));
     }
 
+    @Test
+    void mergesStagedFilesOnlyIfTheirMeanSizeIsSmall() {
+        RewriteTask merge = TASK.toBuilder()
+                .setLevel(CompactionStage.MERGED.getLevel())
+                .setTargetFileBytes(512 << 20)
+                .build();
+        assertThat(groupSizes(merge, LiveFile.Encoding.PLAIN, 600_000, 600_001, 1_000, 1_001))
+                .isEmpty();
+        assertThat(groupSizes(merge, LiveFile.Encoding.PLAIN, 400_000, 400_001, 1_000, 1_001))
+                .containsExactly(List.of(400_000L, 400_001L, 1_000L, 1_001L));
+    }
+
     private static List<List<Long>> groupSizes(long... sizes) {
         return groupSizes(TASK, LiveFile.Encoding.FINAL, sizes);
     }
@@ -77,7 +89,7 @@ class FileGrouperTest {
         List<LiveFile> files = storeFiles(sizes).stream()
                 .map(file -> new LiveFile(file, encoding, file.fileSizeInBytes()))
                 .toList();
-        return new FileGrouper(task)
+        return new FileGrouper(task, 10)
                 .groupFiles(files, SPEC).stream()
                         .map(group -> group.stream().map(LiveFile::getSizeBytes).toList())
                         .toList();

@@ -77,7 +77,7 @@ record CompactionPolicy(
     }
 
     private List<List<TrackedManifest>> splitMerged(List<TrackedManifest> manifests) {
-        return new BatchLimits(200, LARGE_MANIFEST_BYTES, 2_000, finalRowCount - finalRowCount / 20)
+        return new BatchLimits(200, MAX_INPUT_BYTES, 4_000, finalRowCount - finalRowCount / 20)
                 .splitManifests(
                         manifests,
                         rest -> idleTime.compareTo(scaleInterval(interval, IDLE_INTERVALS)) >= 0

@@ -33,6 +33,8 @@ public final class StoredParquetFile implements InputFile {
     private final long sizeBytes;
     private final long rowCount;
     private final byte[] tail;
+    private byte[] range = new byte[0];
+    private long rangeOffset;
 
     /** Blocks for the first GET. */
     public StoredParquetFile(ObjectStorage storage, ContentFile<?> file) {
@@ -79,6 +81,14 @@ public final class StoredParquetFile implements InputFile {
         return reader;
     }
 
+    /** Reads a range with one GET. Until the next call, reads within it take none. */
+    public void bufferRange(long offset, long length) {
+        if (offset < sizeBytes - tail.length) {
+            range = storage.getRange(location, offset, Math.toIntExact(length));
+            rangeOffset = offset;
+        }
+    }
+
     @Override
     public long getLength() {
         return sizeBytes;
@@ -121,7 +131,9 @@ public final class StoredParquetFile implements InputFile {
                 return length == 0 ? 0 : -1;
             }
             long tailOffset = position - (sizeBytes - tail.length);
-            if (tailOffset >= 0) {
+            if (position >= rangeOffset && position + count <= rangeOffset + range.length) {
+                System.arraycopy(range, (int) (position - rangeOffset), target, offset, count);
+            } else if (tailOffset >= 0) {
                 System.arraycopy(tail, (int) tailOffset, target, offset, count);
             } else {
                 System.arraycopy(storage.getRange(location, position, count), 0, target, offset, count);

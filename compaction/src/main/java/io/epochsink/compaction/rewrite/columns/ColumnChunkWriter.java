@@ -9,6 +9,7 @@ import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.bytes.HeapByteBufferAllocator;
 import org.apache.parquet.column.ParquetProperties;
 import org.apache.parquet.column.page.DictionaryPage;
+import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.column.page.PageWriter;
 import org.apache.parquet.column.statistics.Statistics;
 import org.apache.parquet.column.values.bloomfilter.BloomFilter;
@@ -91,8 +92,19 @@ final class ColumnChunkWriter {
         page.clearRows();
     }
 
-    /** Counts {@code rows} in {@link #findFieldMetrics}. */
-    ValueStatistics addStatistics(ColumnVector rows) {
+    /** Counts a row group that is copied to the file in {@link #findFieldMetrics}. */
+    void addFieldMetrics(PageReadStore rowGroup) throws IOException {
+        if (PageStatistics.needsFieldMetrics(settings.leaf())) {
+            PageDecoder decoder = new PageDecoder(column, rowGroup.getPageReader(column.descriptor()));
+            ColumnVector rows = page.createEmptyCopy();
+            for (long rowCount = 0; rowCount < rowGroup.getRowCount(); rowCount += rows.getRowCount()) {
+                decoder.readPage(rows);
+                addStatistics(rows);
+            }
+        }
+    }
+
+    private ValueStatistics addStatistics(ColumnVector rows) {
         ValueStatistics statistics = new ValueStatistics(settings.leaf());
         statistics.addPage(rows.definitionLevels.getSize(), rows.values.getArray(), rows.values.getSize());
         if (PageStatistics.needsFieldMetrics(settings.leaf())) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.LongConsumer;
@@ -64,7 +65,10 @@ public final class ColumnRewriter implements AutoCloseable {
             LongConsumer onDecodedBytes) {
         try (RollingWriter writer = new RollingWriter(
                 format, output, location -> new UploadOutputFile(storage, location, transferThreads))) {
-            if (format.getOrder().isSorted()) {
+            Optional<RowGroupCopier> copier = RowGroupCopier.openInput(storage, inputs, format);
+            if (copier.isPresent()) {
+                copier.get().writeLiveRows(new InputDecoder(format.getColumns(), onDecodedBytes), writer);
+            } else if (format.getOrder().isSorted()) {
                 long inputBytes = inputs.stream()
                         .mapToLong(input -> input.file().fileSizeInBytes())
                         .sum();

@@ -10,6 +10,7 @@ import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.parquet.ParquetUtil;
 import org.apache.parquet.column.ParquetProperties;
+import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.hadoop.ParquetFileWriter;
 
 /** Writes one final file. It decides where row groups end; parquet-java writes the indexes, the Bloom filters and the footer. */
@@ -28,6 +29,11 @@ final class FinalFileWriter implements AutoCloseable {
     private final List<ColumnChunkWriter> columns;
     private long rowGroupRowCount;
     private int rowGroupCount;
+
+    /** Writes one chunk of each column. */
+    interface ChunkSource {
+        void writeChunks(ParquetFileWriter file) throws IOException;
+    }
 
     FinalFileWriter(OutputFormat format, UploadOutputFile upload, long maxFileBytes) throws IOException {
         this.format = format;
@@ -72,6 +78,15 @@ final class FinalFileWriter implements AutoCloseable {
         return endRow;
     }
 
+    /** Ends the open row group, and adds an encoded one. Its {@code pages} are decoded only for metrics that a footer lacks. */
+    void copyRowGroup(PageReadStore pages, ChunkSource chunks) throws IOException {
+        finishRowGroup();
+        for (ColumnChunkWriter column : columns) {
+            column.addFieldMetrics(pages);
+        }
+        writeRowGroup(pages.getRowCount(), chunks);
+    }
+
     /** Returns whether the file has reached its size or its number of row groups. */
     boolean isFull() throws IOException {
         double slackBytes = (1 - MIN_ROW_GROUP_FILL) * (double) Math.min(format.getRowGroupBytes(), maxFileBytes);
@@ -103,16 +118,22 @@ final class FinalFileWriter implements AutoCloseable {
         upload.close();
     }
 
-    void finishRowGroup() throws IOException {
+    private void finishRowGroup() throws IOException {
         if (rowGroupRowCount == 0) {
             return;
         }
-        file.startBlock(rowGroupRowCount);
-        for (ColumnChunkWriter column : columns) {
-            column.finishChunk(file);
-        }
-        file.endBlock();
+        writeRowGroup(rowGroupRowCount, target -> {
+            for (ColumnChunkWriter column : columns) {
+                column.finishChunk(target);
+            }
+        });
         rowGroupRowCount = 0;
+    }
+
+    private void writeRowGroup(long rowCount, ChunkSource chunks) throws IOException {
+        file.startBlock(rowCount);
+        chunks.writeChunks(file);
+        file.endBlock();
         rowGroupCount++;
     }
 

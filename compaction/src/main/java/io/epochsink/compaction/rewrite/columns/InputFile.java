@@ -35,6 +35,10 @@ final class InputFile {
         }
     }
 
+    ParquetFileReader getReader() {
+        return reader;
+    }
+
     int getRowGroupCount() {
         return reader.getRowGroups().size();
     }

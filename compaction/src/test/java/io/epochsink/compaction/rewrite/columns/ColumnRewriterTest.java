@@ -10,6 +10,7 @@ import io.epochsink.table.metadata.DamagedFileException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -183,9 +184,37 @@ class ColumnRewriterTest {
                 .isFalse();
     }
 
+    /** The codec shows which row groups were encoded again. */
     @Test
-    void damagedPageFailsTheRewriteAndLeavesNoOutput() throws IOException {
-        DataFile input = files.writeFile(FORMAT, createRows(2_000, 10));
+    void purgeEncodesOnlyTheRowGroupsWithDeletedRows() throws IOException {
+        List<StructLike> rows = new ArrayList<>(createRows(1_000, 12_000));
+        DataFile input = files.rewriteFiles(
+                createFormat(
+                        SCHEMA,
+                        Map.of(
+                                "write.parquet.row-group-size-bytes",
+                                "3500000",
+                                "write.parquet.compression-codec",
+                                "snappy")),
+                files.writeFile(FORMAT, rows));
+        BitSet deleted = new BitSet();
+        deleted.set(400);
+        rows.remove(400);
+
+        List<DataFile> outputs =
+                files.rewriteFiles(FORMAT, List.of(new ColumnRewriter.Input(input, deleted)), Long.MAX_VALUE);
+
+        assertThat(listRowGroups(outputs.get(0)))
+                .map(rowGroup -> rowGroup.getColumns().get(0).getCodec().name())
+                .containsExactly("SNAPPY", "ZSTD", "SNAPPY", "SNAPPY");
+        assertThat(files.readRows(outputs, SCHEMA)).isEqualTo(rows);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damagedPageFailsTheRewriteAndLeavesNoOutput(boolean isCopied) throws IOException {
+        DataFile original = files.writeFile(FORMAT, createRows(2_000, 10));
+        DataFile input = isCopied ? files.rewriteFiles(FORMAT, original) : original;
         byte[] content = files.storage.getObject(input.location());
         content[500] ^= 1;
         files.storage.putObject(input.location(), content);
@@ -195,7 +224,7 @@ class ColumnRewriterTest {
                 .hasMessageContaining("checksum");
         assertThat(files.storage.listObjects("file:" + directory + "/"))
                 .toIterable()
-                .hasSize(1);
+                .hasSize(isCopied ? 2 : 1);
     }
 
     private List<BlockMetaData> listRowGroups(DataFile file) throws IOException {

@@ -1,6 +1,7 @@
 package io.epochsink.compaction.rewrite.columns;
 
 import static io.epochsink.compaction.rewrite.columns.RandomRows.drawElement;
+import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -29,6 +30,8 @@ import org.apache.iceberg.SortOrderComparators;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.parquet.ParquetUtil;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types;
 import org.apache.parquet.column.statistics.SizeStatistics;
 import org.apache.parquet.column.values.bloomfilter.BloomFilter;
 import org.apache.parquet.format.PageHeader;
@@ -55,6 +58,7 @@ class DifferentialRewriteTest {
 
     private Random random;
     private TestFiles files;
+    private boolean mayBeCopy;
 
     static IntStream listSeeds() {
         return IntStream.range(0, Integer.getInteger("rewrite.seeds", 60));
@@ -84,9 +88,12 @@ class DifferentialRewriteTest {
 
         // A purge or a consolidation of final files.
         if (random.nextInt(3) == 0) {
-            schema = random.nextBoolean() ? schemas.evolveSchema(schema) : schema;
+            // With the same schema, copied row groups would keep the former properties.
+            schema = TypeUtil.join(
+                    schemas.evolveSchema(schema), new Schema(optional(9_999, "added", Types.LongType.get())));
             format = drawFormat(schema, schemas.drawOrder(schema));
         }
+        mayBeCopy = outputs.size() == 1;
         rewriteAndCompare(outputs, format);
     }
 
@@ -200,7 +207,7 @@ class DifferentialRewriteTest {
                 "upper bounds", file.upperBounds());
     }
 
-    private static void compareRowGroup(
+    private void compareRowGroup(
             ParquetFileReader actual, BlockMetaData rowGroup, ParquetFileReader expected, boolean hasSamePages)
             throws IOException {
         assertThat(actual.getFileMetaData().getSchema())
@@ -212,6 +219,11 @@ class DifferentialRewriteTest {
         for (ColumnChunkMetaData chunk : rowGroup.getColumns()) {
             ColumnChunkMetaData expectedChunk = expectedChunks.next();
             assertThat(describeChunk(chunk)).as("%s", chunk).isEqualTo(describeChunk(expectedChunk));
+            // parquet-java drops these optional statistics when it copies a chunk.
+            if (!mayBeCopy || chunk.getSizeStatistics() != null) {
+                assertThat(describeSizes(chunk.getSizeStatistics()))
+                        .isEqualTo(describeSizes(expectedChunk.getSizeStatistics()));
+            }
             if (hasSamePages) {
                 assertThat(describePages(actual, chunk))
                         .as("%s", chunk)
@@ -228,12 +240,15 @@ class DifferentialRewriteTest {
     }
 
     private static List<Object> describeChunk(ColumnChunkMetaData chunk) {
-        SizeStatistics sizes = chunk.getSizeStatistics();
         return List.of(
                 chunk.getCodec(),
                 chunk.getValueCount(),
                 chunk.getStatistics(),
-                chunk.getStatistics().hasNonNullValue(),
+                chunk.getStatistics().hasNonNullValue());
+    }
+
+    private static List<Object> describeSizes(SizeStatistics sizes) {
+        return List.of(
                 sizes.getUnencodedByteArrayDataBytes(),
                 sizes.getRepetitionLevelHistogram(),
                 sizes.getDefinitionLevelHistogram());

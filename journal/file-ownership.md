@@ -30,6 +30,9 @@ maintenance was waiting 10 s to restart after an exception, the path changed, an
 | Make the loader wait for the record | An unwritable ledger would also block the table request that repairs it. |
 | No layout, rewrite or snapshot uses a custom directory before its record is stored | Chosen. It is one PUT with no listing, in each term of a table that has such a directory. |
 
+The first version retried a record in the ledger of its own view, so a corrected ledger path left the table stuck. It also made epochs wait for
+the record of the dead-letter table's directories, which now runs in the background.
+
 ## Leases on an idle table
 
 A compacted file stayed for 10,000 commits, with any rows that were erased since. A lease in time would let a paused committer

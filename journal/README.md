@@ -12,6 +12,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Building and sending a commit](commit-path.md)
 - [Hedging and polling commit calls](commit-scheduling.md)
 - [From close to saved](close-to-saved.md)
+- [The commits of a shared table](shared-table-commits.md)
 - [Overlapping loads of a table](overlapping-loads.md)
 - [Verified reads, and stale loads](verified-reads.md)
 - [Detecting a rollback after expiry](rollback-detection.md)

@@ -19,6 +19,17 @@ import java.util.Queue;
  */
 final class CallPolicy {
     private static final int MAX_CALLS_IN_FLIGHT = 4;
+    private static final int MAX_CALLS_IN_FLIGHT_WITH_NEW_JOBS = 6;
+
+    /** Eager scheduling needs more tokens than this, and so at least two hedges that have overtaken. */
+    private static final int EAGER_RESERVE = 16;
+
+    /** Eager scheduling triples the calls, so it must not exhaust a catalog's rate limit again and again. */
+    private static final Duration EAGER_DELAY_AFTER_THROTTLING = Duration.ofMinutes(30);
+
+    /** The first request on a base is sent twice at once if that shortens the wait of this many jobs. */
+    private static final int MIN_JOBS_PER_DUPLICATE = 8;
+
     /** Each further hedge on one base needs this many more tokens, so that a wrong guess queues only one call. */
     private static final int RESERVE_PER_HEDGE = 8;
     /** Hedging a call that is this fast gains nothing that is noticeable within an epoch. */
@@ -28,6 +39,7 @@ final class CallPolicy {
     private static final double HEDGE_QUANTILE = 0.25;
     private static final int MIN_SAMPLE_COUNT = 5;
     private static final int POLLS_PER_HEDGE_DELAY = 4;
+    private static final int NEW_JOB_HEDGES_PER_HEDGE_DELAY = 4;
 
     /** A slow catalog gets earlier hedges, but still fewer calls per second than one that answers within an epoch. */
     private static final Duration MAX_HEDGE_DELAY = Duration.ofMillis(600);
@@ -50,8 +62,12 @@ final class CallPolicy {
             /* initialProbeInterval= */ 8,
             /* maxProbeInterval= */ 128);
 
-    /** A commit call that has been sent. */
-    record Call(long number, long startNanos) {}
+    /**
+     * A commit call that has been sent.
+     *
+     * @param predecessorNumber the latest call that was sent so much earlier that it also reached the catalog earlier
+     */
+    record Call(long number, long startNanos, long predecessorNumber) {}
 
     private final EventLoop loop;
     private final CommitSettings settings;
@@ -63,10 +79,12 @@ final class CallPolicy {
     private Duration typicalLatency = INITIAL_HEDGE_DELAY;
     private boolean isHedgeGainSufficient = true;
     private long callCount;
+    private long eagerStartNanos;
 
     CallPolicy(EventLoop loop, CommitSettings settings) {
         this.loop = loop;
         this.settings = settings;
+        eagerStartNanos = loop.getNanoTime();
         hedgeBudget = new CallBudget(loop, () -> typicalLatency, HEDGE_BUDGET);
         pollBudget = new CallBudget(loop, () -> typicalLatency, POLL_BUDGET);
     }
@@ -90,6 +108,28 @@ final class CallPolicy {
         return allowed && racingCallCount < MAX_CALLS_IN_FLIGHT ? Optional.of(hedgeDelay) : Optional.empty();
     }
 
+    /**
+     * Returns whether a shared table's commit starts before all jobs are ready. That pays only where calls overlap, so
+     * that the later jobs can join in a hedge.
+     */
+    boolean isEager() {
+        return settings.hedging() != HedgingMode.OFF
+                && isHedgeGainSufficient
+                && hedgeBudget.isAvailable(EAGER_RESERVE)
+                && loop.getNanoTime() - eagerStartNanos >= 0;
+    }
+
+    /** Like {@link #findHedgeDelay}, for a request with jobs that the racing ones lack. */
+    Optional<Duration> findHedgeDelayForNewJobs(int racingCallCount) {
+        return isEager() && racingCallCount < MAX_CALLS_IN_FLIGHT_WITH_NEW_JOBS
+                ? Optional.of(hedgeDelay.dividedBy(NEW_JOB_HEDGES_PER_HEDGE_DELAY))
+                : findHedgeDelay(racingCallCount);
+    }
+
+    boolean allowsDuplicate(int jobCount) {
+        return jobCount >= MIN_JOBS_PER_DUPLICATE && isEager();
+    }
+
     /** Returns the interval of reads while a call is in flight; empty if the table is read only after replies. */
     Optional<Duration> findPollInterval() {
         return settings.pollDuringCalls() && pollBudget.isAvailable(0)
@@ -111,7 +151,14 @@ final class CallPolicy {
         if (hedge) {
             hedgeBudget.acquireToken();
         }
-        Call call = new Call(++callCount, loop.getNanoTime());
+        long predecessorNumber = callCount;
+        while (callsInFlight.containsKey(predecessorNumber)
+                && loop.getElapsed(callsInFlight.get(predecessorNumber).startNanos())
+                                .compareTo(MIN_HEDGE_DELAY)
+                        < 0) {
+            predecessorNumber--;
+        }
+        Call call = new Call(++callCount, loop.getNanoTime(), predecessorNumber);
         callsInFlight.put(call.number(), call);
         return call;
     }
@@ -121,9 +168,10 @@ final class CallPolicy {
         if (outcome instanceof CallOutcome.Throttled) {
             hedgeBudget.clearTokens();
             pollBudget.clearTokens();
+            eagerStartNanos = loop.getNanoTime() + EAGER_DELAY_AFTER_THROTTLING.toNanos();
         } else if (!(outcome instanceof CallOutcome.Failed)) {
-            // Only against the preceding call: one call that was lost must not make every later one an overtaker.
-            if (callsInFlight.containsKey(call.number() - 1)) {
+            // Only against the predecessor: one call that was lost must not make every later one an overtaker.
+            if (callsInFlight.containsKey(call.predecessorNumber())) {
                 hedgeBudget.addTokens();
             }
             recordLatency(loop.getElapsed(call.startNanos()));

@@ -9,6 +9,7 @@ import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.TableView;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -73,6 +74,10 @@ final class CallScheduler {
         boolean building;
         int callsInFlight;
         int endedCount;
+
+        /** The jobs that had an epoch when the latest request was composed. */
+        int jobCount;
+
         long lastCallNanos;
         long retryNanos;
         /** The load that shows the result of the last call that ended. */
@@ -139,23 +144,28 @@ final class CallScheduler {
         return attempt == null || (!attempt.building && attempt.callsInFlight == 0);
     }
 
+    boolean isEager() {
+        return policy.isEager();
+    }
+
     void prebuildRequest(TableView view, CommitIntent expected, List<CommitIntent> intents) {
         prebuild = new Prebuild(expected, new Build(view, intents));
     }
 
-    /** Sends the intents of {@code composer} on {@code view} and returns true, if a call is due and there are any. */
-    boolean sendIfDue(TableView view, Supplier<List<CommitIntent>> composer) {
+    /** Sends the intents of {@code composer} on {@code view} and returns true, if a call is due and there are any. {@code jobCount} jobs have an epoch for it. */
+    boolean sendIfDue(TableView view, int jobCount, Supplier<List<CommitIntent>> composer) {
         if (attempt == null || (isIdle() && attempt.endedCount == 0)) {
             attempt = new Attempt(view.getHeadSnapshotId(), context.loop.getNanoTime());
         }
         Attempt current = attempt;
-        if (!isCallDue(current)) {
+        if (!isCallDue(current, jobCount)) {
             return false;
         }
         List<CommitIntent> intents = composer.get();
         if (intents.isEmpty()) {
             return false;
         }
+        current.jobCount = jobCount;
         BuiltRequest last = current.lastRequest;
         // A commit to another branch takes the request's sequence number without moving the head.
         if (last != null
@@ -188,12 +198,12 @@ final class CallScheduler {
         attempt = null;
     }
 
-    private boolean isCallDue(Attempt current) {
+    private boolean isCallDue(Attempt current, int jobCount) {
         return !current.building
                 && context.loader.hasLoaded(current.settlingLoadNumber)
                 && context.alarm.checkOrArmDeadline(throttledUntilNanos)
                 && context.alarm.checkOrArmDeadline(current.retryNanos)
-                && (current.callsInFlight == 0 ? isCatalogFree() : isHedgeDue(current));
+                && (current.callsInFlight == 0 ? isCatalogFree() : isHedgeDue(current, jobCount));
     }
 
     private boolean isCatalogFree() {
@@ -202,10 +212,11 @@ final class CallScheduler {
                 .orElse(true);
     }
 
-    private boolean isHedgeDue(Attempt current) {
-        return context.alarm.checkOrArmTimeout(
-                current.lastCallNanos,
-                policy.findHedgeDelay(current.callsInFlight).orElse(LOST_CALL_TIMEOUT));
+    private boolean isHedgeDue(Attempt current, int jobCount) {
+        Optional<Duration> delay = current.jobCount > 0 && jobCount > current.jobCount
+                ? policy.findHedgeDelayForNewJobs(current.callsInFlight)
+                : policy.findHedgeDelay(current.callsInFlight);
+        return context.alarm.checkOrArmTimeout(current.lastCallNanos, delay.orElse(LOST_CALL_TIMEOUT));
     }
 
     private void buildRequest(Attempt current, TableView view, List<CommitIntent> intents) {
@@ -237,6 +248,11 @@ final class CallScheduler {
                         current.lastRequest =
                                 new BuiltRequest(build.base, build.intents, built, build.startNanos, build.endNanos);
                         sendRequest(current, current.lastRequest);
+                        if (current.callsInFlight == 1
+                                && current.endedCount == 0
+                                && policy.allowsDuplicate(current.jobCount)) {
+                            sendRequest(current, current.lastRequest);
+                        }
                     }
                     context.alarm.wakeNow();
                 },

@@ -3,6 +3,7 @@ package io.epochsink.coordinator.table;
 import com.google.common.collect.Comparators;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.runtime.Alarm;
 import io.epochsink.runtime.EventLoop;
 import java.time.Duration;
@@ -15,7 +16,7 @@ import java.util.Set;
  * Decides when the ready epochs of a shared table start a commit.
  *
  * <p>The table's jobs close in phase, so their epochs are prepared in a burst. The commit starts at the end of that burst,
- * and a job that misses it takes a later commit. The minimum spacing bounds the snapshot rate and leaves other clients time
+ * and a job that misses it takes a later commit. With {@link CallPolicy#isEager} it starts within the burst. The minimum spacing bounds the snapshot rate and leaves other clients time
  * to commit, also if clock skew or backlogs put the jobs out of phase. See journal/close-to-saved.md.
  */
 final class CommitBatcher {
@@ -28,7 +29,12 @@ final class CommitBatcher {
     private static final int MINORITY_GAP_DIVISOR = 6;
     private static final int MAX_DELAY_DIVISOR = 3;
 
-    private record Arrival(long epoch, long nanos) {}
+    /** An eager commit starts once this many jobs are ready for each that is still staging, or after a shorter delay. */
+    private static final int EAGER_READY_RATIO = 3;
+
+    private static final int EAGER_MAX_DELAY_DIVISOR = 8;
+
+    private record Arrival(long epoch, long nanos, long closedUnixMillis) {}
 
     private final EventLoop loop;
     private final Alarm alarm;
@@ -41,9 +47,22 @@ final class CommitBatcher {
     private long firstReadyNanos;
     private long lastReadyNanos;
 
+    /** The active jobs that have not prepared an epoch of the latest close. */
+    private long stagingCount;
+
+    /** Since when some job has been ready without interruption. */
+    private long waitingSinceNanos;
+
+    private long lastCommitNanos;
+
+    /** When the last commit would have started if all had kept the minimum spacing. */
+    private long spacedCommitNanos;
+
     CommitBatcher(EventLoop loop, Alarm alarm) {
         this.loop = loop;
         this.alarm = alarm;
+        lastCommitNanos = loop.getNanoTime();
+        spacedCommitNanos = lastCommitNanos;
     }
 
     void setJobs(List<JobState> jobs) {
@@ -51,10 +70,16 @@ final class CommitBatcher {
         interval = MAX_INTERVAL;
         for (JobState job : jobs) {
             long epoch = Jobs.getLastPrepared(job).getEpoch();
+            long closedUnixMillis = job.getPreparedList().stream()
+                    .mapToLong(PreparedEpoch::getClosedAtUnixMs)
+                    .max()
+                    .orElse(0);
             Arrival known = arrivalsByJob.get(job.getSpec().getName());
             next.put(
                     job.getSpec().getName(),
-                    known != null && known.epoch() == epoch ? known : new Arrival(epoch, loop.getNanoTime()));
+                    known != null && known.epoch() == epoch
+                            ? known
+                            : new Arrival(epoch, loop.getNanoTime(), closedUnixMillis));
             interval = Comparators.min(interval, Duration.ofMillis(job.getSpec().getEpochIntervalMs()));
         }
         arrivalsByJob = next;
@@ -68,26 +93,52 @@ final class CommitBatcher {
                 firstReadyNanos = lastReadyNanos;
             }
         }
+        if (readyCount == 0) {
+            waitingSinceNanos = loop.getNanoTime();
+        }
         readyCount = readyJobs.size();
         // A job that is paused, idle or stuck, or has a longer interval, is not waited for.
-        expectedCount = (int) arrivalsByJob.entrySet().stream()
+        List<Arrival> active = arrivalsByJob.entrySet().stream()
                 .filter(job -> readyJobs.contains(job.getKey())
                         || loop.getElapsed(job.getValue().nanos()).toNanos() < interval.toNanos() * 3 / 2)
+                .map(Map.Entry::getValue)
+                .toList();
+        expectedCount = active.size();
+        long latestCloseMillis =
+                active.stream().mapToLong(Arrival::closedUnixMillis).max().orElse(0);
+        stagingCount = active.stream()
+                .filter(arrival -> latestCloseMillis - arrival.closedUnixMillis() > interval.toMillis() / 2)
                 .count();
     }
 
+    void recordCommit() {
+        lastCommitNanos = loop.getNanoTime();
+        spacedCommitNanos += Math.max(getMinSpacing().toNanos(), lastCommitNanos - spacedCommitNanos);
+    }
+
     /** Returns whether to start a commit. If not, the alarm runs again when that changes. */
-    boolean checkCommitDue(long lastCommitNanos) {
+    boolean checkCommitDue(boolean isEager) {
         if (arrivalsByJob.size() <= 1) {
             return true;
         }
 
+        if (isEager) {
+            boolean hasEnoughJobs = readyCount == 0
+                    || readyCount >= EAGER_READY_RATIO * stagingCount
+                    || alarm.checkOrArmTimeout(waitingSinceNanos, interval.dividedBy(EAGER_MAX_DELAY_DIVISOR));
+            // The jobs that missed a commit can follow at once, because the spacing holds only on average.
+            return hasEnoughJobs && alarm.checkOrArmDeadline(spacedCommitNanos);
+        }
         boolean hasMajority = 2 * readyCount > expectedCount;
         boolean hasBurstEnded = readyCount == 0
                 || readyCount == expectedCount
                 || alarm.checkOrArmTimeout(
                         lastReadyNanos, interval.dividedBy(hasMajority ? MAJORITY_GAP_DIVISOR : MINORITY_GAP_DIVISOR))
                 || alarm.checkOrArmTimeout(firstReadyNanos, interval.dividedBy(MAX_DELAY_DIVISOR));
-        return hasBurstEnded && alarm.checkOrArmTimeout(lastCommitNanos, interval.dividedBy(MAX_COMMITS_PER_INTERVAL));
+        return hasBurstEnded && alarm.checkOrArmTimeout(lastCommitNanos, getMinSpacing());
+    }
+
+    private Duration getMinSpacing() {
+        return interval.dividedBy(MAX_COMMITS_PER_INTERVAL);
     }
 }

@@ -15,10 +15,13 @@ interface DataPlanner {
     /** Returns, as of the last plan, why no file of the table may be deleted; empty if files may be. */
     String getDeletionBlocker();
 
-    /** Returns whether to start the commit of the last plan now, given when the previous commit started. */
-    default boolean checkCommitDue(long lastCommitNanos) {
+    /** Returns whether to start the commit of the last plan now. See {@link CallPolicy#isEager}. */
+    default boolean checkCommitDue(boolean isEager) {
         return true;
     }
+
+    /** Called for the first call of each commit. */
+    default void onCommitStarted() {}
 
     /** Returns whether the table is maintained. */
     default boolean allowsMaintenance() {

@@ -154,8 +154,13 @@ final class EpochPlanner implements DataPlanner {
     }
 
     @Override
-    public boolean checkCommitDue(long lastCommitNanos) {
-        return batcher.checkCommitDue(lastCommitNanos);
+    public boolean checkCommitDue(boolean isEager) {
+        return batcher.checkCommitDue(isEager);
+    }
+
+    @Override
+    public void onCommitStarted() {
+        batcher.recordCommit();
     }
 
     /** The job leaves the request, so that it does not hold up the others. */

@@ -42,9 +42,6 @@ final class TableSequencer {
     private long headChangeNanos;
     private long maintenanceNanos;
 
-    /** When the latest commit of an intent of {@link #planner} started. */
-    private long dataCommitNanos;
-
     /** {@code allowsChaining} can forbid, in addition to the table's own settings, that maintenance shares a request. */
     TableSequencer(CommitContext context, DataPlanner planner, TableJobs jobs, BooleanSupplier allowsChaining) {
         this.context = context;
@@ -56,7 +53,6 @@ final class TableSequencer {
         calls = new CallScheduler(context, capabilities, this::onUnbuilt, planner::onCallEnded);
         headChangeNanos = context.loop.getNanoTime();
         maintenanceNanos = headChangeNanos;
-        dataCommitNanos = headChangeNanos;
     }
 
     void advanceState() {
@@ -148,12 +144,15 @@ final class TableSequencer {
         if (maintenance.isExternalCommitWaiting()) {
             context.loader.requestPeriodicLoad(PAUSE_LOAD_INTERVAL);
         } else if (isMaintenanceGap(data.isEmpty()) && composer.needsMaintenanceRequest(view)) {
-            if (calls.sendIfDue(view, () -> composer.composeMaintenanceRequest(view))) {
+            if (calls.sendIfDue(view, 0, () -> composer.composeMaintenanceRequest(view))) {
                 maintenanceNanos = context.loop.getNanoTime();
             }
         } else {
             data.ifPresent(planned -> sendData(
                     view,
+                    planned instanceof CommitIntent.Epochs epochs
+                            ? epochs.jobs().size()
+                            : 0,
                     () -> planner.startCall(view, planned)
                             .map(intent -> intent instanceof CommitIntent.Change
                                     ? List.of(intent)
@@ -162,11 +161,11 @@ final class TableSequencer {
         }
     }
 
-    private void sendData(TableView view, Supplier<List<CommitIntent>> intents) {
+    private void sendData(TableView view, int jobCount, Supplier<List<CommitIntent>> intents) {
         if (!calls.isIdle()) {
-            calls.sendIfDue(view, intents);
-        } else if (planner.checkCommitDue(dataCommitNanos) && calls.sendIfDue(view, intents)) {
-            dataCommitNanos = context.loop.getNanoTime();
+            calls.sendIfDue(view, jobCount, intents);
+        } else if (planner.checkCommitDue(calls.isEager()) && calls.sendIfDue(view, jobCount, intents)) {
+            planner.onCommitStarted();
         }
     }
 

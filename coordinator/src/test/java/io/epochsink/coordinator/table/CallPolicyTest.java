@@ -27,6 +27,42 @@ class CallPolicyTest {
         assertThat(policy.findHedgeDelay(1)).contains(Duration.ofMillis(600));
     }
 
+    @Test
+    void eagerSchedulingNeedsTwoOvertakesAndPausesAfterThrottling() {
+        overtakeCall(Duration.ofMillis(200));
+        assertThat(policy.isEager()).isFalse();
+        overtakeCall(Duration.ofMillis(200));
+        assertThat(policy.isEager()).isTrue();
+
+        policy.endCall(policy.startCall(false), new CallOutcome.Throttled(Duration.ZERO));
+        for (int index = 0; index < 8; index++) {
+            overtakeCall(Duration.ofMillis(200));
+        }
+        assertThat(policy.isEager()).isFalse();
+        loop.advance(Duration.ofMinutes(30));
+        assertThat(policy.isEager()).isTrue();
+    }
+
+    /** A catalog that serializes calls may receive them in either order. */
+    @Test
+    void orderOfSimultaneousCallsAddsNoTokens() {
+        for (int index = 0; index < 8; index++) {
+            overtakeCall(Duration.ZERO);
+        }
+
+        assertThat(policy.findHedgeDelay(1)).isEmpty();
+    }
+
+    private void overtakeCall(Duration hedgeDelay) {
+        CallPolicy.Call first = policy.startCall(false);
+        loop.advance(hedgeDelay);
+        CallPolicy.Call hedge = policy.startCall(true);
+        loop.advance(Duration.ofMillis(200));
+        policy.endCall(hedge, new CallOutcome.Acknowledged());
+        loop.advance(Duration.ofMillis(200));
+        policy.endCall(first, new CallOutcome.Conflict());
+    }
+
     private void recordCalls(int... latencyMillis) {
         for (int index = 0; index < 128; index++) {
             CallPolicy.Call call = policy.startCall(false);

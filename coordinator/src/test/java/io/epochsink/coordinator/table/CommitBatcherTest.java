@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.runtime.Alarm;
 import io.epochsink.testing.ManualEventLoop;
 import java.time.Duration;
@@ -20,7 +21,7 @@ class CommitBatcherTest {
     private final CommitBatcher batcher = new CommitBatcher(loop, new Alarm(loop, () -> {}));
     private final Map<String, Long> epochsByJob = new TreeMap<>(Map.of("a", 1L, "b", 1L, "c", 1L));
     private final Set<String> readyJobs = new HashSet<>();
-    private long lastCommitNanos;
+    private final Map<String, Long> closeMillisByJob = new TreeMap<>();
 
     @BeforeEach
     void commitFirstEpochs() {
@@ -64,28 +65,72 @@ class CommitBatcherTest {
         assertThat(isCommitDue()).isTrue();
     }
 
+    @Test
+    void eagerCommitStartsWithThreeQuartersOfTheJobsAndTheRestFollowAtOnce() {
+        prepareEpochs("a", "b", "c", "d");
+        commitAndAdvance(Duration.ofSeconds(1));
+
+        prepareEpochs("a", "b");
+        assertThat(batcher.checkCommitDue(true)).isFalse();
+        prepareEpochs("c");
+        assertThat(batcher.checkCommitDue(true)).isTrue();
+        assertThat(isCommitDue()).isFalse();
+
+        commitAndAdvance(Duration.ofMillis(100));
+        prepareEpochs("d");
+        assertThat(batcher.checkCommitDue(true)).isTrue();
+    }
+
+    @Test
+    void eagerCommitWaitsForSlowJobsForAnEighthOfTheInterval() {
+        prepareEpochs("a");
+        loop.advance(Duration.ofMillis(124));
+        assertThat(batcher.checkCommitDue(true)).isFalse();
+
+        loop.advance(Duration.ofMillis(1));
+        assertThat(batcher.checkCommitDue(true)).isTrue();
+    }
+
+    @Test
+    void eagerCommitsAreLimitedToFourPerIntervalOnAverage() {
+        int commitCount = 0;
+        for (int millis = 0; millis < 10_000; millis += 10) {
+            prepareEpochs("a", "b", "c");
+            if (batcher.checkCommitDue(true)) {
+                commitAndAdvance(Duration.ZERO);
+                commitCount++;
+            }
+            loop.advance(Duration.ofMillis(10));
+        }
+
+        assertThat(commitCount).isEqualTo(41);
+    }
+
     private void prepareEpochs(String... jobs) {
         for (String job : jobs) {
             epochsByJob.merge(job, 1L, Long::sum);
             readyJobs.add(job);
+            closeMillisByJob.put(job, loop.getUnixMillis());
         }
         batcher.setJobs(epochsByJob.entrySet().stream()
                 .map(job -> JobState.newBuilder()
                         .setSpec(JobSpec.newBuilder().setName(job.getKey()).setEpochIntervalMs(1_000))
-                        .setCommitted(Checkpoint.newBuilder().setEpoch(job.getValue()))
+                        .addPrepared(PreparedEpoch.newBuilder()
+                                .setCheckpoint(Checkpoint.newBuilder().setEpoch(job.getValue()))
+                                .setClosedAtUnixMs(closeMillisByJob.getOrDefault(job.getKey(), 0L)))
                         .build())
                 .toList());
         batcher.setReadyJobs(readyJobs);
     }
 
     private void commitAndAdvance(Duration duration) {
-        lastCommitNanos = loop.getNanoTime();
+        batcher.recordCommit();
         readyJobs.clear();
         batcher.setReadyJobs(readyJobs);
         loop.advance(duration);
     }
 
     private boolean isCommitDue() {
-        return batcher.checkCommitDue(lastCommitNanos);
+        return batcher.checkCommitDue(false);
     }
 }

@@ -6,6 +6,7 @@ import io.epochsink.coordinator.node.NodeObserver;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.ReplicatedLog;
 import io.epochsink.protocol.v1.ExpireNode;
+import io.epochsink.protocol.v1.LogRecord;
 import io.epochsink.protocol.v1.NodeState;
 import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.RegisterNode;
@@ -16,6 +17,8 @@ import io.epochsink.simulation.runtime.SimulatedProcess;
 import io.epochsink.simulation.store.SimulatedWarehouse;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a production coordinator node, and stands in for the liveness detection of the Raft layer. */
@@ -56,7 +59,7 @@ final class CoordinatorMachine extends Machine implements NodeObserver {
     @Override
     void startProgram(SimulatedProcess process) {
         SimulatedLog log = world.getLog();
-        ReplicatedLog client = log.createClient(process);
+        ReplicatedLog client = delayPreparation(log.createClient(process));
         SimulatedWarehouse warehouse =
                 new SimulatedWarehouse(world.scheduler, world.network, process, world.objects, world.tables);
         NodeState identity = NodeState.newBuilder()
@@ -105,5 +108,20 @@ final class CoordinatorMachine extends Machine implements NodeObserver {
             expireNode();
         }
         world.scheduler.schedule(HEARTBEAT_INTERVAL, this::detectFailure);
+    }
+
+    private ReplicatedLog delayPreparation(ReplicatedLog log) {
+        return record -> {
+            if (world.stagingProfile == null || !record.getCoordinatorRecord().hasPrepareEpoch()) {
+                return log.append(record);
+            }
+            // A retry of the record must not overtake it.
+            long closedMillis = record.getCoordinatorRecord().getPrepareEpoch().getClosedAtUnixMs();
+            Duration delay = world.stagingProfile.drawLatency(new SplittableRandom(
+                    closedMillis * record.getCoordinatorRecord().getJob().hashCode()));
+            CompletableFuture<LogRecord> delayed = new CompletableFuture<>();
+            world.scheduler.schedule(delay, () -> delayed.complete(record));
+            return delayed.thenCompose(log::append);
+        };
     }
 }

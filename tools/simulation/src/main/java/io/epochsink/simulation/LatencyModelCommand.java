@@ -51,6 +51,14 @@ final class LatencyModelCommand implements Callable<Integer> {
     @Option(names = "--external-commit-interval-s", description = "How often another client commits; 0 for never.")
     private long externalIntervalSeconds = 0;
 
+    @Option(
+            names = "--staging-ms",
+            arity = "2",
+            paramLabel = "MEDIAN P99",
+            hideParamSyntax = true,
+            description = "The time from an epoch's close until it is prepared, drawn for each job.")
+    private List<Long> stagingMillis = List.of();
+
     @Option(names = "--seeds", description = "Runs of ten minutes for each policy.")
     private int seedCount = 12;
 
@@ -106,6 +114,9 @@ final class LatencyModelCommand implements Callable<Integer> {
         Samples samples = new Samples();
         Simulation.Result result = Simulation.runScript(seed, false, scheduler -> {
             World world = new World(scheduler, createConfiguration(settings));
+            if (!stagingMillis.isEmpty()) {
+                world.stagingProfile = createProfile(stagingMillis.get(0), stagingMillis.get(1));
+            }
             world.start();
             world.runFor(START_UP);
             SimulatedTable table = world.getTable(TABLE);
@@ -137,6 +148,10 @@ final class LatencyModelCommand implements Callable<Integer> {
         });
     }
 
+    private StoreProfile createProfile(long median, long p99) {
+        return new StoreProfile(Duration.ofMillis(median), Duration.ofMillis(p99), serialized, swapsLast);
+    }
+
     private Configuration createConfiguration(CommitSettings settings) {
         List<JobSpec> jobs = IntStream.range(0, jobCount)
                 .mapToObj(index -> JobSpec.newBuilder()
@@ -163,7 +178,7 @@ final class LatencyModelCommand implements Callable<Integer> {
                 1,
                 1 << 20,
                 Duration.ofMillis(8),
-                new StoreProfile(Duration.ofMillis(medianMillis), Duration.ofMillis(p99Millis), serialized, swapsLast),
+                createProfile(medianMillis, p99Millis),
                 new NodeSettings(NodeSettings.DEFAULTS.sessionTimeout(), JobSettings.DEFAULTS, settings));
     }
 }

@@ -12,6 +12,7 @@ import io.epochsink.simulation.runtime.Network;
 import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.simulation.store.ObjectStore;
 import io.epochsink.simulation.store.SimulatedTable;
+import io.epochsink.simulation.store.StoreProfile;
 import io.epochsink.simulation.store.TableState;
 import io.epochsink.simulation.writer.SimulatedApplication;
 import io.epochsink.simulation.writer.SimulatedSource;
@@ -24,6 +25,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** All machines and services of one run, wired to the checkers. */
 final class World {
@@ -43,6 +45,11 @@ final class World {
     final SortedMap<String, JobChecker> checkers = new TreeMap<>();
     final List<CoordinatorMachine> coordinators = new ArrayList<>();
     final List<WriterMachine> writers = new ArrayList<>();
+
+    /** If set, each epoch takes a latency of this profile longer to become prepared, as if its staging were slow. */
+    @Nullable
+    StoreProfile stagingProfile;
+
     private SimulatedLog log;
     private double messageFaultProbability;
 

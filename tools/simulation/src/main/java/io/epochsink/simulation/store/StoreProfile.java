@@ -13,7 +13,7 @@ public record StoreProfile(Duration medianLatency, Duration p99Latency, boolean 
     private static final double NORMAL_P99 = 2.3263;
 
     /** Draws from the lognormal distribution with this median and p99. */
-    Duration drawLatency(RandomGenerator random) {
+    public Duration drawLatency(RandomGenerator random) {
         double sigma = Math.log((double) p99Latency.toNanos() / medianLatency.toNanos()) / NORMAL_P99;
         return Duration.ofNanos((long) (medianLatency.toNanos() * Math.exp(sigma * random.nextGaussian())));
     }

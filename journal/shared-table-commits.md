@@ -1,0 +1,34 @@
+# The commits of a shared table
+
+## Problem
+
+One job had a freshness of 0.86 / 1.49 s (p50 / p99), and 60 on one table 1.08 / 1.72 s. Their median job was prepared after 180 ms and the slowest after
+285 ms, and the commit waited for the slowest. In the fleet, jobs became prepared between 300 and 900 ms.
+
+## Policies
+
+A throwaway event model compared the policies: 60 jobs, 2,500 epochs, the default store's latencies, and no CPU limit. In the *burst*, staging takes
+110 ms (p99 190), then three parallel PUTs and a log write. In the *spread* it takes 320 ms (p99 800). Times are in ms.
+
+| Policy | Burst: freshness | Calls/s | Spread: freshness | Calls/s |
+|---|---|---|---|---|
+| Wait for the end of the burst; 250 ms between commits | 1,041 / 1,693 | 1.9 | 1,375 / 2,224 | 3.0 |
+| Alone: the first manifest list takes no time | 1,017 / 1,675 | 1.9 | 1,364 / 2,198 | 3.0 |
+| Alone: a successor is built during the call | 1,044 / 1,699 | 1.9 | 1,366 / 2,214 | 3.1 |
+| Alone: late jobs follow at once | 1,045 / 1,698 | 1.9 | 1,329 / 2,092 | 4.4 |
+| Alone: a hedge after 43 ms if jobs have become ready | 1,042 / 1,696 | 2.0 | 1,332 / 2,150 | 4.6 |
+| Alone: the first request is sent twice | 984 / 1,592 | 2.7 | 1,319 / 2,185 | 3.9 |
+| Start at 75% of the jobs or after 125 ms; late jobs follow at once | 1,013 / 1,724 | 3.0 | 1,281 / 2,110 | 5.1 |
+| And the hedge after 43 ms | 963 / 1,640 | 3.9 | 1,207 / 1,988 | 8.7 |
+| **And the duplicate** | 924 / 1,556 | 5.5 | 1,176 / 1,963 | 10.8 |
+| That, and a successor built during the call | 918 / 1,533 | 5.5 | 1,156 / 1,931 | 11.6 |
+| That, and twice the polls, overlapping | 906 / 1,529 | 5.4 | 1,156 / 1,935 | 10.7 |
+
+- I expected the early start to give most of the gain. Alone it makes the p99 worse: the late jobs wait for a whole commit. It pays together with hedges that carry them.
+  Starting with the first ready job was worse than waiting (1,068 / 1,775).
+- A successor needs an expected view of the table for each racing request, and a manifest list for each, for 6 to 20 ms. It was not built.
+- A list that is stored before PREPARED needs a message between nodes for each job, and serves only the request that has exactly those jobs. It was not built.
+- Without hedging, an early start cost 80 ms in the burst, and with serialized calls 30 ms. So the committer is *eager* only while it has more hedge tokens than
+  two overtakes give, and otherwise schedules as before. A serializing catalog can receive a request and its duplicate in either order, so a call now overtakes only
+  one that was sent 100 ms earlier.
+- A hedge with other jobs is another request, with its own snapshot id and list. `models/shared_table.pml` covers their race.

@@ -14,11 +14,9 @@ import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.Watermark;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -27,8 +25,6 @@ import org.slf4j.LoggerFactory;
 /** Applies random {@link TableFault}s, on a schedule that is independent of the faults of machines. */
 final class TableFaultInjector {
     private static final Logger LOG = LoggerFactory.getLogger(TableFaultInjector.class);
-    /** The dead-letter table's rows are checked against the ledger, so nobody else adds or deletes any. */
-    private static final Set<TableFault> MAIN_TABLE_FAULTS = EnumSet.of(TableFault.APPEND_ROW, TableFault.DELETE_ROW);
 
     private final World world;
     private final Scheduler scheduler;
@@ -77,8 +73,9 @@ final class TableFaultInjector {
 
     private void injectFault(TableFault kind) {
         TablePair tables = scheduler.drawElement(world.tableCheckers).getTables();
+        // The dead-letter table's rows are checked against the ledger, so no other client adds any.
         SimulatedTable table =
-                MAIN_TABLE_FAULTS.contains(kind) || scheduler.drawChance(0.7) ? tables.main() : tables.deadLetters();
+                kind == TableFault.APPEND_ROW || scheduler.drawChance(0.7) ? tables.main() : tables.deadLetters();
         ExternalClient client = table.getExternalClient();
         TableState state = table.getState();
         LOG.info("Fault {} (table {})", kind, table.getName());

@@ -6,6 +6,7 @@ import io.epochsink.table.api.SnapshotInfo.Origin;
 import io.epochsink.table.v1.ManifestInfo;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -157,12 +158,17 @@ public final class ExternalClient {
     }
 
     private void replaceFile(ContentFile file, List<Long> rowIds) {
-        Manifest replaced = table.getState().findSnapshot(TableState.MAIN).orElseThrow().manifests().stream()
+        Snapshot head = table.getState().findSnapshot(TableState.MAIN).orElseThrow();
+        long[] liveRowIds = head.scanRowIds();
+        List<Long> keptRowIds = rowIds.stream()
+                .filter(rowId -> Arrays.binarySearch(liveRowIds, rowId) >= 0)
+                .toList();
+        Manifest replaced = head.manifests().stream()
                 .filter(manifest -> manifest.files().contains(file))
                 .findFirst()
                 .orElseThrow();
         List<ContentFile> files = new ArrayList<>(replaced.files());
-        files.set(files.indexOf(file), writeFile(rowIds, ""));
+        files.set(files.indexOf(file), writeFile(keptRowIds, ""));
         commitFiles(TableState.MAIN, files, manifest -> !manifest.equals(replaced));
     }
 

@@ -21,6 +21,7 @@ import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.RoundStatus;
 import io.epochsink.protocol.v1.SchemaRequest;
 import io.epochsink.protocol.v1.Slice;
+import io.epochsink.protocol.v1.TableLayout;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -167,11 +168,17 @@ final class JobTransitions {
     }
 
     private static JobState refuseSchema(JobState job, RefuseSchema refusal) {
+        TableLayout.Builder layout = job.getLayout().toBuilder().setSchemaRefusal(refusal.getReason());
+        if (refusal.getPermitsOtherChanges()) {
+            layout.addRefusedSchemaJsons(refusal.getRequest().getRequestedSchemaJson());
+        } else {
+            layout.clearRefusedSchemaJsons();
+        }
         return Jobs.findSchemaRequest(job).equals(Optional.of(refusal.getRequest()))
                 ? endRound(job)
                         .clearRequestedSchemaJson()
                         .clearRequestedFieldIdentities()
-                        .setLayout(job.getLayout().toBuilder().setSchemaRefusal(refusal.getReason()))
+                        .setLayout(layout)
                         .build()
                 : job;
     }

@@ -210,9 +210,7 @@ final class JobReconciler {
     }
 
     private void planEpochs(TableView view, List<PreparedEpoch> remaining, CommitPlan plan) {
-        TableLayout layout = context.getLayout(view, job).toBuilder()
-                .setSchemaRefusal(getValidRefusal())
-                .build();
+        TableLayout layout = addValidRefusal(context.getLayout(view, job));
         if (canKeepSchema(view, layout, remaining)) {
             layout = job.getLayout();
         }
@@ -262,13 +260,18 @@ final class JobReconciler {
     }
 
     /** A refusal holds at least until the job has saved the records that caused it. */
-    private String getValidRefusal() {
+    private TableLayout addValidRefusal(TableLayout layout) {
         String refusal = job.getLayout().getSchemaRefusal();
         boolean hasExpired = !refusal.isEmpty()
                 && job.getCommitted().getEpoch() > refusalEpoch
                 && context.alarm.checkOrArmTimeout(
                         refusalNanos, REFUSAL_BACKOFF.getDelay(Math.max(0, refusalCount - 1)));
-        return hasExpired ? "" : refusal;
+        return hasExpired
+                ? layout
+                : layout.toBuilder()
+                        .setSchemaRefusal(refusal)
+                        .addAllRefusedSchemaJsons(job.getLayout().getRefusedSchemaJsonsList())
+                        .build();
     }
 
     /**

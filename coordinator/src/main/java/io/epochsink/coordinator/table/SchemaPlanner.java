@@ -7,6 +7,7 @@ import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobUpdate;
 import io.epochsink.protocol.v1.RefuseSchema;
 import io.epochsink.protocol.v1.SchemaRequest;
+import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
@@ -30,6 +31,12 @@ final class SchemaPlanner {
     /** A job that has saved no epoch for this long is not waited for. */
     private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(10);
 
+    /** A catalog that refuses a further change probably refuses all, and each attempt stalls the job. */
+    private static final int MAX_REFUSED_SCHEMA_COUNT = 2;
+
+    /** A layout is part of log records. */
+    private static final int MAX_REFUSED_SCHEMA_BYTES = 128 << 10;
+
     /** When a view first showed a job's {@code epoch}, and the schema that the table then had. */
     private record Progress(long epoch, int schemaId, long nanos) {}
 
@@ -37,6 +44,9 @@ final class SchemaPlanner {
     private final ChangeScheduler changes;
     private final Map<CommitIntent.JobSchema, String> refusals = new HashMap<>();
     private Map<String, Progress> progressByJob = Map.of();
+
+    /** The schema under which a job was last refused all changes. The next refusal under it is not examined again. */
+    private final Map<String, String> frozenSchemasByJob = new HashMap<>();
 
     /** Whether each job's change is sent alone, to find the one for which the catalog refused all. */
     private boolean isSplit;
@@ -56,7 +66,11 @@ final class SchemaPlanner {
         List<CommitIntent.JobSchema> waiting = plan.getSchemaChanges().stream()
                 .filter(change -> !refusals.containsKey(change))
                 .toList();
+        frozenSchemasByJob.keySet().retainAll(progressByJob.keySet());
         for (JobState job : jobs) {
+            if (refusesAllChanges(job.getLayout())) {
+                frozenSchemasByJob.put(job.getSpec().getName(), job.getLayout().getSchemaJson());
+            }
             Jobs.findSchemaRequest(job).ifPresent(request -> planRefusal(job, request, plan));
         }
         if (waiting.isEmpty()) {
@@ -100,12 +114,22 @@ final class SchemaPlanner {
             return;
         }
         JobUpdate.Builder update = JobUpdate.newBuilder().setJob(name).setJobUuid(job.getUuid());
-        if (context.hasStateVersion3 && job.getLayout().getSchemaRefusal().isEmpty()) {
-            update.setRefuseSchema(RefuseSchema.newBuilder().setRequest(request).setReason(reason));
+        if (context.hasStateVersion3 && !refusesAllChanges(job.getLayout())) {
+            boolean permitsOtherChanges = job.getLayout().getRefusedSchemaJsonsCount() < MAX_REFUSED_SCHEMA_COUNT
+                    && request.getRequestedSchemaJsonBytes().size() <= MAX_REFUSED_SCHEMA_BYTES
+                    && !job.getLayout().getSchemaJson().equals(frozenSchemasByJob.get(name));
+            update.setRefuseSchema(RefuseSchema.newBuilder()
+                    .setRequest(request)
+                    .setReason(reason)
+                    .setPermitsOtherChanges(permitsOtherChanges));
         } else {
             update.setFailJob(reason);
         }
         plan.addUpdate(update.build());
+    }
+
+    private static boolean refusesAllChanges(TableLayout layout) {
+        return !layout.getSchemaRefusal().isEmpty() && layout.getRefusedSchemaJsonsCount() == 0;
     }
 
     private boolean awaitsEpoch(TableView view, JobState job, List<CommitIntent.JobSchema> waiting) {

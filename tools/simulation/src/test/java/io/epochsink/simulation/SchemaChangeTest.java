@@ -7,6 +7,7 @@ import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.ReplaceSpec;
 import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.simulation.store.ObjectStore;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** {@link JobChecker} compares the schema under which each record is saved with the one at its arrival. */
@@ -36,6 +37,20 @@ class SchemaChangeTest {
             });
 
             assertThat(scenario.getSavedEpoch()).isGreaterThanOrEqualTo(firstEpoch + 10);
+        });
+    }
+
+    @Test
+    void jobMayAskForOtherChangesUntilThreeInARowAreRefused() {
+        new Scenario.Builder().run(scenario -> {
+            for (int expectedCount : List.of(1, 2, 0)) {
+                new RequestClient(scenario.world).requestSchema(Scenario.JOB, false);
+                scenario.waitForSavedEpochs(3);
+
+                assertThat(scenario.getJob().getLayout().getSchemaRefusal()).isNotEmpty();
+                assertThat(scenario.getJob().getLayout().getRefusedSchemaJsonsList())
+                        .hasSize(expectedCount);
+            }
         });
     }
 

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.iceberg.SchemaParser;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the change of the table that one decoder's records need. It decodes each record on the changed schema first, so a
@@ -28,11 +29,17 @@ final class ChangePlanner {
     private final Map<TableLayout, Trial> trialsByLayout = new HashMap<>();
     /** With the changes that the records so far need. */
     private TableLayout requestedLayout;
+    /** A change that may have caused a refusal is requested alone. */
+    private boolean isRequestComplete;
+
+    /** Null unless the layout has a refusal. */
+    private final @Nullable RefusedChanges refusedChanges;
 
     ChangePlanner(JobBindings current, RowBuilder row) {
         this.current = current;
         this.row = row;
         requestedLayout = current.layout;
+        refusedChanges = current.layout.getSchemaRefusal().isEmpty() ? null : new RefusedChanges(current.layout);
     }
 
     /** Returns whether a change of the table's schema could remove {@code failure}. */
@@ -42,22 +49,40 @@ final class ChangePlanner {
     }
 
     /**
-     * Returns the request for this record and all earlier ones.
+     * Returns the request for this record and all earlier ones; nothing if the table has refused what this record needs.
      *
      * @throws InvalidValueException if no change makes the record a row
      */
-    SchemaChangeException planChange(String topic, byte[] bytes, int offset, int length) throws InvalidValueException {
-        TableLayout layout = requestedLayout;
+    Optional<SchemaChangeException> planChange(String topic, byte[] bytes, int offset, int length)
+            throws InvalidValueException {
+        RefusedChanges.Verdict verdict = refusedChanges == null
+                ? RefusedChanges.Verdict.PERMITTED
+                : refusedChanges.classifySchema(extendLayout(current.layout, topic, bytes, offset, length)
+                        .getSchemaJson());
+        if (verdict == RefusedChanges.Verdict.REFUSED) {
+            return Optional.empty();
+        }
+        boolean isSuspected = verdict == RefusedChanges.Verdict.SUSPECTED;
+        if (!isRequestComplete && (!isSuspected || requestedLayout.equals(current.layout))) {
+            requestedLayout = extendLayout(requestedLayout, topic, bytes, offset, length);
+            isRequestComplete = isSuspected;
+        }
+        return Optional.of(new SchemaChangeException(
+                getIfChanged(requestedLayout.getSchemaJson(), current.layout.getSchemaJson()),
+                getIfChanged(requestedLayout.getFieldIdentities(), current.layout.getFieldIdentities())));
+    }
+
+    /** Returns {@code base}, with the changes that the record needs. */
+    private TableLayout extendLayout(TableLayout base, String topic, byte[] bytes, int offset, int length)
+            throws InvalidValueException {
+        TableLayout layout = base;
         // Each step adds columns, widens one or stores identities, and none can be repeated.
         for (Optional<TableLayout> next = Optional.of(layout);
                 next.isPresent();
                 next = findNextLayout(layout, topic, bytes, offset, length)) {
             layout = next.get();
         }
-        requestedLayout = layout;
-        return new SchemaChangeException(
-                getIfChanged(layout.getSchemaJson(), current.layout.getSchemaJson()),
-                getIfChanged(layout.getFieldIdentities(), current.layout.getFieldIdentities()));
+        return layout;
     }
 
     /** Returns nothing if the record is a row in {@code layout}, and needs no more. */

@@ -10,6 +10,7 @@ import io.epochsink.writer.record.RowBuilder;
 import io.epochsink.writer.record.SchemaChangeException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 
@@ -22,6 +23,9 @@ final class SourceDecoder implements RecordDecoder {
     private final int metadataCount;
     private final PayloadReader reader;
     private final ChangePlanner planner;
+    /** The records of their schemas are rows without them, and need not be planned again. */
+    private final Set<TableLayout> refusedLayouts = new HashSet<>();
+
     private String topic = "";
 
     /** Every call of {@link #decodeRecord} must pass {@code row}. */
@@ -48,16 +52,17 @@ final class SourceDecoder implements RecordDecoder {
             if (!planner.isRemediable(failure) || isWrongValue(failure)) {
                 throw failure;
             }
-            SchemaChangeException request = planner.planChange(topic, bytes, offset, length);
-            if (!schemaRefusal.isEmpty()) {
-                throw new InvalidValueException(
-                        DeadLetterReason.SCHEMA_CHANGE_REFUSED,
-                        failure.getMessage() + "; the table refuses the change: " + schemaRefusal);
-            }
-            throw request;
+            throw planner.planChange(topic, bytes, offset, length)
+                    .orElseThrow(() -> new InvalidValueException(
+                            DeadLetterReason.SCHEMA_CHANGE_REFUSED,
+                            failure.getMessage() + "; the table refuses the change: " + schemaRefusal));
         }
-        if (nextLayout.isPresent() && schemaRefusal.isEmpty()) {
-            throw planner.planChange(topic, bytes, offset, length);
+        if (nextLayout.isPresent() && !refusedLayouts.contains(nextLayout.get())) {
+            Optional<SchemaChangeException> request = planner.planChange(topic, bytes, offset, length);
+            if (request.isPresent()) {
+                throw request.get();
+            }
+            refusedLayouts.add(nextLayout.get());
         }
     }
 

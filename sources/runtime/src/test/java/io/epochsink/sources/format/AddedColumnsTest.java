@@ -10,9 +10,11 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.types.Types;
+import org.apache.kafka.clients.producer.Producer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The changes that {@code on_unknown_field: add_column} makes, and those that it must not make. */
 class AddedColumnsTest extends RegistryTest {
@@ -118,6 +120,21 @@ class AddedColumnsTest extends RegistryTest {
         assertThat(result.rows()).hasSize(1);
         assertThat(result.reasons().get(1L)).contains("status 403").endsWith("[schema_change_refused]");
         assertThat(job.table.requestCount).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{'forbidden': 1}\n{'a': 2}\n{'b': 3}", "{'a': 2, 'b': null}\n{'forbidden': 1}\n{'b': 3}"})
+    void refusedColumnMakesDeadLettersOnlyOfTheRecordsThatNeedIt(String lines) throws IOException {
+        FormatFixture job = createJob("json", Map.of(), "id int");
+        job.maxRequestCount = 6;
+
+        FormatFixture.Result result = job.stageValues(encodeLines(lines));
+
+        assertThat(result.rows()).containsExactly(Map.of("a", 2L), Map.of("b", 3L));
+        assertThat(result.reasons().values())
+                .singleElement()
+                .asString()
+                .contains("forbidden", "[schema_change_refused]");
     }
 
     @Test

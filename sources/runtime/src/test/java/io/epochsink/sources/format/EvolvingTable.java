@@ -6,6 +6,7 @@ import io.epochsink.table.commit.FormerFields;
 import io.epochsink.table.definition.SchemaEvolution;
 import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.writer.record.SchemaChangeException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,11 @@ final class EvolvingTable {
     /** While it is not empty, the table refuses every request. */
     String schemaRefusal = "";
 
+    /** The catalog refuses each schema that has this column. */
+    static final String FORBIDDEN_COLUMN = "forbidden";
+
     int requestCount;
+    private final List<String> refusedSchemaJsons = new ArrayList<>();
 
     EvolvingTable(JobSpec spec) {
         TableDefinition definition = TableDefinition.parse(spec);
@@ -36,6 +41,13 @@ final class EvolvingTable {
     /** Throws if the committer refuses the request, which a writer must never cause. */
     void applyRequest(String job, SchemaChangeException request) {
         requestCount++;
+        if (request.getSchemaJson().contains('"' + FORBIDDEN_COLUMN + '"')) {
+            schemaRefusal = "status 403";
+            refusedSchemaJsons.add(request.getSchemaJson());
+            return;
+        }
+        schemaRefusal = "";
+        refusedSchemaJsons.clear();
         if (!request.getSchemaJson().isEmpty()) {
             metadata = SchemaEvolution.evolveTable("table", metadata, List.of(request.getSchemaJson()));
         }
@@ -57,6 +69,7 @@ final class EvolvingTable {
                 .setStoresFieldIdentities(true)
                 .setFieldIdentities(identitiesByJob.getOrDefault(job, ""))
                 .setSchemaRefusal(schemaRefusal)
+                .addAllRefusedSchemaJsons(refusedSchemaJsons)
                 .setSchemaJson(SchemaParser.toJson(metadata.schema()))
                 .setPartitionSpecJson(PartitionSpecParser.toJson(metadata.spec()));
     }

@@ -52,7 +52,7 @@ final class FormatFixture {
     /** {@code reasons} and {@code rawValues} describe the dead letters, by offset. */
     record Result(List<Object> rows, Map<Long, String> reasons, Map<Long, ByteBuffer> rawValues) {}
 
-    private static final int MAX_REQUEST_COUNT = 3;
+    int maxRequestCount = 3;
 
     private final String jobUuid = UUID.randomUUID().toString();
     final JobSpec.Builder spec = JobSpec.newBuilder().setName("parcels").setTable("test.parcels");
@@ -144,7 +144,7 @@ final class FormatFixture {
     /** Stages the records again after each change of the table that they request. */
     Result stageRecords(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) throws IOException {
         for (int requestCount = 0; ; requestCount++) {
-            assertThat(requestCount).as("requests for one epoch").isLessThanOrEqualTo(MAX_REQUEST_COUNT);
+            assertThat(requestCount).as("requests for one epoch").isLessThanOrEqualTo(maxRequestCount);
             try {
                 return stageOnce(records);
             } catch (CompletionException e) {

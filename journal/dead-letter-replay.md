@@ -30,3 +30,12 @@ Their rows name a job and an epoch, and both repeat after a recreation or a rest
 | Add the job's UUID and round to the dead-letter table | A migration of users' tables, and existing rows need another rule anyway |
 | Delete the superseded rows | They may be the only copy of their records. |
 | **Record the range of superseded epochs, and check only those against the ledger** | Chosen. An ordinary table pays one scan of two columns. Once an epoch's staged files are gone only its count is known, so the command refuses an epoch with more rows. |
+
+## Files of a killed replay, and cherry-picks
+
+A batch's files were named by its number, and so were deleted only once a later replay had committed that number. They hold users' rows.
+They now carry a lease, like the outputs of a rewrite, which the existing commits revoke. A timeout alone was rejected, because a queued request
+could commit after it. If a revocation overtakes a running replay, the command stages that batch again.
+
+A review doubled rows with a rollback, an insert, and a cherry-pick of the replay's snapshot. The copy keeps none of our summary, only
+`source-snapshot-id`. So a batch records its snapshot's id, and our next commit records the cherry-pick before it can expire.

@@ -72,5 +72,5 @@ The simulated grace period is a few seconds, and the default is 24 hours.
 |---|---|
 | Deletions and table requests while a table stays rolled back; deletions while the catalog hides its history | They are unsafe then. |
 | That a rolled-back dead letter is published again once its ledger entry or staged file has passed its retention | Nothing else has the row. |
-| The deletion of a replay batch whose number is uncommitted, or of those files of an idle dead-letter table that a further commit could add | A request can still add them. |
+| The deletion of those files of an idle dead-letter table that a further commit could add | A request can still add them. |
 | A restore to a backup whose files were deleted, or that differs in whether deletion is allowed | Such a backup is not restored. |

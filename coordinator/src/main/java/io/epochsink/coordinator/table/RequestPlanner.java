@@ -136,6 +136,11 @@ final class RequestPlanner {
                     "Table %s was rolled back or restored during the replay of job %s; it is safe to repeat the command"
                             .formatted(context.table, batch.getJob()));
         }
+        if (ReplayFiles.hasLeaseEnded(batch.getLease(), view.getVersion())) {
+            throw new InvalidJobException(
+                    "The lease %d of the replayed files of job %s has ended; it is safe to repeat the command"
+                            .formatted(batch.getLease(), batch.getJob()));
+        }
         if (ReplayFiles.getLastBatches(view.getVersion()).getOrDefault(ReplayFiles.getStagingId(batch.getJobUuid()), 0L)
                 >= batch.getBatch()) {
             throw new InvalidJobException(

@@ -58,7 +58,7 @@ final class BatchEncoder implements AutoCloseable {
     }
 
     /** Deletes the previous batch's files. Throws {@link SchemaChangeException} if the table needs other columns first. */
-    EncodedBatch encodeBatch(TableLayout layout, long batchNumber, List<Input> inputs) throws IOException {
+    EncodedBatch encodeBatch(TableLayout layout, long lease, List<Input> inputs) throws IOException {
         MoreFiles.deleteDirectoryContents(directory, RecursiveDeleteOption.ALLOW_INSECURE);
         Map<String, Integer> sliceIndexes = new LinkedHashMap<>();
         inputs.forEach(input -> sliceIndexes.putIfAbsent(input.letter().slice(), sliceIndexes.size()));
@@ -79,7 +79,7 @@ final class BatchEncoder implements AutoCloseable {
                 () -> new ListCursor(inputs, sliceIndexes));
         StagedEpoch staged;
         try {
-            staged = stager.stageEpoch(new StagingRequest(align, 0, batchNumber, List.of(records), LIMITS))
+            staged = stager.stageEpoch(new StagingRequest(align, 0, lease, List.of(records), LIMITS))
                     .join();
         } catch (CompletionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;

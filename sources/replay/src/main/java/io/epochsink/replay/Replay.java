@@ -103,7 +103,7 @@ final class Replay {
                 layout.setSchemaJson(SchemaParser.toJson(evolvedTable.schema()));
             }
             try {
-                saveBatch(encoder.encodeBatch(layout.build(), target.getNextBatchNumber(), inputs));
+                saveBatch(encoder.encodeBatch(layout.build(), target.getLease(), inputs));
             } catch (SchemaChangeException change) {
                 changeSchema(change.getSchemaJson());
             }

@@ -12,6 +12,8 @@ import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.ReplayFiles;
+import io.epochsink.table.api.Rewrite;
+import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
 import io.epochsink.table.commit.LoadedTable;
@@ -42,6 +44,11 @@ final class ReplayTarget {
 
     private static final Duration LOAD_INTERVAL = Duration.ofMillis(100);
 
+    /** In commits. An earlier revocation is also possible, once in each interval of orphan removal. */
+    private static final long LEASE_LENGTH = 20_000;
+
+    private static final int MAX_ENDED_LEASE_COUNT = 10;
+
     private final JobSpec spec;
     private final TableClient client;
     private final ObjectStorage storage;
@@ -49,6 +56,7 @@ final class ReplayTarget {
     private final ReplayLedger ledger;
     private final Watermark watermark;
     private LoadedTable table;
+    private int endedLeaseCount;
     private ReplayLedger.History history;
     private ReplayedOffsets uncertainOffsets = new ReplayedOffsets();
 
@@ -98,8 +106,10 @@ final class ReplayTarget {
         return uncertainOffsets.containsOffset(letter.slice(), letter.offset());
     }
 
-    long getNextBatchNumber() {
-        return history.batches().size() + 1L;
+    /** Returns the lease for the files of the next batch. */
+    long getLease() {
+        TableVersion version = table.getVersion();
+        return Math.max(version.lastSequenceNumber(), Rewrite.getLeaseFloor(version)) + LEASE_LENGTH;
     }
 
     /** Returns the refusal, unless the table now has another schema. */
@@ -107,7 +117,7 @@ final class ReplayTarget {
         return runRequest(TableRequest.newBuilder().setSchemaJson(schemaJson), LoadedTable::getSchemaId);
     }
 
-    /** Returns false if another replay has committed first. {@link #isReplayed} then covers its offsets. */
+    /** Returns false if the batch's lease has ended, or another replay has committed first. {@link #isReplayed} then covers its offsets. */
     boolean commitBatch(BatchEncoder.EncodedBatch batch, ReplayedOffsets offsets) throws IOException {
         String job = spec.getName();
         ReplayBatch request = ledger.writeEntry(
@@ -116,7 +126,7 @@ final class ReplayTarget {
                 ReplayEntry.newBuilder()
                         .setJobUuid(watermark.jobUuid())
                         .setJobEpoch(watermark.epoch())
-                        .setBatch(getNextBatchNumber())
+                        .setBatch(history.batches().size() + 1L)
                         .setPreviousProperty(ReplayWatermark.readProperty(table.getMetadata(), job))
                         .addAllRolledBackSequenceNumbers(history.batches().stream()
                                 .filter(ReplayLedger.Batch::isRolledBack)
@@ -124,12 +134,16 @@ final class ReplayTarget {
                                 .toList())
                         .setData(uploadFiles(batch))
                         .addAllSlices(offsets.toSlices()));
-        runRequest(
-                        TableRequest.newBuilder().setReplay(request),
-                        view -> ReplayWatermark.readProperty(view.getMetadata(), job))
-                .ifPresent(refusal -> {
-                    throw new InvalidJobException(refusal);
-                });
+        long lease = getLease();
+        Optional<String> refusal = runRequest(
+                TableRequest.newBuilder().setReplay(request.toBuilder().setLease(lease)),
+                view -> ReplayWatermark.readProperty(view.getMetadata(), job));
+        endedLeaseCount = refusal.isPresent() ? endedLeaseCount + 1 : 0;
+        if (refusal.isPresent()
+                && (!ReplayFiles.hasLeaseEnded(lease, table.getVersion())
+                        || endedLeaseCount == MAX_ENDED_LEASE_COUNT)) {
+            throw new InvalidJobException(refusal.get());
+        }
         return history.batches().stream()
                 .anyMatch(committed -> committed.watermark().ledger().equals(request.getEntryLocation()));
     }
@@ -145,10 +159,7 @@ final class ReplayTarget {
         }
         EpochManifestEncoder.EncodedManifest manifest = new EpochManifestEncoder(
                         staging, table.getMetadata().spec())
-                .encodeManifest(
-                        stagingId,
-                        getNextBatchNumber(),
-                        List.copyOf(batch.files().values()))
+                .encodeManifest(stagingId, getLease(), List.copyOf(batch.files().values()))
                 .orElseThrow();
         storage.putObject(
                 manifest.description().getManifest().getLocation(),

@@ -6,16 +6,18 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /**
- * The files of a replayed batch are named like those of an epoch, with {@link #getStagingId} as the job's UUID and the
- * batch's number as the epoch. So they too may be deleted once that number is committed and no snapshot has them.
+ * The files of a replayed batch are named like those of an epoch, with {@link #getStagingId} as the job's UUID and a lease as
+ * the epoch. Like the outputs of a {@link Rewrite}, they may be deleted once that lease has ended and no snapshot has them.
  */
 public final class ReplayFiles {
+    public static final String STAGING_ID_PREFIX = "replay-";
+
     private static final String BATCH_PROPERTY_PREFIX = "epochsink.last-batch.";
 
     private ReplayFiles() {}
 
     public static String getStagingId(String jobUuid) {
-        return "replay-" + jobUuid;
+        return STAGING_ID_PREFIX + jobUuid;
     }
 
     /** Returns the table property that holds the number of the job's last batch. It outlives the job's watermark. */
@@ -34,5 +36,9 @@ public final class ReplayFiles {
             }
         });
         return batches;
+    }
+
+    public static boolean hasLeaseEnded(long lease, TableVersion version) {
+        return lease < Math.max(version.lastSequenceNumber(), Rewrite.getLeaseFloor(version));
     }
 }

@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.api.ReplayFiles;
 import io.epochsink.table.api.StoredFile;
 import io.epochsink.table.api.TableVersion;
 import java.util.HexFormat;
@@ -166,6 +167,9 @@ public record TableLocations(String tableUuid, String data, String metadata, Str
         String groupUuid = group.substring(group.indexOf('-') + 1);
         if (group.startsWith(LIST_DIRECTORY)) {
             return Optional.of(new FileName(groupUuid, new StoredFile.RequestFile(number)));
+        }
+        if (group.startsWith(ReplayFiles.STAGING_ID_PREFIX)) {
+            return Optional.of(new FileName(Strings.nullToEmpty(name.group(1)), new StoredFile.RewriteFile(number)));
         }
         if (group.startsWith(COPY_DIRECTORY)) {
             return Optional.of(new FileName(groupUuid, new StoredFile.CopiedFile(number)));

@@ -11,11 +11,14 @@ import io.epochsink.protocol.v1.SchemaRequest;
 import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.simulation.store.TableState;
 import io.epochsink.table.api.ReplayFiles;
+import io.epochsink.table.api.Rewrite;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.Watermark;
 
 /** Appends what the administration service and a job's coordinator append for a change of a table. */
 record RequestClient(World world) {
+    private static final long REPLAY_LEASE_LENGTH = 30;
+
     /** Submits a request of a random kind. A retirement of a job that exists, and a reset to a time, are refused. */
     void submitRandomRequest(JobSpec job) {
         TableRequest.Builder request = TableRequest.newBuilder();
@@ -63,11 +66,14 @@ record RequestClient(World world) {
                 table.findWatermark(job.getName()).map(Watermark::jobUuid).orElse("");
         long batch =
                 ReplayFiles.getLastBatches(table.getVersion()).getOrDefault(ReplayFiles.getStagingId(jobUuid), 0L) + 1;
+        long lease = Math.max(table.getVersion().lastSequenceNumber(), Rewrite.getLeaseFloor(table.getVersion()))
+                + REPLAY_LEASE_LENGTH;
         return ReplayBatch.newBuilder()
+                .setLease(lease)
                 .setJob(job.getName())
                 .setJobUuid(jobUuid)
                 .setBatch(batch)
-                .setEntryLocation(jobUuid.isEmpty() ? "" : world.objects.putReplayBatch(job.getTable(), jobUuid, batch))
+                .setEntryLocation(jobUuid.isEmpty() ? "" : world.objects.putReplayBatch(job.getTable(), lease))
                 .build();
     }
 
@@ -75,7 +81,8 @@ record RequestClient(World world) {
     void requestSchema(String name, boolean isValid) {
         JobState job = world.getJob(name);
         if (job.getRoundStatus() == RoundStatus.ROUND_STATUS_ASSIGNED
-                && job.getLayout().getSchemaRefusal().isEmpty()) {
+                && (job.getLayout().getSchemaRefusal().isEmpty()
+                        || job.getLayout().getRefusedSchemaJsonsCount() > 0)) {
             world.getLog()
                     .applyRecord(ClusterTransitions.newRecord()
                             .setCoordinatorRecord(CoordinatorRecord.newBuilder()

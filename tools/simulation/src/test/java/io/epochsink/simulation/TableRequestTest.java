@@ -7,6 +7,7 @@ import io.epochsink.protocol.v1.AlterJob;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.ReplaceSpec;
+import io.epochsink.protocol.v1.ReplayBatch;
 import io.epochsink.protocol.v1.RequestOutcome;
 import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.simulation.runtime.Network;
@@ -14,6 +15,7 @@ import io.epochsink.simulation.store.CatalogLimitation;
 import io.epochsink.simulation.store.SimulatedTable;
 import io.epochsink.simulation.store.Snapshot;
 import io.epochsink.simulation.store.TableState;
+import io.epochsink.table.api.ReplayFiles;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -162,5 +164,24 @@ class TableRequestTest {
                 () -> TableRequests.findOutcome(scenario.world.getLog().getState(), id);
         scenario.waitUntil(() -> outcome.get().isPresent());
         return outcome.get().orElseThrow().getError();
+    }
+
+    @Test
+    void filesOfAKilledReplayAreDeletedAndItsLateRequestIsRefused() {
+        Scenario.Builder builder = new Scenario.Builder();
+        builder.shortenMaintenanceIntervals();
+        builder.run(scenario -> {
+            RequestClient client = new RequestClient(scenario.world);
+            ReplayBatch batch = client.stageReplay(scenario.getJob().getSpec());
+            scenario.waitUntil(() -> !scenario.world.objects.hasObject(batch.getEntryLocation()));
+
+            client.submitRequest(
+                    scenario.getJob().getSpec().getTable(),
+                    TableRequest.newBuilder().setReplay(batch));
+            scenario.waitForSavedEpochs(5);
+
+            assertThat(ReplayFiles.getLastBatches(scenario.getTable().getState().getVersion()))
+                    .isEmpty();
+        });
     }
 }

@@ -126,6 +126,12 @@
   replacement: 'true'
   violation: 'missing file|No progress'
 
+- mechanism: a replayed batch is refused after its lease
+  file: RequestPlanner
+  guard: 'ReplayFiles.hasLeaseEnded(batch.getLease(), view.getVersion())'
+  replacement: 'false'
+  test: 'simulation.TableRequestTest#filesOfAKilledReplayAreDeletedAndItsLateRequestIsRefused'
+
 - mechanism: a replayed batch is committed once
   file: RequestPlanner
   guard: 'ReplayFiles.getLastBatches(view.getVersion())'

@@ -2,7 +2,6 @@ package io.epochsink.coordinator.table.plan;
 
 import com.google.common.collect.Maps;
 import io.epochsink.table.api.MaintenanceSettings;
-import io.epochsink.table.api.ReplayFiles;
 import io.epochsink.table.api.Rewrite;
 import io.epochsink.table.api.StoredFile;
 import io.epochsink.table.api.StoredFile.EpochFile;
@@ -42,9 +41,7 @@ record DeletionRule(CollectionMarker marker, StoredFile markerFile, Duration age
                 .forEach(watermark -> epochs.put(
                         watermark.jobUuid(),
                         Math.min(watermark.epoch(), mainEpochs.getOrDefault(watermark.jobUuid(), Long.MAX_VALUE))));
-        epochs.forEach((uuid, epoch) ->
-                marker.putCommittedEpochs(uuid, epoch).putCommittedEpochs(ReplayFiles.getStagingId(uuid), 0));
-        marker.putAllCommittedEpochs(ReplayFiles.getLastBatches(version));
+        marker.putAllCommittedEpochs(epochs);
         version.metadataLog().stream()
                 .flatMap(location -> MetadataFile.parseLocation(location).stream())
                 .mapToLong(MetadataFile::version)

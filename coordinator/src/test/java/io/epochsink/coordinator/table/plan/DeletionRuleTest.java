@@ -3,7 +3,6 @@ package io.epochsink.coordinator.table.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.epochsink.table.api.ReplayFiles;
 import io.epochsink.table.api.Rewrite;
 import io.epochsink.table.api.SnapshotInfo;
 import io.epochsink.table.api.StoredFile;
@@ -112,7 +111,7 @@ class DeletionRuleTest {
 
     @Test
     void allFilesOfAJobAreSettledOnlyIfNeitherTheTableNorTheClusterHasIt() {
-        Map.of("uuid", false, "other-uuid", false, ReplayFiles.getStagingId("uuid"), false, "unknown", true)
+        Map.of("uuid", false, "other-uuid", false, "unknown", true)
                 .forEach((uuid, isSettled) -> assertThat(
                                 List.of(new EpochFile(uuid, 99), new StoredFile.LedgerFile(uuid)))
                         .allMatch(kind -> createSettlementTest(later).test(createFile(kind, FILE_TIME)) == isSettled));

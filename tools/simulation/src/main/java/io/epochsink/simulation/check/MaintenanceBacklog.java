@@ -58,12 +58,6 @@ final class MaintenanceBacklog {
                     && initialVersion.firstCommitUnixMillis() > 0
                     && file.modifiedAt().toEpochMilli() > initialVersion.firstCommitUnixMillis();
         }
-        if (file.kind() instanceof StoredFile.EpochFile batch && batch.jobUuid().startsWith("replay-")) {
-            // A request can add a batch until another with its number is committed, and no further replay follows.
-            return batch.epoch()
-                    <= Long.parseLong(
-                            initialVersion.properties().getOrDefault("epochsink.last-batch." + batch.jobUuid(), "0"));
-        }
         if (table.equals(tables.main()) || file.kind() instanceof StoredFile.RewriteFile) {
             return true;
         }

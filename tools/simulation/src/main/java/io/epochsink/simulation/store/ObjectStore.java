@@ -12,7 +12,6 @@ import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.simulation.runtime.SimulatedProcess;
 import io.epochsink.table.api.CompletedEpoch;
-import io.epochsink.table.api.ReplayFiles;
 import io.epochsink.table.api.StoredFile;
 import io.epochsink.table.api.StoredFile.EpochFile;
 import io.epochsink.table.api.StoredFile.Kind;
@@ -210,8 +209,8 @@ public final class ObjectStore {
     }
 
     /** Stores the files of a replayed batch of one row, and returns the location of its manifest. */
-    public String putReplayBatch(String table, String jobUuid, long batch) {
-        Kind kind = new StoredFile.EpochFile(ReplayFiles.getStagingId(jobUuid), batch);
+    public String putReplayBatch(String table, long lease) {
+        Kind kind = new StoredFile.RewriteFile(lease);
         return putManifest(table, kind, 0, List.of(putContentFile(table, kind, List.of(createId()), "")))
                 .getLocation();
     }

@@ -2,13 +2,11 @@ package io.epochsink.table.commit;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.Completeness;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.table.api.CommitIntent.JobEpochs;
 import io.epochsink.table.api.InvalidJobException;
-import io.epochsink.table.api.Watermark;
 import io.epochsink.table.definition.TableChecks;
 import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.metadata.JobWatermark;
@@ -24,7 +22,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
@@ -33,42 +30,26 @@ import org.apache.iceberg.TableMetadata;
 public final class EpochAppender {
     private EpochAppender() {}
 
-    /** Returns why the job's epochs can never be added to {@code base}, if they cannot. */
-    public static Optional<String> findValidationError(LoadedTable base, JobEpochs job) {
-        try {
-            TableChecks.checkCommittable(base.getName(), base.getMetadata());
-            checkContinuity(base, job);
-            job.epochs().forEach(epoch -> parseManifest(epoch).ifPresent(manifest -> checkManifest(base, manifest)));
-            return Optional.empty();
-        } catch (InvalidJobException e) {
-            return Optional.of(String.valueOf(e.getMessage()));
-        }
+    /** Throws {@link InvalidJobException} if {@code base} cannot take the manifests of these epochs. */
+    public static void checkEpochFiles(LoadedTable base, JobEpochs job) {
+        TableChecks.checkCommittable(base.getName(), base.getMetadata());
+        job.epochs().forEach(epoch -> parseManifest(epoch).ifPresent(manifest -> checkManifest(base, manifest)));
     }
 
-    /** Requires that no job has an obstacle. */
-    public static void appendEpochs(RequestBuilder request, List<JobEpochs> jobs) {
-        request.requireBaseSchema();
-        int snapshotCount =
-                jobs.stream().mapToInt(job -> job.epochs().size()).max().orElse(0);
-        for (int index = 0; index < snapshotCount; index++) {
-            appendSnapshot(request, jobs, index);
-        }
+    public static void registerJob(RequestBuilder request, String job) {
+        request.getSourceTime().registerJob(job);
     }
 
     public static void appendFence(RequestBuilder request, Map<String, String> newJobUuids) {
-        newJobUuids.keySet().forEach(request.getSourceTime()::registerJob);
         Snapshot snapshot = request.addSnapshot(SnapshotChange.createAppend(List.of(), Map.of()));
-        Set<String> existingJobs = request.getBase().getJobNames();
         newJobUuids.forEach((job, uuid) -> {
-            if (!existingJobs.contains(job)) {
-                request.setWatermark(job, JobWatermark.createInitial(uuid, snapshot));
-                if (!ReplayWatermark.readProperty(request.getBase().getMetadata(), job)
-                        .isEmpty()) {
-                    // The offsets that release 0.2.0 stored name no job UUID.
-                    request.setProperty(
-                            ReplayWatermark.PROPERTY_PREFIX + job,
-                            ReplayWatermark.createInitial(uuid).toJson());
-                }
+            request.setWatermark(job, JobWatermark.createInitial(uuid, snapshot));
+            if (!ReplayWatermark.readProperty(request.getBase().getMetadata(), job)
+                    .isEmpty()) {
+                // The offsets that release 0.2.0 stored name no job UUID.
+                request.setProperty(
+                        ReplayWatermark.PROPERTY_PREFIX + job,
+                        ReplayWatermark.createInitial(uuid).toJson());
             }
         });
     }
@@ -84,12 +65,10 @@ public final class EpochAppender {
                 EpochManifest::getFormatVersion));
     }
 
-    private static void appendSnapshot(RequestBuilder request, List<JobEpochs> jobs, int index) {
-        List<JobEpochs> included =
-                jobs.stream().filter(job -> index < job.epochs().size()).toList();
+    public static void appendEpochs(RequestBuilder request, List<JobEpochs> jobs, int index) {
         List<EpochManifest> manifests = new ArrayList<>();
         Map<String, String> summary = new TreeMap<>();
-        for (JobEpochs job : included) {
+        for (JobEpochs job : jobs) {
             PreparedEpoch epoch = job.epochs().get(index);
             parseManifest(epoch).ifPresent(manifests::add);
             summary.put(
@@ -100,7 +79,7 @@ public final class EpochAppender {
             request.getSourceTime().setJobTimes(job.job(), sourceTime, findSavedThrough(epoch.getCheckpoint()));
         }
         Snapshot snapshot = request.addSnapshot(SnapshotChange.createAppend(manifests, summary));
-        for (JobEpochs job : included) {
+        for (JobEpochs job : jobs) {
             Checkpoint checkpoint = job.epochs().get(index).getCheckpoint();
             request.setWatermark(
                     job.job(),
@@ -129,29 +108,6 @@ public final class EpochAppender {
         return Optional.of(checkpoint.getCompleteness())
                 .filter(Completeness::hasSavedThroughUnixMs)
                 .map(completeness -> Instant.ofEpochMilli(completeness.getSavedThroughUnixMs()));
-    }
-
-    private static void checkContinuity(LoadedTable base, JobEpochs job) {
-        Watermark watermark = base.findWatermark(job.job())
-                .filter(found -> found.jobUuid().equals(job.jobUuid()))
-                .orElseThrow(() -> new InvalidJobException("Table %s has no watermark for job %s with UUID %s"
-                        .formatted(base.getName(), job.job(), job.jobUuid())));
-        if (watermark.isRolledBack()) {
-            throw new InvalidJobException("Table %s was rolled back, and lacks epochs %d to %d of job %s"
-                    .formatted(base.getName(), watermark.lastEpochOnMain() + 1, watermark.epoch(), job.job()));
-        }
-        long previousEpoch = watermark.epoch();
-        ByteString previousDigest = watermark.digest();
-        for (PreparedEpoch epoch : job.epochs()) {
-            Checkpoint checkpoint = epoch.getCheckpoint();
-            if (checkpoint.getEpoch() != previousEpoch + 1
-                    || !epoch.getPreviousDigest().equals(previousDigest)) {
-                throw new InvalidJobException("Epoch %d of job %s does not follow epoch %d in table %s"
-                        .formatted(checkpoint.getEpoch(), job.job(), previousEpoch, base.getName()));
-            }
-            previousEpoch = checkpoint.getEpoch();
-            previousDigest = checkpoint.getDigest();
-        }
     }
 
     static void checkManifest(LoadedTable base, EpochManifest manifest) {

@@ -1,10 +1,8 @@
 package io.epochsink.table.commit;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.epochsink.protocol.v1.TableSettings;
@@ -12,6 +10,9 @@ import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.ManifestCounts;
+import io.epochsink.table.api.SnapshotChain;
+import io.epochsink.table.api.SnapshotChain.Assertion;
+import io.epochsink.table.api.SnapshotChain.NewSnapshot;
 import io.epochsink.table.definition.SortByParser;
 import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.metadata.JobWatermark;
@@ -67,14 +68,14 @@ public final class RequestBuilder {
     private final Map<Snapshot, List<ManifestInfo>> snapshots = new LinkedHashMap<>();
     private final Map<String, JobWatermark> watermarks = new TreeMap<>();
     private final Map<String, SnapshotRef> otherReferences = new TreeMap<>();
-    private final Map<String, String> changedProperties = new TreeMap<>();
+    private final SnapshotChain chain;
     private List<MetadataUpdate> sortOrderUpdates = List.of();
-    private List<Long> expiredSnapshotIds = List.of();
+
     private @Nullable Schema newSchema;
     private @Nullable Snapshot head;
-    private List<ManifestInfo> headManifests;
+
     private long dataSequenceNumber;
-    private boolean requiresBaseSchema;
+
     private long purgedRowCount;
     private long replayedRowCount;
     private long releasedRowCount;
@@ -88,7 +89,7 @@ public final class RequestBuilder {
         sourceTime = new TableSourceTime(base);
         head = base.getMetadata().currentSnapshot();
         this.baseManifests = baseManifests;
-        headManifests = baseManifests;
+        chain = new SnapshotChain(base.getMetadata().lastSequenceNumber(), baseManifests);
         publishedEpochs = Rollbacks.findLastOwnAncestor(base.getMetadata())
                 .flatMap(Summaries::findPublishedEpochs)
                 .orElse(null);
@@ -104,47 +105,28 @@ public final class RequestBuilder {
         return base;
     }
 
+    public SnapshotChain getChain() {
+        return chain;
+    }
+
     public List<ManifestInfo> getBaseManifests() {
         return baseManifests;
     }
 
     /** Adds a snapshot to the end of the chain. */
     public Snapshot addSnapshot(SnapshotChange change) {
-        long snapshotId = createSnapshotId();
-        long sequenceNumber = getNextSequenceNumber();
-        List<ManifestInfo> manifests = new ArrayList<>();
-        for (ManifestInfo manifest : change.added()) {
-            manifests.add(manifest.toBuilder()
-                    .setSnapshotId(snapshotId)
-                    .setSequenceNumber(sequenceNumber)
-                    .setMinSequenceNumber(
-                            manifest.hasMinSequenceNumber() ? manifest.getMinSequenceNumber() : sequenceNumber)
-                    .build());
-        }
-        for (ManifestInfo manifest : headManifests) {
-            // A manifest without live files only records what its own snapshot removed.
-            if (ManifestCounts.countLiveFiles(manifest) > 0 && !change.removed().contains(manifest.getLocation())) {
-                manifests.add(manifest);
-            }
-        }
+        NewSnapshot next = chain.extendMain(createSnapshotId(), change.added(), change.removed());
         if (change.operation().equals(DataOperations.APPEND) && !change.added().isEmpty()) {
-            dataSequenceNumber = sequenceNumber;
+            dataSequenceNumber = next.sequenceNumber();
         }
-        Map<String, String> summary = change.computeSummary(head, manifests);
+        Map<String, String> summary = change.computeSummary(head, next.manifests());
         summary.put(Summaries.OPERATION_ID, operationId);
         sourceTime.addToSummary(summary);
         if (publishedEpochs != null) {
             summary.put(Summaries.PUBLISHED_EPOCHS, Summaries.formatPublishedEpochs(publishedEpochs));
         }
-        Snapshot snapshot = appendSnapshot(snapshotId, head, summary, manifests);
-        head = snapshot;
-        headManifests = manifests;
-        return snapshot;
-    }
-
-    /** Makes the catalog refuse the request if the table's current schema is no longer that of the base. */
-    void requireBaseSchema() {
-        requiresBaseSchema = true;
+        head = appendSnapshot(next, head, summary);
+        return head;
     }
 
     /** Changes to the result apply to the snapshots that are added afterwards. */
@@ -176,9 +158,8 @@ public final class RequestBuilder {
     }
 
     /** Takes the schema and the name mapping of {@code evolved}, whose new field ids follow the base's last. */
-    void setSchema(TableMetadata evolved) {
+    public void setSchema(TableMetadata evolved) {
         newSchema = evolved.schema();
-        requiresBaseSchema = true;
         String mapping = evolved.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
         if (mapping != null) {
             setProperty(TableProperties.DEFAULT_NAME_MAPPING, mapping);
@@ -187,14 +168,16 @@ public final class RequestBuilder {
 
     /** It takes effect only in a request that moves {@code main}. */
     public void setProperty(String key, String value) {
-        changedProperties.put(key, value);
+        chain.setProperty(key, value);
     }
 
     /** Another client's changes since the job was validated take precedence over {@code settings}. */
     public void applySettings(TableSettings settings) {
         TableMetadata table = base.getMetadata();
-        changedProperties.putAll(Maps.filterKeys(
-                settings.getDefaultPropertiesMap(), key -> !table.properties().containsKey(key)));
+        Maps.filterKeys(
+                        settings.getDefaultPropertiesMap(),
+                        key -> !table.properties().containsKey(key))
+                .forEach(chain::setProperty);
         if (!settings.getDeadLetterLocations().isEmpty()) {
             setProperty(TableLocations.DEAD_LETTER_PROPERTY, settings.getDeadLetterLocations());
         }
@@ -203,18 +186,11 @@ public final class RequestBuilder {
                 sortOrderUpdates = table.replaceSortOrder(
                                 SortByParser.parseOrder(table.schema(), settings.getSortByList()))
                         .changes();
+                chain.addAssertion(Assertion.SORT_ORDER_ID);
             } catch (InvalidJobException e) {
                 LOG.warn("Table {} stays unsorted: {}", base.getName(), e.getMessage());
             }
         }
-    }
-
-    boolean hasSnapshot() {
-        return !snapshots.isEmpty();
-    }
-
-    public void expireSnapshots(List<Long> snapshotIds) {
-        expiredSnapshotIds = snapshotIds;
     }
 
     /**
@@ -222,15 +198,15 @@ public final class RequestBuilder {
      * the original cannot be added again; the manifests keep theirs, so the copy has the same rows.
      */
     public void restoreReference(RemovedReference removed) {
-        checkState(
-                base.getMetadata().ref(removed.name()) == null, "The reference %s to restore exists", removed.name());
+
         Snapshot original = removed.snapshot();
         Map<String, String> summary = new SnapshotChange(DataOperations.REPLACE, List.of(), Set.of(), 0, 0, Map.of())
                 .computeSummary(original, removed.manifests());
         summary.put(
                 Summaries.RESTORED_SEQUENCE_NUMBER,
                 Long.toString(Summaries.findRestoredSequenceNumber(original).orElse(original.sequenceNumber())));
-        Snapshot copy = appendSnapshot(createSnapshotId(), original, summary, removed.manifests());
+        Snapshot copy = appendSnapshot(
+                chain.setReference(removed.name(), createSnapshotId(), removed.manifests()), original, summary);
         otherReferences.put(
                 removed.name(),
                 SnapshotRef.builderFrom(removed.reference(), copy.snapshotId()).build());
@@ -240,7 +216,8 @@ public final class RequestBuilder {
     public void addGuardTag() {
         Map<String, String> summary = SnapshotChange.createAppend(List.of(), Map.of(Summaries.HISTORY_GUARD, "true"))
                 .computeSummary(null, List.of());
-        Snapshot empty = appendSnapshot(createSnapshotId(), null, summary, List.of());
+        Snapshot empty = appendSnapshot(
+                chain.setReference(CommitIntent.GuardTag.TAG, createSnapshotId(), List.of()), null, summary);
         otherReferences.put(
                 CommitIntent.GuardTag.TAG,
                 SnapshotRef.tagBuilder(empty.snapshotId())
@@ -250,9 +227,7 @@ public final class RequestBuilder {
 
     /** Blocks until the manifest lists are stored. */
     public BuildResult buildRequest(MetadataUploader uploader) {
-        if (snapshots.isEmpty()) {
-            return new BuildResult.NothingToCommit();
-        }
+
         Map<String, byte[]> lists = new HashMap<>();
         snapshots.forEach((snapshot, manifests) ->
                 lists.put(snapshot.manifestListLocation(), manifestLists.encodeList(snapshot, manifests)));
@@ -264,36 +239,34 @@ public final class RequestBuilder {
         }
 
         List<MetadataUpdate> updates = new ArrayList<>();
-        List<UpdateRequirement> requirements = Lists.newArrayList(
-                new UpdateRequirement.AssertTableUUID(base.getMetadata().uuid()),
-                createReferenceAssertion(SnapshotRef.MAIN_BRANCH));
-        if (requiresBaseSchema) {
-            requirements.add(new UpdateRequirement.AssertCurrentSchemaID(
-                    base.getMetadata().currentSchemaId()));
-        }
         if (newSchema != null) {
-            requirements.add(new UpdateRequirement.AssertLastAssignedFieldId(
-                    base.getMetadata().lastColumnId()));
             updates.add(new MetadataUpdate.AddSchema(newSchema));
             updates.add(new MetadataUpdate.SetCurrentSchema(LAST_ADDED_SCHEMA_ID));
         }
-        if (!sortOrderUpdates.isEmpty()) {
-            requirements.add(new UpdateRequirement.AssertDefaultSortOrderID(
-                    base.getMetadata().defaultSortOrderId()));
-            updates.addAll(sortOrderUpdates);
-        }
+        updates.addAll(sortOrderUpdates);
         snapshots.keySet().forEach(snapshot -> updates.add(new MetadataUpdate.AddSnapshot(snapshot)));
-        otherReferences.forEach((name, reference) -> {
-            updates.add(createReferenceUpdate(name, reference));
-            requirements.add(createReferenceAssertion(name));
-        });
-        Snapshot last = requireNonNull(Iterables.getLast(snapshots.keySet()));
-        if (head != null && snapshots.containsKey(head)) {
-            last = head;
-            addMainUpdates(head, updates);
+        otherReferences.forEach((name, reference) -> updates.add(createReferenceUpdate(name, reference)));
+        if (chain.movesMain()) {
+            addMainUpdates(requireNonNull(head), updates);
         }
         return new BuildResult.Built(
-                new PinnedRequest(new UpdateTableRequest(requirements, updates)), last.snapshotId());
+                new PinnedRequest(new UpdateTableRequest(createRequirements(), updates)), chain.getResultSnapshotId());
+    }
+
+    private List<UpdateRequirement> createRequirements() {
+        TableMetadata table = base.getMetadata();
+        List<UpdateRequirement> requirements = Lists.newArrayList(new UpdateRequirement.AssertTableUUID(table.uuid()));
+        chain.getAssertedReferences().forEach(name -> requirements.add(createReferenceAssertion(name)));
+        for (Assertion assertion : chain.getAssertions()) {
+            requirements.add(
+                    switch (assertion) {
+                        case SCHEMA_ID -> new UpdateRequirement.AssertCurrentSchemaID(table.currentSchemaId());
+                        case LAST_FIELD_ID -> new UpdateRequirement.AssertLastAssignedFieldId(table.lastColumnId());
+                        case SORT_ORDER_ID ->
+                            new UpdateRequirement.AssertDefaultSortOrderID(table.defaultSortOrderId());
+                    });
+        }
+        return requirements;
     }
 
     private void addMainUpdates(Snapshot last, List<MetadataUpdate> updates) {
@@ -305,7 +278,8 @@ public final class RequestBuilder {
         updates.add(new MetadataUpdate.SetProperties(createProperties(last)));
         sourceTime.findPropertyRemoval().ifPresent(updates::add);
         // One id in each update, because older catalogs accept no more.
-        expiredSnapshotIds.forEach(snapshotId -> updates.add(new MetadataUpdate.RemoveSnapshots(snapshotId)));
+        chain.getExpiredSnapshotIds()
+                .forEach(snapshotId -> updates.add(new MetadataUpdate.RemoveSnapshots(snapshotId)));
     }
 
     /** Asserts that the reference is as in the base, or absent if the base lacks it. */
@@ -328,17 +302,12 @@ public final class RequestBuilder {
         return UUID.randomUUID().getLeastSignificantBits() & Long.MAX_VALUE;
     }
 
-    private long getNextSequenceNumber() {
-        return base.getMetadata().lastSequenceNumber() + snapshots.size() + 1;
-    }
-
-    private Snapshot appendSnapshot(
-            long snapshotId, @Nullable Snapshot parent, Map<String, String> summary, List<ManifestInfo> manifests) {
+    private Snapshot appendSnapshot(NewSnapshot next, @Nullable Snapshot parent, Map<String, String> summary) {
         TableMetadata metadata = base.getMetadata();
         ObjectNode json = JsonUtil.mapper()
                 .createObjectNode()
-                .put("snapshot-id", snapshotId)
-                .put("sequence-number", getNextSequenceNumber())
+                .put("snapshot-id", next.id())
+                .put("sequence-number", next.sequenceNumber())
                 .put("timestamp-ms", timestampMillis + snapshots.size())
                 .put("schema-id", metadata.currentSchemaId())
                 .put("manifest-list", base.getLocations().createManifestListLocation(metadata.lastSequenceNumber()));
@@ -350,7 +319,7 @@ public final class RequestBuilder {
         // Also other clients' manifests, into which they may have merged our files.
         snapshots.put(
                 snapshot,
-                manifests.stream()
+                next.manifests().stream()
                         .map(manifest ->
                                 PortableSummaries.removeUuidRanges(manifest, metadata.spec(manifest.getSpecId())))
                         .toList());
@@ -361,7 +330,7 @@ public final class RequestBuilder {
         Map<String, String> properties = new TreeMap<>(TableDefinition.RETRY_PROPERTIES);
         properties.keySet().removeAll(base.getMetadata().properties().keySet());
         watermarks.forEach((job, watermark) -> properties.put(JobWatermark.PROPERTY_PREFIX + job, watermark.toJson()));
-        properties.putAll(changedProperties);
+        properties.putAll(chain.getProperties());
         sourceTime.addToProperties(properties);
         if (purgedRowCount > 0) {
             properties.put(
@@ -388,7 +357,7 @@ public final class RequestBuilder {
         allWatermarks.putAll(watermarks);
         long baseWatermarkRowCount = base.countWatermarkRows();
         Lineage.RowCounts rowCounts = new Lineage.RowCounts(
-                Manifests.sumDataManifests(headManifests, ManifestCounts::countLiveRows),
+                Manifests.sumDataManifests(chain.getHeadManifests(), ManifestCounts::countLiveRows),
                 baseWatermarkRowCount
                         + sumRowCounts(allWatermarks)
                         - sumRowCounts(base.getWatermarks())

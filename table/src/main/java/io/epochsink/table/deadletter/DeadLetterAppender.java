@@ -4,6 +4,7 @@ import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.table.api.CommitIntent.JobDeadLetters;
 import io.epochsink.table.api.DeadLetterBacklog;
+import io.epochsink.table.api.RequestFormat.DeadLetterSelection;
 import io.epochsink.table.api.Watermark;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.RequestBuilder;
@@ -41,7 +42,6 @@ import org.slf4j.LoggerFactory;
 /** Adds the dead letters that the ledger lists, and their watermarks, to a request for the dead-letter table. */
 public final class DeadLetterAppender {
     private static final Logger LOG = LoggerFactory.getLogger(DeadLetterAppender.class);
-    private static final int MAX_EPOCHS_PER_JOB_AND_REQUEST = 100;
 
     private final ObjectStorage storage;
     private final DeadLetterLedger ledger;
@@ -68,9 +68,9 @@ public final class DeadLetterAppender {
     }
 
     /** Blocks on storage. */
-    public void appendDeadLetters(RequestBuilder request, List<JobDeadLetters> jobs) {
-        List<Publication> publications = jobs.stream()
-                .map(job -> readPublication(request.getBase(), job))
+    public void appendDeadLetters(RequestBuilder request, List<DeadLetterSelection> selections) {
+        List<Publication> publications = selections.stream()
+                .map(selection -> readPublication(request.getBase(), selection))
                 .toList();
         Map<String, Long> epochsByJob = new TreeMap<>();
         request.getBase()
@@ -107,11 +107,11 @@ public final class DeadLetterAppender {
         }
     }
 
-    private Publication readPublication(LoadedTable base, JobDeadLetters job) {
+    private Publication readPublication(LoadedTable base, DeadLetterSelection selection) {
+        JobDeadLetters job = selection.job();
         Watermark committed = job.committed();
-        DeadLetterBacklog backlog = ledger.readBacklog(job);
-        List<DeadLetterLedger.Epoch> epochs = backlog.epochs().stream()
-                .limit(MAX_EPOCHS_PER_JOB_AND_REQUEST)
+        DeadLetterBacklog backlog = selection.backlog();
+        List<DeadLetterLedger.Epoch> epochs = selection.covered().stream()
                 .map(reference -> ledger.readEpoch(committed, reference))
                 .toList();
         if (epochs.isEmpty()) {
@@ -129,11 +129,11 @@ public final class DeadLetterAppender {
                 job,
                 backlog,
                 epochs.get(0).totalCount() - epochs.get(0).countDeadLetters(),
-                epochs.stream()
-                        .filter(epoch -> hasAllFiles(base, job.job(), epoch))
-                        .map(epoch -> job.isRolledBack(epoch.reference().getEpoch())
-                                ? copyFiles(base, epoch)
-                                : epoch.manifest())
+                selection.added().stream()
+                        .map(added -> {
+                            DeadLetterLedger.Epoch epoch = ledger.readEpoch(committed, added.epoch());
+                            return added.needsCopy() ? copyFiles(base, epoch) : epoch.manifest();
+                        })
                         .toList(),
                 last.reference(),
                 last.totalCount());
@@ -201,8 +201,9 @@ public final class DeadLetterAppender {
                 null);
     }
 
-    /** A missing file would make the whole table unreadable. The audit reports the dead letters that are skipped. */
-    private boolean hasAllFiles(LoadedTable base, String job, DeadLetterLedger.Epoch epoch) {
+    /** Blocks on storage. */
+    public boolean hasAllFiles(LoadedTable base, JobDeadLetters job, EntryReference reference) {
+        DeadLetterLedger.Epoch epoch = ledger.readEpoch(job.committed(), reference);
         // The files of a dropped table may have been purged with it, whatever their age.
         Optional<String> missing =
                 epoch.manifest().getTableUuid().equals(base.getMetadata().uuid())
@@ -221,7 +222,7 @@ public final class DeadLetterAppender {
         }
         missing.ifPresent(location -> LOG.error(
                 "Job {}: the dead letters of epoch {} are lost, because another client deleted {}",
-                job,
+                job.job(),
                 epoch.reference().getEpoch(),
                 location));
         return missing.isEmpty();

@@ -1,7 +1,5 @@
 package io.epochsink.table.maintenance;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
@@ -22,7 +20,6 @@ import io.epochsink.table.rows.DeleteFiles;
 import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -81,38 +78,20 @@ public final class RewriteFiles {
                 .build();
     }
 
-    /** Adds one snapshot with the rewrites that are valid on the request's base, if there are any. */
-    public static void appendRewrites(RequestBuilder request, List<Rewrite> rewrites) {
-        Rewrite.ManifestIndex manifests = Rewrite.ManifestIndex.create(request.getBaseManifests());
-        List<Rewrite> valid = rewrites.stream()
-                .filter(rewrite -> rewrite.isValidOn(request.getBase().getVersion(), manifests))
-                .toList();
-        if (valid.isEmpty()) {
-            return;
-        }
-        List<ManifestInfo> added = new ArrayList<>();
-        Set<String> removed = new HashSet<>();
-        for (Rewrite rewrite : valid) {
-            added.addAll(rewrite.result().getLiveFilesList());
-            if (rewrite.result().hasRemovedFiles()) {
-                added.add(rewrite.result().getRemovedFiles());
-            }
-            for (ManifestInfo input : rewrite.task().getInputsList()) {
-                checkState(removed.add(input.getLocation()), "Two rewrites have the input %s", input.getLocation());
-            }
-        }
-        request.addPurgedRows(sumResults(valid, RewriteResult::getPurgedRowCount));
+    public static void appendRewrites(
+            RequestBuilder request, List<Rewrite> rewrites, List<ManifestInfo> added, Set<String> removed) {
+        request.addPurgedRows(sumResults(rewrites, RewriteResult::getPurgedRowCount));
         request.addSnapshot(new SnapshotChange(
                 DataOperations.REPLACE,
                 added,
                 removed,
-                sumResults(valid, RewriteResult::getAddedBytes),
-                sumResults(valid, RewriteResult::getRemovedBytes),
+                sumResults(rewrites, RewriteResult::getAddedBytes),
+                sumResults(rewrites, RewriteResult::getRemovedBytes),
                 Map.of(
                                 SnapshotSummary.REMOVED_POS_DELETES_PROP,
-                                sumResults(valid, RewriteResult::getRemovedPositionDeleteCount),
+                                sumResults(rewrites, RewriteResult::getRemovedPositionDeleteCount),
                                 SnapshotSummary.REMOVED_EQ_DELETES_PROP,
-                                sumResults(valid, RewriteResult::getRemovedEqualityDeleteCount))
+                                sumResults(rewrites, RewriteResult::getRemovedEqualityDeleteCount))
                         .entrySet()
                         .stream()
                         .filter(count -> count.getValue() > 0)

@@ -3,6 +3,7 @@ package io.epochsink.simulation.store;
 import io.epochsink.simulation.runtime.SimulatedProcess;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CommitRequest;
+import io.epochsink.table.api.SnapshotChain;
 import io.epochsink.table.api.TableVersion.Reference;
 import io.epochsink.table.api.Watermark;
 import java.util.List;
@@ -24,18 +25,22 @@ public record SimulatedRequest(
         Map<String, Reference> references,
         Map<String, Watermark> watermarks,
         List<CommitIntent.JobEpochs> epochs,
-        List<Long> expiredSnapshotIds,
+        SnapshotChain chain,
         List<CommitIntent> intents,
         List<Consumer<TableState>> updates)
         implements CommitRequest {
 
     /** Returns whether the requirements of the request hold in {@code state}. Like a real catalog, it ignores watermarks. */
     public boolean isApplicableTo(TableState state) {
-        return state.getHeadSnapshotId() == base.getHeadSnapshotId()
-                && state.lastSequenceNumber <= base.lastSequenceNumber
-                && ((epochs.isEmpty() && !changesSchema()) || state.schemaId == base.schemaId)
-                && references.keySet().stream()
+        return state.lastSequenceNumber <= base.lastSequenceNumber
+                && (!chain.getAssertions().contains(SnapshotChain.Assertion.SCHEMA_ID)
+                        || state.schemaId == base.schemaId)
+                && chain.getAssertedReferences().stream()
                         .allMatch(name -> Objects.equals(state.references.get(name), base.references.get(name)));
+    }
+
+    public List<Long> expiredSnapshotIds() {
+        return chain.getExpiredSnapshotIds();
     }
 
     public boolean changesSchema() {

@@ -270,6 +270,7 @@ public final class SimulatedTable {
                     request.references(),
                     name -> name.equals(TableState.MAIN) || !hasLimitation(CatalogLimitation.IGNORES_TAGS)));
             next.watermarks.putAll(request.watermarks());
+            next.properties.putAll(request.chain().getProperties());
             request.updates().forEach(update -> update.accept(next));
             if (!hasLimitation(CatalogLimitation.IGNORES_SNAPSHOT_REMOVAL)) {
                 next.removeSnapshots(request.expiredSnapshotIds());

@@ -15,6 +15,7 @@ import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CommitRequest;
 import io.epochsink.table.api.CompletedEpoch;
 import io.epochsink.table.api.DeadLetterBacklog;
+import io.epochsink.table.api.IntentEncoder;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.MaintenanceStore;
@@ -112,7 +113,12 @@ public final class SimulatedWarehouse implements Warehouse {
         @Override
         public CompletableFuture<BuildResult> buildRequest(TableView base, List<CommitIntent> intents) {
             return connection.callStore(() -> {
-                BuildResult result = new RequestEncoder(objects, (TableState) base, process).encodeIntents(intents);
+                BuildResult result = new IntentEncoder(
+                                table.getName(),
+                                base,
+                                new SimulatedRequestFormat(objects, (TableState) base, process, intents),
+                                SimulatedRequestFormat.LIMITS)
+                        .encodeIntents(intents);
                 if (result instanceof BuildResult.Built built) {
                     table.notifyListeners(listener -> listener.onRequestBuilt((SimulatedRequest) built.request()));
                 }
@@ -182,7 +188,7 @@ public final class SimulatedWarehouse implements Warehouse {
 
         @Override
         public CompletableFuture<DeadLetterBacklog> readBacklog(CommitIntent.JobDeadLetters job) {
-            return connection.callStore(() -> RequestEncoder.readBacklog(objects, job));
+            return connection.callStore(() -> SimulatedRequestFormat.readBacklog(objects, job));
         }
 
         @Override

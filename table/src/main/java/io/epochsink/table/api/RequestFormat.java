@@ -1,0 +1,71 @@
+package io.epochsink.table.api;
+
+import io.epochsink.protocol.v1.TableRequest;
+import io.epochsink.table.api.CommitIntent.JobDeadLetters;
+import io.epochsink.table.api.CommitIntent.JobEpochs;
+import io.epochsink.table.v1.EntryReference;
+import io.epochsink.table.v1.ManifestInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Writes what {@link IntentEncoder} decides for one request on one base, in the format of a store. Methods may block on storage. */
+public interface RequestFormat {
+    /**
+     * The dead letters of one job that a request adds.
+     *
+     * @param covered the oldest epochs of {@code backlog}; the job's watermark moves to the last
+     * @param added those of {@code covered} whose files exist
+     */
+    record DeadLetterSelection(
+            JobDeadLetters job,
+            DeadLetterBacklog backlog,
+            List<EntryReference> covered,
+            List<AddedDeadLetters> added) {}
+
+    record AddedDeadLetters(EntryReference epoch, boolean needsCopy) {}
+
+    /** Starts an empty request, and discards an earlier one. */
+    SnapshotChain startRequest();
+
+    /** Starts a request that holds the change of {@code request}. Throws {@link InvalidJobException} to refuse it. */
+    SnapshotChain startChange(TableRequest request);
+
+    /** Throws {@link InvalidJobException} if the base cannot take the files of these epochs. */
+    void checkEpochFiles(JobEpochs job);
+
+    /** Adds a snapshot with the epoch at {@code index} of each job, and moves their watermarks. */
+    void appendEpochs(List<JobEpochs> jobs, int index);
+
+    /** Makes a submitted job count in the table's source time. */
+    void registerJob(String job);
+
+    /** Adds an empty snapshot, and a watermark at epoch 0 for each of these jobs. */
+    void appendFence(Map<String, String> uuidsByJob);
+
+    /** Throws {@link InvalidJobException} unless the base's schema can become its union with all of these. */
+    void checkSchemaUnion(List<String> schemasJson);
+
+    void setSchemaUnion(List<String> schemasJson);
+
+    void setRequestLog(RequestLog log);
+
+    DeadLetterBacklog readBacklog(JobDeadLetters job);
+
+    boolean hasDeadLetterFiles(JobDeadLetters job, EntryReference epoch);
+
+    /** Adds a snapshot with these dead letters, and moves their jobs' watermarks. */
+    void appendDeadLetters(List<DeadLetterSelection> selections);
+
+    /** Adds a snapshot that replaces the inputs of {@code rewrites} by their outputs. */
+    void appendRewrites(List<Rewrite> rewrites, List<ManifestInfo> outputs, Set<String> inputLocations);
+
+    void addGuardTag();
+
+    /** Returns why the reference cannot be restored, if it cannot. */
+    Optional<String> restoreReference(CommitIntent.RestoreReference intent);
+
+    /** Stores the manifest lists. The request has at least one snapshot. */
+    BuildResult finishRequest();
+}

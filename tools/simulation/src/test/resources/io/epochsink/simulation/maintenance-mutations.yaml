@@ -145,7 +145,7 @@
 
 - mechanism: a rollback blocks deletion
   file: TableMaintenance
-  guard: 'if (<<deletionBlocker.isEmpty()>>)'
+  guard: 'showsHistory && <<deletionBlocker.isEmpty()>>'
   replacement: 'true'
   test: 'simulation.MaintenanceTest#nothingIsDeletedWhileARollbackIsUnresolved'
 

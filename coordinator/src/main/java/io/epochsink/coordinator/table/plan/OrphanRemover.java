@@ -36,6 +36,9 @@ final class OrphanRemover {
     /** While deletion is off or blocked, an operator may add unreferenced files to the table again. */
     private static final Duration MAX_PASS_SUSPENSION = Duration.ofSeconds(15);
 
+    /** An idle table gets its empty commit within 10 s. */
+    private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(40);
+
     /** The states of a pass, in order. A state whose call fails is repeated. */
     private sealed interface State {}
 
@@ -117,7 +120,7 @@ final class OrphanRemover {
             }
         } else if (state instanceof StoringMarker) {
             storeMarker(view);
-        } else if (isPassOutdated || ((calls.getFailureCount() > 0 || needsCommit(view.getVersion())) && isMarkerDue)) {
+        } else if (isPassOutdated || (isStalled(view.getVersion()) && isMarkerDue)) {
             // A pass that cannot advance gives way to the next, whose later markers supersede a damaged one.
             endPass();
         } else if (state instanceof ListingMarkers listing) {
@@ -162,6 +165,12 @@ final class OrphanRemover {
                 .filter(error -> !error.isEmpty())
                 .findFirst()
                 .orElse("");
+    }
+
+    private boolean isStalled(TableVersion current) {
+        return calls.getFailureCount() > 0
+                || (needsCommit(current)
+                        && context.loop().getElapsed(markerNanos).compareTo(COMMIT_TIMEOUT) >= 0);
     }
 
     /** A failover does not cause a pass. But the markers of a copy must not delay the owner's for ever. */

@@ -139,7 +139,10 @@ def measure_backlog(launcher: Path, shape: Shape, arguments: argparse.Namespace,
     first_lines = [f'{{"id":{-1 - index}}}\n' for index in range(shape.process_count)]
     append_lines(source_files, first_lines)
     write_job_file(directory / "job.yaml", shape)
-    backlogs = create_backlogs(shape, row_count)
+    # A rename adds the whole backlog at once. Appending it takes longer than an epoch on some machines.
+    extended_files = [directory / file.name for file in source_files]
+    append_lines(extended_files, [INITIAL_LINE_COUNT * line for line in first_lines])
+    append_lines(extended_files, create_backlogs(shape, row_count))
     options = [f"--job={directory / 'job.yaml'}", f"--writer-processes={shape.process_count}"]
     with (
         run_store(arguments.launchers[-1][1], directory) as properties,
@@ -153,7 +156,8 @@ def measure_backlog(launcher: Path, shape: Shape, arguments: argparse.Namespace,
             before = wait_for_rows(status_url, line_count * shape.process_count, arguments.timeout)
         wait_for_mid_epoch(before)
         start = time.monotonic()
-        append_lines(source_files, backlogs)
+        for extended_file, file in zip(extended_files, source_files, strict=True):
+            extended_file.replace(file)
         after = wait_for_rows(status_url, INITIAL_LINE_COUNT * shape.process_count + row_count, arguments.timeout)
         seconds = time.monotonic() - start
         # The step times of an epoch appear in the status later than its rows.

@@ -51,5 +51,7 @@ hung. So `WriteFaultTest` records a node's writes through the JDK, and repeats i
 | A failed write of the first entry used up `--bootstrap`. | It lasts until the cluster has a UUID. |
 | A candidate that cannot store its term holds no further election. Only the run with `-Depochsink.writeFaultOccurrences=2`, of 337 cases, found this. | After 5 s as a candidate, while no peer has a leader, it becomes a follower. |
 
+With `-Depochsink.writeFaultOccurrences=3`, which also fails each sync and rename, the node recovered from all 514 faults. Another 11 runs did not reach their write.
+
 Moving an unreadable directory aside and catching up from the peers was rejected. A full disk tends to hit all nodes at once, and all
 would then discard their state.

@@ -20,7 +20,7 @@ import net.bytebuddy.agent.builder.AgentBuilder;
 import net.bytebuddy.asm.Advice;
 
 /**
- * Observes every write, truncation, rename, deletion and new directory below one directory, by instrumenting the JDK, and
+ * Observes every write, sync, truncation, rename, deletion and new directory below one directory, by instrumenting the JDK, and
  * fails them from a chosen one on.
  */
 final class FaultyDisk implements AutoCloseable {
@@ -35,7 +35,9 @@ final class FaultyDisk implements AutoCloseable {
         /** No byte is stored from the chosen write on. Renames and deletions succeed. */
         FULL,
         /** Like {@link #FULL}, after half of the chosen write. */
-        FULL_AFTER_SHORT_WRITE
+        FULL_AFTER_SHORT_WRITE,
+        /** Like {@link #FULL}, but syncs and renames fail too, as on a file system that allocates space late. */
+        FULL_WITH_FAILING_SYNCS
     }
 
     /** {@code file} has no numbers, and {@code occurrence} counts the otherwise equal writes from 1. */
@@ -53,7 +55,7 @@ final class FaultyDisk implements AutoCloseable {
                 .transform((builder, type, loader, module, domain) -> builder.visit(Advice.to(ChannelAdvice.class)
                         .on(named("write")
                                 .and(takesArgument(0, ByteBuffer.class))
-                                .or(named("truncate")))))
+                                .or(namedOneOf("truncate", "force")))))
                 .type(named("java.nio.file.Files"))
                 .transform((builder, type, loader, module, domain) -> builder.visit(Advice.to(FilesAdvice.class)
                         .on(namedOneOf("move", "delete", "deleteIfExists", "createDirectory"))))
@@ -126,11 +128,14 @@ final class FaultyDisk implements AutoCloseable {
         writes.add(write);
         if (write.equals(target)) {
             failing = true;
-            if (storesBytes && mode != Mode.FULL) {
+            if (storesBytes && (mode == Mode.KILL || mode == Mode.FULL_AFTER_SHORT_WRITE)) {
                 writePrefix(channel, arguments);
             }
         }
-        if (failing && (mode == Mode.KILL || storesBytes || method.equals("createDirectory"))) {
+        boolean needsSpace = storesBytes
+                || method.equals("createDirectory")
+                || (mode == Mode.FULL_WITH_FAILING_SYNCS && (method.equals("force") || method.equals("move")));
+        if (failing && (mode == Mode.KILL || needsSpace)) {
             throw new IOException("No space left on device");
         }
     }

@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Records the writes of one node in a scenario, and repeats the scenario with a kill or a full disk at each of them. By
  * default that is the first write of each operation and file. With {@code -Depochsink.writeFaultOccurrences=N}, it is the
- * first N of each in every phase, and a full disk also follows a short write.
+ * first N of each in every phase, and a full disk also follows a short write, and fails syncs and renames.
  */
 class WriteFaultTest {
     private static final int OCCURRENCE_COUNT = Integer.getInteger("epochsink.writeFaultOccurrences", 0);
@@ -93,12 +93,15 @@ class WriteFaultTest {
         if (write.occurrence() > Math.max(1, OCCURRENCE_COUNT)) {
             return List.of();
         }
-        if (write.operation().endsWith("write")) {
-            return OCCURRENCE_COUNT > 0 ? List.of(Mode.values()) : List.of(Mode.KILL, Mode.FULL);
-        }
-        return OCCURRENCE_COUNT > 0 && write.operation().equals("createDirectory")
-                ? List.of(Mode.KILL, Mode.FULL)
-                : List.of(Mode.KILL);
+        boolean isExtended = OCCURRENCE_COUNT > 0;
+        return switch (write.operation()) {
+            case "write", "positioned write" ->
+                isExtended ? List.of(Mode.KILL, Mode.FULL, Mode.FULL_AFTER_SHORT_WRITE) : List.of(Mode.KILL, Mode.FULL);
+            case "force" -> isExtended ? List.of(Mode.FULL_WITH_FAILING_SYNCS) : List.of();
+            case "move", "createDirectory" ->
+                isExtended ? List.of(Mode.KILL, Mode.FULL_WITH_FAILING_SYNCS) : List.of(Mode.KILL);
+            default -> List.of(Mode.KILL);
+        };
     }
 
     /** A node forms a cluster or is added to one from a snapshot, stores records and snapshots, and restarts. */

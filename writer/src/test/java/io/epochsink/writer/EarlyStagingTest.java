@@ -92,10 +92,10 @@ class EarlyStagingTest implements EpochStager, OpenEpoch {
     @Test
     void cutThatLeavesABacklogDiscardsTheWork() {
         advanceHalfAnInterval();
-        appendRecords(slice, 3, 4 << 20);
+        appendRecords(slice, 5, 4 << 20);
         fixture.sendProgress(1, 2, 1);
 
-        assertThat(calls).containsExactly("part 2 [2, 3]", "discard", "whole 2 [2, 3, 4, 5]");
+        assertThat(calls).containsExactly("part 2 [2, 3]", "discard", "whole 2 [2, 3, 4, 5, 6, 7]");
     }
 
     @Test

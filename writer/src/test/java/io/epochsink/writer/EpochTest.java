@@ -219,10 +219,10 @@ class EpochTest {
         }
         assertThat(slice.whenWritable()).isNotDone();
 
-        bounded.sendProgress(1, 3, 0);
-        bounded.sendProgress(1, 3, 3);
+        bounded.sendProgress(1, 2, 0);
+        bounded.sendProgress(1, 2, 2);
 
-        assertThat(bounded.owner.getReports()).extracting(Report::getHasBacklog).containsExactly(true, true, false);
+        assertThat(bounded.owner.getReports()).extracting(Report::getHasBacklog).containsExactly(true, false);
         assertThat(slice.getSavedOffset()).isEqualTo(slice.getNextOffset());
         assertThat(slice.whenWritable()).isCompleted();
     }

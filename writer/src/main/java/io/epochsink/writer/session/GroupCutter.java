@@ -24,9 +24,11 @@ import java.util.stream.IntStream;
  * by one thread at a time, and the methods that cut block on the disk.
  */
 final class GroupCutter {
-    // The limit doubles with each epoch, so that a round saves part of a large backlog within seconds, even on one
-    // core.
+    /** A round saves part of a large backlog within seconds, even on one core. */
     private static final long INITIAL_BYTES = 4 << 20;
+    /** Each epoch has a file for every partition, so the limit reaches its maximum in few epochs. */
+    private static final int GROWTH_FACTOR = 4;
+
     private static final long MAX_BYTES = 64 << 20;
 
     /** What the group of a process's next round starts with, so that frequent rounds neither slow nor starve a backlog. */
@@ -106,7 +108,7 @@ final class GroupCutter {
                 throw new UnreadableLogException(epochs.size(), error);
             }
         }
-        maxBytes = Math.min(2 * maxBytes, MAX_BYTES);
+        maxBytes = Math.min(GROWTH_FACTOR * maxBytes, MAX_BYTES);
         return epochs;
     }
 

@@ -1,5 +1,6 @@
 package io.epochsink.storage;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import software.amazon.awssdk.http.auth.aws.scheme.AwsV4AuthScheme;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
@@ -12,11 +13,11 @@ import software.amazon.awssdk.identity.spi.IdentityProvider;
 import software.amazon.awssdk.identity.spi.IdentityProviders;
 
 /**
- * The SDK's Signature Version 4, without the SHA-256 of a body whose CRC-32 is in a signed header. The SDK omits that
+ * The SDK's Signature Version 4, without the SHA-256 of a body whose CRC-32 or MD5 is in a signed header. The SDK omits that
  * hash only over HTTPS. HotSpot has an intrinsic for SHA-256 only in C2, which coordinators do not use.
  */
 final class SignedChecksumAuthScheme implements AwsV4AuthScheme, AwsV4HttpSigner {
-    private static final String CHECKSUM_HEADER = "x-amz-checksum-crc32";
+    private static final List<String> CHECKSUM_HEADERS = List.of("x-amz-checksum-crc32", "Content-MD5");
 
     private final AwsV4AuthScheme delegate = AwsV4AuthScheme.create();
 
@@ -37,7 +38,7 @@ final class SignedChecksumAuthScheme implements AwsV4AuthScheme, AwsV4HttpSigner
 
     @Override
     public SignedRequest sign(SignRequest<? extends AwsCredentialsIdentity> request) {
-        if (request.request().firstMatchingHeader(CHECKSUM_HEADER).isEmpty()) {
+        if (request.request().firstMatchingHeader(CHECKSUM_HEADERS).isEmpty()) {
             return delegate.signer().sign(request);
         }
         SignedRequest signed = delegate.signer()

@@ -63,6 +63,8 @@ class S3RequestsTest {
         assertThat(requests)
                 .extracting(headers -> headers.getFirst("content-md5"))
                 .containsExactly(null, "kAFQmDzST7DWlj99KOF/cg==", "kAFQmDzST7DWlj99KOF/cg==");
+        assertThat(requests.get(2).getFirst("authorization")).contains("content-md5");
+        assertThat(requests.get(2).getFirst("x-amz-content-sha256")).isEqualTo("UNSIGNED-PAYLOAD");
     }
 
     @Test

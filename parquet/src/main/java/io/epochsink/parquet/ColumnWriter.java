@@ -1,6 +1,10 @@
 package io.epochsink.parquet;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
 import io.epochsink.protocol.v1.ColumnStatistics;
+import io.epochsink.protocol.v1.EncodedColumnChunk;
 import io.epochsink.storage.ByteSink;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -153,6 +157,25 @@ final class ColumnWriter {
         other.repetitionLevels = ownRepetitionLevels;
         other.definitionLevels = ownDefinitionLevels;
         other.values = ownValues;
+    }
+
+    /** Returns a copy of the flushed pages of the open chunk. */
+    EncodedColumnChunk exportChunk() {
+        checkState(chunkCodec.equals(codec), "The chunk of column %s is not in the table's codec", column.path());
+        EncodedColumnChunk.Builder chunk = EncodedColumnChunk.newBuilder()
+                .setPages(ByteString.copyFrom(
+                        chunkPages.stream().map(ByteString::copyFrom).toList()))
+                .setUncompressedBytes(Math.toIntExact(chunkUncompressedBytes));
+        chunkStatistics.populateChunk(chunk);
+        return chunk.build();
+    }
+
+    /** Appends what {@link #exportChunk} returned for an equal column. The open page must be empty. */
+    void appendChunk(EncodedColumnChunk chunk) {
+        chunkPages.add(chunk.getPages().toByteArray());
+        chunkBytes += chunk.getPages().size();
+        chunkUncompressedBytes += chunk.getUncompressedBytes();
+        chunkStatistics.addChunk(chunk);
     }
 
     /** Moves the flushed pages to {@code output}, where they start at {@code fileOffset}. */

@@ -1,6 +1,9 @@
 package io.epochsink.parquet;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.epochsink.protocol.v1.ColumnStatistics;
+import io.epochsink.protocol.v1.EncodedRowGroup;
 import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.storage.ByteSink;
 import java.io.IOException;
@@ -109,6 +112,26 @@ public final class ParquetFileWriter {
         if (endsRowGroup) {
             finishRowGroup();
         }
+    }
+
+    /** Returns the rows that {@link #appendBlocks} has received, which must fit one row group. */
+    EncodedRowGroup exportRowGroup() {
+        checkState(rowGroups.isEmpty(), "The blocks exceed a row group of %s bytes", layout.getRowGroupBytes());
+        EncodedRowGroup.Builder rowGroup = EncodedRowGroup.newBuilder();
+        for (ColumnWriter column : columns) {
+            rowGroup.addColumns(column.exportChunk());
+        }
+        return rowGroup.build();
+    }
+
+    /** Copies what {@link #exportRowGroup} returned for an equal layout, as a row group of its own. */
+    void writeRowGroup(EncodedRowGroup rowGroup, int rowCount) {
+        finishRowGroup();
+        for (int index = 0; index < columns.length; index++) {
+            columns[index].appendChunk(rowGroup.getColumns(index));
+        }
+        rowGroupRowCount = rowCount;
+        finishRowGroup();
     }
 
     /** Completes the file. The writer cannot be used afterwards. */

@@ -1,5 +1,7 @@
 package io.epochsink.parquet;
 
+import com.google.protobuf.ByteString;
+import io.epochsink.protocol.v1.EncodedColumnChunk;
 import io.epochsink.storage.LittleEndian;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,25 @@ public final class ValueStatistics {
         nanCount += other.nanCount;
         if (other.minimum != null && other.maximum != null) {
             extendBounds(other.minimum, other.maximum);
+        }
+    }
+
+    /** Sets the counts and the bounds of {@code chunk}. */
+    void populateChunk(EncodedColumnChunk.Builder chunk) {
+        chunk.setValueCount(Math.toIntExact(valueCount))
+                .setNullCount(Math.toIntExact(nullCount))
+                .setNanCount(Math.toIntExact(nanCount));
+        if (minimum != null && maximum != null) {
+            chunk.setMinimum(ByteString.copyFrom(minimum)).setMaximum(ByteString.copyFrom(maximum));
+        }
+    }
+
+    void addChunk(EncodedColumnChunk chunk) {
+        valueCount += chunk.getValueCount();
+        nullCount += chunk.getNullCount();
+        nanCount += chunk.getNanCount();
+        if (chunk.hasMinimum()) {
+            extendBounds(chunk.getMinimum().toByteArray(), chunk.getMaximum().toByteArray());
         }
     }
 

@@ -10,6 +10,9 @@ public final class Limits {
 
     public static final int MAX_MESSAGE_BYTES = 16 << 20;
     public static final int MAX_FILES_PER_REPORT = 1_000;
+    /** What a {@code FileBudget.max_inline_partition_count} of 0 stands for. */
+    public static final int DEFAULT_INLINE_PARTITION_COUNT = 64;
+
     public static final int MAX_JOBS = 1_000;
     public static final int MAX_SLICES_PER_JOB = 20_000;
     /** All slices of a job. One record of the replicated log must hold them, with their offsets and the table's layout. */

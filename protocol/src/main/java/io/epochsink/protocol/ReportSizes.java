@@ -44,6 +44,21 @@ public final class ReportSizes {
         return HEAP_BYTES_PER_ELEMENT + estimateContentBytes(column);
     }
 
+    /** Returns {@code file} with the statistics of as many of its first columns as fit {@code maxHeapBytes}. */
+    public static StagedFile trimStatistics(StagedFile file, long maxHeapBytes) {
+        long remainingBytes = maxHeapBytes;
+        for (int index = 0; index < file.getColumnsCount(); index++) {
+            remainingBytes -= ReportSizes.estimateHeapBytes(file.getColumns(index));
+            if (remainingBytes < 0) {
+                return file.toBuilder()
+                        .clearColumns()
+                        .addAllColumns(file.getColumnsList().subList(0, index))
+                        .build();
+            }
+        }
+        return file;
+    }
+
     private static long estimateObjectBytes(StagedFile file) {
         long elementCount = (long) file.getColumnsCount() + file.getPartitionCount() + file.getSplitOffsetsCount();
         return HEAP_BYTES_PER_FILE + HEAP_BYTES_PER_ELEMENT * elementCount;

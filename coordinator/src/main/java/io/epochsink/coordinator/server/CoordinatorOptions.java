@@ -97,8 +97,8 @@ final class CoordinatorOptions {
             names = "--extra-uploads-per-second",
             paramLabel = "N",
             description =
-                    "The PUT requests that the writers of this node's jobs may together spend on duplicate uploads and on small"
-                            + " files before a close, to report their epochs sooner (default: ${DEFAULT-VALUE}).")
+                    "The PUT requests that this node and the writers of its jobs may together spend on duplicate uploads and on small"
+                            + " files before a close, to prepare epochs sooner (default: ${DEFAULT-VALUE}).")
     private int extraUploadsPerSecond = JobSettings.DEFAULTS.extraUploadsPerSecond();
 
     @Option(

@@ -16,11 +16,26 @@ import java.util.TreeSet;
  * @param checkpoint this epoch's checkpoint, without digest and store state
  * @param closedAtUnixMillis when the coordinator closed the epoch
  * @param reports by member index
+ * @param extraRequestCount how many requests beyond one for each object may be spent, on average, to store the epoch sooner
  */
 public record CompletedEpoch(
-        JobState job, Checkpoint previous, Checkpoint checkpoint, long closedAtUnixMillis, List<Report> reports) {
+        JobState job,
+        Checkpoint previous,
+        Checkpoint checkpoint,
+        long closedAtUnixMillis,
+        List<Report> reports,
+        double extraRequestCount) {
     /** The keys enter the replicated log with every epoch. */
     private static final int MAX_UNMATCHED_KEY_CHARACTERS = 2_048;
+
+    public CompletedEpoch(
+            JobState job, Checkpoint previous, Checkpoint checkpoint, long closedAtUnixMillis, List<Report> reports) {
+        this(job, previous, checkpoint, closedAtUnixMillis, reports, 0);
+    }
+
+    public CompletedEpoch withExtraRequestCount(double requestCount) {
+        return new CompletedEpoch(job, previous, checkpoint, closedAtUnixMillis, reports, requestCount);
+    }
 
     /** Returns the record of this epoch without its checkpoint and manifest. */
     public PreparedEpoch.Builder toPreparedEpoch() {

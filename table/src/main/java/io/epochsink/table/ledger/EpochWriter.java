@@ -8,6 +8,7 @@ import io.epochsink.parquet.ParquetLayout;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.Completeness;
+import io.epochsink.protocol.v1.InlineRows;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.Report;
@@ -22,6 +23,7 @@ import io.epochsink.table.metadata.EpochManifestEncoder.EncodedManifest;
 import io.epochsink.table.metadata.MetadataUploader;
 import io.epochsink.table.metadata.StoredMessages;
 import io.epochsink.table.metadata.TableLocations;
+import io.epochsink.table.metadata.UploadBatch;
 import io.epochsink.table.v1.EpochManifest;
 import io.epochsink.table.v1.LedgerCompleteness;
 import io.epochsink.table.v1.LedgerEntry;
@@ -29,9 +31,7 @@ import io.epochsink.table.v1.LedgerOwner;
 import io.epochsink.table.v1.LedgerSlice;
 import io.epochsink.table.v1.StoreState;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -58,14 +58,15 @@ public final class EpochWriter {
         this.uploader = uploader;
     }
 
-    /** Blocks until every object is stored. The objects are stored in parallel, after {@code onEncoded} has received the result. */
+    /** Blocks until every object is stored. Each upload starts once its object is encoded, and {@code onEncoded} receives the result while they run. */
     public PreparedEpoch writeEpoch(CompletedEpoch epoch, Consumer<PreparedEpoch> onEncoded) {
         Encoders encoders =
                 encodersByLayout.asMap().computeIfAbsent(epoch.job().getLayout(), EpochWriter::createEncoders);
         LedgerEntry.Builder entry = describeEpoch(epoch, encoders.data().getLocations());
-        Map<String, byte[]> uploads = new HashMap<>();
+        UploadBatch uploads = uploader.withProperties(epoch.job().getLayout()::getStoragePropertiesList)
+                .openBatch(epoch.extraRequestCount() / countObjects(epoch));
         List<StagedFile> dataFiles = new ArrayList<>(listFiles(epoch, Report::getFilesList));
-        dataFiles.addAll(combiner.encodeFiles(epoch, encoders.parquetLayout(), uploads));
+        dataFiles.addAll(combiner.encodeFiles(epoch, encoders.parquetLayout(), uploads::addObject));
         encodeManifest(epoch, encoders.data(), dataFiles, uploads).ifPresent(entry::setData);
         if (encoders.deadLetters() != null) {
             encodeManifest(epoch, encoders.deadLetters(), listFiles(epoch, Report::getDeadLetterFilesList), uploads)
@@ -78,15 +79,25 @@ public final class EpochWriter {
                 .setDigest(digest)
                 .setStoreState(Ledger.computeState(completeEntry, digest).toByteString())
                 .build();
-        uploads.put(Ledger.getEntryLocation(checkpoint), content);
+        uploads.addObject(Ledger.getEntryLocation(checkpoint), content);
         PreparedEpoch prepared = epoch.toPreparedEpoch()
                 .setCheckpoint(checkpoint)
                 .setManifest(completeEntry.getData().toByteString())
                 .build();
         onEncoded.accept(prepared);
-        uploader.withProperties(epoch.job().getLayout()::getStoragePropertiesList)
-                .storeObjects(uploads);
+        uploads.awaitUploads();
         return prepared;
+    }
+
+    /** Counts the files of inline rows, the manifests and the ledger entry. */
+    private static long countObjects(CompletedEpoch epoch) {
+        long partitionCount = epoch.reports().stream()
+                .flatMap(report -> report.getInlineRowsList().stream())
+                .map(InlineRows::getPartitionList)
+                .distinct()
+                .count();
+        return partitionCount
+                + (listFiles(epoch, Report::getDeadLetterFilesList).isEmpty() ? 2 : 3);
     }
 
     private static List<StagedFile> listFiles(CompletedEpoch epoch, Function<Report, List<StagedFile>> selectFiles) {
@@ -94,10 +105,10 @@ public final class EpochWriter {
     }
 
     private static Optional<EpochManifest> encodeManifest(
-            CompletedEpoch epoch, EpochManifestEncoder encoder, List<StagedFile> files, Map<String, byte[]> uploads) {
+            CompletedEpoch epoch, EpochManifestEncoder encoder, List<StagedFile> files, UploadBatch uploads) {
         Optional<EncodedManifest> encoded =
                 encoder.encodeManifest(epoch.job().getUuid(), epoch.checkpoint().getEpoch(), files);
-        encoded.ifPresent(manifest -> uploads.put(
+        encoded.ifPresent(manifest -> uploads.addObject(
                 manifest.description().getManifest().getLocation(),
                 manifest.content().toByteArray()));
         return encoded.map(EncodedManifest::description);

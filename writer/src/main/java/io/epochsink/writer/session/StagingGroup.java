@@ -452,6 +452,10 @@ final class StagingGroup {
                 Math.max(1, budget.getMaxFileCount()),
                 Math.max(1, Math.min(budget.getMaxDescriptionBytes(), DEFAULT_LIMITS.maxDescriptionBytes())),
                 Math.min(budget.getMaxInlineBytes(), MAX_INLINE_BYTES),
-                budget.getMaxInlinePartitionBytes());
+                budget.getMaxInlinePartitionBytes(),
+                budget.getMaxInlinePartitionCount() == 0
+                        ? Limits.DEFAULT_INLINE_PARTITION_COUNT
+                        : budget.getMaxInlinePartitionCount(),
+                budget.getAcceptsRowGroups());
     }
 }

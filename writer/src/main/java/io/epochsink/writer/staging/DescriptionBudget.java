@@ -44,17 +44,7 @@ public final class DescriptionBudget {
 
     /** Once all files are admitted, returns {@code file} with the statistics of as many of its first columns as fit. */
     public StagedFile trimStatistics(StagedFile file) {
-        long remainingBytes = fileCount == 1 ? Long.MAX_VALUE : (maxHeapBytes - admittedHeapBytes) / fileCount;
-        for (int index = 0; index < file.getColumnsCount(); index++) {
-            remainingBytes -= ReportSizes.estimateHeapBytes(file.getColumns(index));
-            if (remainingBytes < 0) {
-                return file.toBuilder()
-                        .clearColumns()
-                        .addAllColumns(file.getColumnsList().subList(0, index))
-                        .build();
-            }
-        }
-        return file;
+        return fileCount == 1 ? file : ReportSizes.trimStatistics(file, (maxHeapBytes - admittedHeapBytes) / fileCount);
     }
 
     private long estimateMinHeapBytes(List<PartitionValue> partition) {

@@ -22,9 +22,6 @@ final class EpochBuilder {
     /** The serialized descriptions are at most a quarter of this, so a report fits one message. */
     private static final long MAX_DESCRIPTION_HEAP_BYTES = 32 << 20;
 
-    /** More files are uploaded by their writers, in parallel, and not all by one coordinator node. */
-    private static final int MAX_INLINE_PARTITION_COUNT = 64;
-
     /** An encoder thread's own memory holds the encoded copy of a file of this size, until the rows are freed. */
     private static final int MAX_UNRESERVED_COPY_BYTES = 512 << 10;
 
@@ -166,7 +163,7 @@ final class EpochBuilder {
     /** Removes the data files that fit the inline limits, the smallest first, and returns their rows. */
     synchronized List<InlineRows> takeInlineRows() {
         List<InlineRows> inlineRows = new ArrayList<>();
-        if (dataFiles.size() > MAX_INLINE_PARTITION_COUNT) {
+        if (dataFiles.size() > limits.maxInlinePartitionCount()) {
             return inlineRows;
         }
         dataFiles.sort(Comparator.comparingLong(FileBuilder::computeInlineBytes));
@@ -183,7 +180,7 @@ final class EpochBuilder {
             if (file.computeInlineBytes() > Math.min(limits.maxInlinePartitionBytes(), remainingBytes)) {
                 break;
             }
-            InlineRows rows = file.encodeInlineRows();
+            InlineRows rows = file.encodeInlineRows(limits.acceptsRowGroups());
             remainingBytes -=
                     rows.getUncompressedBytes() + (long) rows.getContent().size();
             if (remainingBytes < 0) {

@@ -5,6 +5,7 @@ import io.epochsink.parquet.ParquetFileWriter;
 import io.epochsink.parquet.ParquetLayout;
 import io.epochsink.parquet.RowBlock;
 import io.epochsink.parquet.RowBlockCodec;
+import io.epochsink.parquet.RowGroupCodec;
 import io.epochsink.protocol.v1.InlineRows;
 import io.epochsink.protocol.v1.PartitionValue;
 import java.util.ArrayList;
@@ -62,8 +63,11 @@ final class FileBuilder {
         return writer != null || isContinuation ? Long.MAX_VALUE : RowBlockCodec.computeUncompressedBytes(blocks);
     }
 
-    synchronized InlineRows encodeInlineRows() {
-        return RowBlockCodec.encodeBlocks(blocks).addAllPartition(partition).build();
+    synchronized InlineRows encodeInlineRows(boolean acceptsRowGroups) {
+        InlineRows.Builder rows = acceptsRowGroups && RowGroupCodec.isSuitableSize(decodedBytes, layout)
+                ? RowGroupCodec.encodeRowGroup(blocks, layout)
+                : RowBlockCodec.encodeBlocks(blocks);
+        return rows.addAllPartition(partition).build();
     }
 
     /** Moves the rows so far to pages, and leaves the file open for more. */

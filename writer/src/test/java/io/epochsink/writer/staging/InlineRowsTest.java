@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.github.luben.zstd.Zstd;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import io.epochsink.parquet.InlineFileWriter;
 import io.epochsink.parquet.ParquetFileWriter;
 import io.epochsink.parquet.ParquetLayout;
 import io.epochsink.parquet.RowBlock;
 import io.epochsink.parquet.RowBlockCodec;
 import io.epochsink.protocol.v1.Align;
+import io.epochsink.protocol.v1.EncodedRowGroup;
 import io.epochsink.protocol.v1.InlineRows;
 import io.epochsink.protocol.v1.StagedFile;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -19,6 +23,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -26,6 +31,8 @@ import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InlineRowsTest {
     private static final Schema SCHEMA = new Schema(
@@ -37,6 +44,7 @@ class InlineRowsTest {
     private static final ParquetLayout LAYOUT = new ParquetLayout(SCHEMA, Map.of());
 
     private final StagingFixture fixture = new StagingFixture();
+    private boolean acceptsRowGroups;
 
     @AfterEach
     void closeFixture() {
@@ -66,6 +74,44 @@ class InlineRowsTest {
                 .isEmpty();
         assertThat(stagePartitions(3_000, 3_000, 100, 1_000, 1_000, 1_000).inlineRows())
                 .hasSize(1);
+    }
+
+    @Test
+    void noPartitionIsInlineIfTheEpochHasMoreThanTheLimit() {
+        assertThat(stagePartitions(1 << 20, 1 << 20, 1, 1, 1, 1).inlineRows()).hasSize(4);
+        assertThat(stagePartitions(1 << 20, 1 << 20, 1, 1, 1, 1, 1).inlineRows())
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void largePartitionIsARowGroupIfTheCoordinatorAcceptsThose(boolean isAccepted) {
+        acceptsRowGroups = isAccepted;
+
+        List<InlineRows> parts = stagePartitions(1 << 20, 1 << 20, 1_000, 2).inlineRows();
+
+        assertThat(parts).extracting(InlineRows::hasRowGroupChecksum).containsExactly(false, isAccepted);
+        InlineFileWriter writer = new InlineFileWriter(LAYOUT);
+        writer.addRows(parts.get(1));
+        fixture.storage.putObject("s3://warehouse/combined", writer.finishFile().content());
+        assertThat(fixture.readFile("s3://warehouse/combined", SCHEMA))
+                .extracting(String::valueOf)
+                .isEqualTo(Collections.nCopies(1_000, "Record(0, [a, null], true)"));
+    }
+
+    @Test
+    void malformedRowGroupIsRefused() throws IOException {
+        acceptsRowGroups = true;
+        InlineRows rows = stagePartitions(1 << 20, 1 << 20, 1_000).inlineRows().get(0);
+
+        assertRefused(rows.toBuilder().setRowGroupChecksum(rows.getRowGroupChecksum() + 1), "row_group_checksum");
+        assertRefused(rows.toBuilder().setRowCount(999), "does not fit 999 rows");
+        assertRefused(changeRowGroup(rows, group -> group.removeColumns(2)), "2 columns, but the table has 3");
+        assertRefused(changeRowGroup(rows, group -> group.getColumnsBuilder(1).clearPages()), "has no page");
+        assertRefused(changeRowGroup(rows, group -> group.getColumnsBuilder(1).clearMinimum()), "minimum or maximum");
+        assertRefused(
+                changeRowGroup(rows, group -> group.getColumnsBuilder(0).setMaximum(ByteString.EMPTY)),
+                "minimum or maximum");
     }
 
     /** Writers and coordinators of different releases exchange these bytes. */
@@ -123,13 +169,29 @@ class InlineRowsTest {
     }
 
     private StagedEpoch stagePartitions(long maxInlineBytes, long maxPartitionBytes, int... rowCounts) {
-        fixture.limits = new StagingLimits(10, 1 << 20, maxInlineBytes, maxPartitionBytes);
+        fixture.limits = new StagingLimits(10, 1 << 20, maxInlineBytes, maxPartitionBytes, 4, acceptsRowGroups);
         List<String> lines = new ArrayList<>();
         for (int depot = 0; depot < rowCounts.length; depot++) {
             lines.addAll(Collections.nCopies(
                     rowCounts[depot], "{\"depot\":" + depot + ",\"tags\":[\"a\",null],\"late\":true}"));
         }
         return fixture.stageJson(ALIGN, lines);
+    }
+
+    private static InlineRows.Builder changeRowGroup(InlineRows rows, Consumer<EncodedRowGroup.Builder> change)
+            throws IOException {
+        EncodedRowGroup.Builder rowGroup = EncodedRowGroup.newBuilder().mergeFrom(rows.getContent());
+        change.accept(rowGroup);
+        byte[] content = rowGroup.build().toByteArray();
+        return rows.toBuilder()
+                .setContent(ByteString.copyFrom(content))
+                .setRowGroupChecksum(Hashing.crc32c().hashBytes(content).asInt());
+    }
+
+    private static void assertRefused(InlineRows.Builder rows, String expectedReason) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new InlineFileWriter(LAYOUT).addRows(rows.build()))
+                .withMessageContaining(expectedReason);
     }
 
     private static byte[] decompressContent(InlineRows rows) {

@@ -7,13 +7,14 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.epochsink.parquet.EncodedFile;
-import io.epochsink.parquet.ParquetFileWriter;
+import io.epochsink.parquet.InlineFileWriter;
 import io.epochsink.parquet.ParquetLayout;
 import io.epochsink.parquet.ParquetMerger;
-import io.epochsink.parquet.RowBlock;
 import io.epochsink.parquet.RowBlockCodec;
+import io.epochsink.parquet.RowGroupCodec;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.ColumnStatistics;
+import io.epochsink.protocol.v1.InlineRows;
 import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.writer.staging.RandomTables.Table;
 import java.io.ByteArrayOutputStream;
@@ -31,6 +32,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.PropertyDefaults;
 import net.jqwik.api.Provide;
+import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.lifecycle.AfterProperty;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.MetricsConfig;
@@ -120,18 +122,29 @@ class RoundTripTest {
     }
 
     @Property
-    void combinesInlineRows(@ForAll("tables") Table table, @ForAll("writeProperties") Map<String, String> properties)
+    void combinesInlineRows(
+            @ForAll("tables") Table table,
+            @ForAll("writeProperties") Map<String, String> properties,
+            @ForAll @IntRange(max = 4) int maxRowGroupCount)
             throws IOException {
-        fixture.limits = new StagingLimits(1, 1 << 20, 1 << 30, 1 << 30);
+        fixture.limits = new StagingLimits(1, 1 << 20, 1 << 30, 1 << 30, 1, false);
         ParquetLayout layout = new ParquetLayout(table.schema(), properties);
-        List<RowBlock> blocks = new ArrayList<>();
+        InlineFileWriter writer = new InlineFileWriter(layout);
+        int remainingRowGroupCount = maxRowGroupCount;
         for (List<byte[]> payloads : Lists.partition(encodeJson(table), 5)) {
             StagedEpoch epoch = fixture.stagePayloads(createAlign(table, properties), RecordEncoding.JSON, payloads);
             assertThat(epoch.files()).isEmpty();
-            blocks.addAll(RowBlockCodec.decodeBlocks(epoch.inlineRows().get(0), layout));
+            InlineRows rows = epoch.inlineRows().get(0);
+            if (remainingRowGroupCount > 0 && rows.getUncompressedBytes() < layout.getRowGroupBytes()) {
+                rows = RowGroupCodec.encodeRowGroup(RowBlockCodec.decodeBlocks(rows, layout), layout)
+                        .build();
+                remainingRowGroupCount--;
+            } else {
+                // A later row group would precede these rows in the file.
+                remainingRowGroupCount = 0;
+            }
+            writer.addRows(rows);
         }
-        ParquetFileWriter writer = new ParquetFileWriter(layout);
-        writer.writeBlocks(blocks);
         EncodedFile file = writer.finishFile();
         fixture.storage.putObject("s3://warehouse/combined", file.content());
 

@@ -18,6 +18,11 @@ final class GroupDemand {
     FileBudget budget = FileBudget.getDefaultInstance();
     long recordCount;
     boolean hasBacklog;
+    /** Whether the last report has left no record of some slice in the log. */
+    boolean hasCaughtUpSlice = true;
+    /** Whether any group of the job has such a slice. Otherwise a short epoch helps no record. */
+    boolean needsShortEpochs = true;
+
     long reportHeapBytes;
     private long fileCount = 1;
     private boolean isLimitedByFiles;
@@ -29,6 +34,9 @@ final class GroupDemand {
      * gets short epochs, and records that are hashed over many partitions get a file for each.
      */
     int getFileLimit() {
+        if (!needsShortEpochs) {
+            return maxFileCount;
+        }
         return Math.min(maxFileCount, Math.max(BASE_FILE_LIMIT, FILES_PER_REPEATED_PARTITION * repeatedPartitionCount));
     }
 
@@ -45,8 +53,9 @@ final class GroupDemand {
     }
 
     /** {@code parts} has the report of each member; the first has the files. */
-    void recordReport(List<Report> parts, long heapBytes) {
+    void recordReport(List<Report> parts, List<Integer> sampledHashes, long heapBytes) {
         hasBacklog = parts.stream().anyMatch(Report::getHasBacklog);
+        hasCaughtUpSlice = parts.stream().anyMatch(part -> part.getWaitingSlicesCount() < part.getRangesCount());
         if (budget.getIsDeferred() && hasBacklog) {
             return;
         }
@@ -57,7 +66,7 @@ final class GroupDemand {
                 .sum();
         long usedCount = (long) parts.get(0).getFilesCount() + parts.get(0).getInlineRowsCount();
         if (usedCount > BASE_FILE_LIMIT / FILES_PER_REPEATED_PARTITION) {
-            repeatedPartitionCount = recentPartitions.addFiles(parts.get(0).getFilesList());
+            repeatedPartitionCount = recentPartitions.addSample(sampledHashes);
         }
         // Report.limit is optional.
         isLimitedByFiles = (hasBacklog && usedCount >= budget.getMaxFileCount())

@@ -28,16 +28,11 @@ public final class JobBudget {
     /** One thread encodes the inline rows of an epoch, on the path to its commit. */
     private static final long MAX_INLINE_BYTES = 24 << 20;
 
-    /** With fewer processes, combining their rows saves at most one file of each partition. */
-    private static final int MIN_COMBINED_PROCESS_COUNT = 3;
-    /**
-     * The inline limit grows with the process count. A few processes upload large outputs sooner than one coordinator
-     * encodes them, and at nearly the same price; see journal/inline-rows.md.
-     */
-    private static final int INLINE_BYTES_PER_PROCESS = 32 << 10;
+    /** The part of a job's extra requests that its coordinator spends on inline rows, manifests and ledger entries. */
+    private static final double COORDINATOR_REQUEST_FRACTION = 0.2;
 
     private final ReportMemory.Account account;
-    private final int maxInlinePartitionBytes;
+    private final InlinePolicy inlinePolicy;
     private final double nodeExtraRequestCount;
     /** The groups that have been deferred for the longest time come first. */
     private final Map<String, GroupDemand> demandsByProcessId = new LinkedHashMap<>();
@@ -46,7 +41,7 @@ public final class JobBudget {
     public JobBudget(ReportMemory memory, int maxInlinePartitionBytes, double nodeExtraRequestCount) {
         this.nodeExtraRequestCount = nodeExtraRequestCount;
         account = memory.openAccount();
-        this.maxInlinePartitionBytes = maxInlinePartitionBytes;
+        inlinePolicy = new InlinePolicy(maxInlinePartitionBytes);
     }
 
     /** Starts a round. A process that had a group in the previous round keeps its demand and its turn. */
@@ -66,20 +61,26 @@ public final class JobBudget {
     public void recordReport(String processId, List<Report> parts, long heapBytes) {
         GroupDemand demand = demandsByProcessId.get(processId);
         if (demand != null) {
-            demand.recordReport(parts, heapBytes);
+            List<Integer> sampledHashes = PartitionSample.listHashes(parts.get(0));
+            inlinePolicy.addSample(sampledHashes);
+            demand.recordReport(parts, sampledHashes, heapBytes);
         }
     }
 
     /** Reserves the memory of an epoch that is closing, and sets the budget of each group. */
     public ReportMemory.Reservation reserveEpoch() {
         List<GroupDemand> groups = List.copyOf(demandsByProcessId.values());
+        boolean hasCaughtUpSlice = groups.stream().anyMatch(group -> group.hasCaughtUpSlice);
+        groups.forEach(group -> group.needsShortEpochs = hasCaughtUpSlice);
         long largestFileCount =
                 groups.stream().mapToLong(GroupDemand::getFileCount).max().orElse(1);
         long[] fileDemands = groups.stream()
                 .mapToLong(group -> group.computeExtraFileCount(largestFileCount))
                 .toArray();
-        long inlineBytes =
-                getInlinePartitionBytes() == 0 ? 0 : Math.min(account.getMinDemandBytes() / 2, MAX_INLINE_BYTES);
+        FileBudget inlineLimits = inlinePolicy.startEpoch(groups.size());
+        long inlineBytes = inlineLimits.getMaxInlinePartitionBytes() == 0
+                ? 0
+                : Math.min(account.getMinDemandBytes() / 2, MAX_INLINE_BYTES);
         long neededBytes = Math.max(
                 BYTES_PER_FILE * (groups.size() + Arrays.stream(fileDemands).sum()),
                 groups.stream().mapToLong(group -> group.reportHeapBytes).sum());
@@ -93,10 +94,16 @@ public final class JobBudget {
                                         + Arrays.stream(fileDemands).max().orElse(0)));
         inlineBytes = Math.min(inlineBytes, reservation.getReservedBytes() / 2);
         divideFiles(groups, fileDemands, reservation.getReservedBytes() - inlineBytes);
-        divideInlineBytes(groups, inlineBytes);
+        divideInlineBytes(
+                groups.stream().filter(group -> !group.budget.getIsDeferred()).toList(), inlineBytes, inlineLimits);
         divideExtraRequests(groups);
         moveServedGroupsLast();
         return reservation;
+    }
+
+    /** Returns the extra requests for the objects that the coordinator stores for one epoch. */
+    public double getExtraRequestCount() {
+        return COORDINATOR_REQUEST_FRACTION * nodeExtraRequestCount / account.getJobCount();
     }
 
     public void close() {
@@ -128,7 +135,7 @@ public final class JobBudget {
     }
 
     /** Half of the bytes follow the last epoch's records, because keys are skewed. */
-    private void divideInlineBytes(List<GroupDemand> groups, long totalBytes) {
+    private static void divideInlineBytes(List<GroupDemand> groups, long totalBytes, FileBudget inlineLimits) {
         long recordCount = groups.stream().mapToLong(group -> group.recordCount).sum();
         double equalFraction = 1.0 / groups.size();
         for (GroupDemand group : groups) {
@@ -136,25 +143,19 @@ public final class JobBudget {
                     recordCount == 0 ? equalFraction : (equalFraction + (double) group.recordCount / recordCount) / 2;
             group.budget = group.budget.toBuilder()
                     .setMaxInlineBytes((int) (fraction * totalBytes))
-                    .setMaxInlinePartitionBytes(getInlinePartitionBytes())
+                    .mergeFrom(inlineLimits)
                     .build();
         }
     }
 
     /** The price of the extra requests is fixed, so their gain falls as the cluster grows; see journal/upload-hedging.md. */
     private void divideExtraRequests(List<GroupDemand> groups) {
-        float requestCount = (float) (nodeExtraRequestCount / account.getJobCount() / groups.size());
+        float requestCount = (float)
+                ((1 - COORDINATOR_REQUEST_FRACTION) * nodeExtraRequestCount / account.getJobCount() / groups.size());
         for (GroupDemand group : groups) {
             group.budget =
                     group.budget.toBuilder().setExtraRequestCount(requestCount).build();
         }
-    }
-
-    private int getInlinePartitionBytes() {
-        int processCount = demandsByProcessId.size();
-        return processCount < MIN_COMBINED_PROCESS_COUNT
-                ? 0
-                : Math.min(INLINE_BYTES_PER_PROCESS * processCount, maxInlinePartitionBytes);
     }
 
     private void moveServedGroupsLast() {

@@ -20,7 +20,7 @@ public record JobSettings(
         int maxInlineBytes,
         int extraUploadsPerSecond) {
     public static final JobSettings DEFAULTS = new JobSettings(
-            Duration.ofMillis(400), Duration.ofSeconds(5), Duration.ofSeconds(4), 500 << 20, 512 << 10, 16);
+            Duration.ofMillis(400), Duration.ofSeconds(5), Duration.ofSeconds(4), 500 << 20, 512 << 10, 20);
 
     public JobSettings withMemoryLimits(long newReportMemoryBytes, int newMaxInlineBytes) {
         return new JobSettings(

@@ -293,7 +293,8 @@ public final class EpochPipeline {
         return context.environment
                 .warehouse()
                 .writeEpoch(
-                        epoch.createCompletedEpoch(alignedJob, lastPrepared, reports),
+                        epoch.createCompletedEpoch(alignedJob, lastPrepared, reports)
+                                .withExtraRequestCount(epochs.budget.getExtraRequestCount()),
                         encoded -> context.loop.execute(() -> epochs.onEpochEncoded(encoded)));
     }
 

@@ -2,6 +2,7 @@ package io.epochsink.coordinator.job.budget;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
@@ -13,6 +14,7 @@ import io.epochsink.coordinator.job.context.JobSettings;
 import io.epochsink.protocol.ReportSizes;
 import io.epochsink.protocol.v1.FileBudget;
 import io.epochsink.protocol.v1.Report;
+import io.epochsink.protocol.v1.SliceRange;
 import io.epochsink.protocol.v1.StagedFile;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -84,6 +86,21 @@ class JobBudgetTest {
         }
     }
 
+    @Test
+    void backfillOfEverySliceGetsLongEpochs() {
+        JobBudget job = createJob(1);
+        job.reserveEpoch().release();
+        Report report = createReport(ContiguousSet.closedOpen(0, 1_024))
+                .setHasBacklog(true)
+                .addWaitingSlices(0)
+                .build();
+        job.recordReport("0", List.of(report), ReportSizes.estimateHeapBytes(report));
+
+        job.reserveEpoch().release();
+
+        assertThat(job.getBudget("0").getMaxFileCount()).isEqualTo(4_999);
+    }
+
     @ParameterizedTest
     @CsvSource({"1100, true", "4096, true", "1100, false", "4096, false"})
     void recordsThatReturnToTheirPartitionsGetAFileForEach(int partitionCount, boolean isHashed) {
@@ -100,6 +117,33 @@ class JobBudgetTest {
         assertThat(fileCounts.subList(5, 20)).containsOnly(partitionCount);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2, 100, 0, 0", "6, 100, 0, 64", "100, 1, 0, 64", "100, 100, 0, 1024", "100, 50, 50, 0"})
+    void manyPartitionsAreInlineOnlyIfManyGroupsShareThem(
+            int groupCount, int partitionCount, int partitionStride, int expectedLimit) {
+        JobBudget job = createJob(groupCount);
+        job.reserveEpoch().release();
+        for (int group = 0; group < groupCount; group++) {
+            int first = group * partitionStride;
+            Report report = createReport(ContiguousSet.closedOpen(first, first + partitionCount))
+                    .build();
+            job.recordReport(String.valueOf(group), List.of(report), ReportSizes.estimateHeapBytes(report));
+        }
+
+        job.reserveEpoch().release();
+
+        assertThat(job.getBudget("0").getMaxInlinePartitionCount()).isEqualTo(expectedLimit);
+        assertThat(job.getBudget("0").getMaxInlineBytes() > 0).isEqualTo(expectedLimit > 0);
+    }
+
+    private static Report.Builder createReport(Set<Integer> partitions) {
+        Report.Builder report = Report.newBuilder().addRanges(SliceRange.getDefaultInstance());
+        partitions.forEach(partition -> report.addFilesBuilder()
+                .addPartitionBuilder()
+                .setValue(ByteString.copyFrom(Ints.toByteArray(partition))));
+        return report;
+    }
+
     /** Lets the only group stage records of {@code partitions} until one lacks a file, and returns the file count. */
     private static int stageRecords(JobBudget job, Iterator<Integer> partitions) {
         job.reserveEpoch().release();
@@ -108,10 +152,7 @@ class JobBudgetTest {
                 && stagedPartitions.size() < job.getBudget("0").getMaxFileCount()) {
             stagedPartitions.add(partitions.next());
         }
-        Report.Builder report = Report.newBuilder().setHasBacklog(partitions.hasNext());
-        stagedPartitions.forEach(partition -> report.addFilesBuilder()
-                .addPartitionBuilder()
-                .setValue(ByteString.copyFrom(Ints.toByteArray(partition))));
+        Report.Builder report = createReport(stagedPartitions).setHasBacklog(partitions.hasNext());
         job.recordReport("0", List.of(report.build()), ReportSizes.estimateHeapBytes(report.build()));
         return stagedPartitions.size();
     }
@@ -122,6 +163,7 @@ class JobBudgetTest {
         JobBudget other = createJob(1);
         runEpoch(job, 8, group -> 1);
         assertThat(job.getBudget("7").getExtraRequestCount()).isEqualTo(1);
+        assertThat(job.getExtraRequestCount()).isEqualTo(2);
 
         other.close();
         runEpoch(job, 8, group -> 1);
@@ -129,7 +171,7 @@ class JobBudgetTest {
     }
 
     private JobBudget createJob(int groupCount) {
-        JobBudget job = new JobBudget(memory, JobSettings.DEFAULTS.maxInlineBytes(), 16);
+        JobBudget job = new JobBudget(memory, JobSettings.DEFAULTS.maxInlineBytes(), 20);
         job.setGroups(Maps.toMap(
                 IntStream.range(0, groupCount).mapToObj(String::valueOf).toList(), process -> 4_999));
         return job;

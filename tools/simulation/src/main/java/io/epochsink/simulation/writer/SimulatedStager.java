@@ -3,12 +3,14 @@ package io.epochsink.simulation.writer;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.epochsink.protocol.StagedFileNames;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.ColumnStatistics;
 import io.epochsink.protocol.v1.EpochLimit;
 import io.epochsink.protocol.v1.InlineRows;
+import io.epochsink.protocol.v1.PartitionValue;
 import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.runtime.EventLoop;
@@ -165,10 +167,16 @@ public record SimulatedStager(
         private boolean hasFilesForRecords(StagingRequest request) {
             DescriptionBudget descriptions = new DescriptionBudget(request.limits(), Long.MAX_VALUE);
             for (int fileCount = 1; fileCount < partitionCount; fileCount++) {
-                descriptions.addFile(List.of());
+                descriptions.addFile(encodePartition(fileCount));
             }
-            return descriptions.hasSpace(List.of());
+            return descriptions.hasSpace(encodePartition(0));
         }
+    }
+
+    private static List<PartitionValue> encodePartition(long partition) {
+        return List.of(PartitionValue.newBuilder()
+                .setValue(ByteString.copyFrom(Longs.toByteArray(partition)))
+                .build());
     }
 
     private final class Staging {
@@ -216,7 +224,7 @@ public record SimulatedStager(
                     !request.align().getLayout().getDeadLetterDataLocation().isEmpty()
                             && row.offset() % BAD_OFFSET_INTERVAL == 1;
             long partition = row.offset() % partitionCount;
-            if (!isDeadLetter && !rowsByPartition.containsKey(partition) && !tryAddFile()) {
+            if (!isDeadLetter && !rowsByPartition.containsKey(partition) && !tryAddFile(partition)) {
                 truncatedSlices.set(row.slice());
                 scheduler.countBranch("epoch shortened by its file budget");
             }
@@ -229,11 +237,11 @@ public record SimulatedStager(
             }
         }
 
-        private boolean tryAddFile() {
-            if (!descriptions.hasSpace(List.of())) {
+        private boolean tryAddFile(long partition) {
+            if (!descriptions.hasSpace(encodePartition(partition))) {
                 return false;
             }
-            descriptions.addFile(List.of());
+            descriptions.addFile(encodePartition(partition));
             return true;
         }
 
@@ -242,15 +250,19 @@ public record SimulatedStager(
             List<StagedFile> files = new ArrayList<>();
             List<InlineRows> inlineRows = new ArrayList<>();
             long remainingInlineBytes = request.limits().maxInlineBytes();
-            for (List<ObjectStore.Row> rows : rowsByPartition.values()) {
-                InlineRows encoded = SimulatedInlineRows.encodeRows(rows);
+            for (Map.Entry<Long, List<ObjectStore.Row>> entry : rowsByPartition.entrySet()) {
+                List<PartitionValue> partition = encodePartition(entry.getKey());
+                InlineRows encoded = SimulatedInlineRows.encodeRows(entry.getValue());
                 if (encoded.getUncompressedBytes()
                         <= Math.min(request.limits().maxInlinePartitionBytes(), remainingInlineBytes / 2)) {
                     remainingInlineBytes -= 2L * encoded.getUncompressedBytes();
-                    inlineRows.add(encoded);
+                    inlineRows.add(
+                            encoded.toBuilder().addAllPartition(partition).build());
                     continue;
                 }
-                files.add(descriptions.trimStatistics(addFile(layout.getDataLocation(), rows)));
+                files.add(descriptions.trimStatistics(addFile(layout.getDataLocation(), entry.getValue()).toBuilder()
+                        .addAllPartition(partition)
+                        .build()));
             }
             StagedEpoch staged = new StagedEpoch(
                     files,

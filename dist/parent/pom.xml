@@ -80,6 +80,8 @@
         <version>3.8.1</version>
         <configuration>
           <includeScope>runtime</includeScope>
+          <!-- The JVM silently ignores a class data archive if the class path has a file that is no jar. -->
+          <includeTypes>jar</includeTypes>
           <prependGroupId>true</prependGroupId>
           <!-- The launcher replaces this with the absolute path of lib/. -->
           <prefix>@LIB@</prefix>

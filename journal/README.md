@@ -71,6 +71,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Which files a table may delete, and when](file-ownership.md)
 - [Three writes per row, and what happens to deletes](compaction-levels.md)
 - [Merging files, and spreading the work](compaction-data-plane.md)
+- [Adopting an earlier committer's rewrites](rewrite-adoption.md)
 - [One memory budget for compaction](compaction-memory.md)
 - [Why compactors fell behind on idle cores](compactor-utilization.md)
 - [Final files, and what queries pay](final-files.md)

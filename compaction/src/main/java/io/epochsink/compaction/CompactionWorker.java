@@ -41,7 +41,7 @@ final class CompactionWorker implements AutoCloseable {
     private CompactionWorker(List<String> seedAddresses, TransportSecurity security, RewriteExecutor executor) {
         this.seedAddresses = Set.copyOf(seedAddresses);
         this.security = security;
-        tasks = new HeldTasks(ProcessHandle.current().pid() + "-" + UUID.randomUUID(), executor);
+        tasks = new HeldTasks(ProcessHandle.current().pid() + "-" + UUID.randomUUID(), executor, System::nanoTime);
     }
 
     /** Throws {@link IllegalArgumentException} if {@code security} does not allow one of the addresses. */
@@ -117,7 +117,7 @@ final class CompactionWorker implements AutoCloseable {
                 }
             }
         } finally {
-            tasks.dropTasks(address);
+            tasks.releaseTasks(address);
             channel.shutdownNow();
         }
     }

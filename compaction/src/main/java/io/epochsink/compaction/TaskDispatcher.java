@@ -1,9 +1,12 @@
 package io.epochsink.compaction;
 
+import com.google.common.collect.Lists;
 import io.epochsink.compaction.v1.PollRequest;
 import io.epochsink.compaction.v1.PollResponse;
 import io.epochsink.compaction.v1.TaskOutcome;
 import io.epochsink.protocol.Limits;
+import io.epochsink.runtime.Futures;
+import io.epochsink.table.api.AdoptableTask;
 import io.epochsink.table.api.CompactionStage;
 import io.epochsink.table.api.RewriteExecutor;
 import io.epochsink.table.v1.RewriteResult;
@@ -36,6 +39,9 @@ final class TaskDispatcher implements RewriteExecutor {
     static final Duration SUSPENSION_AFTER_FAILURE = Duration.ofSeconds(30);
 
     static final Duration TASK_TIMEOUT = Duration.ofMinutes(30);
+    /** A listing takes two polls, and a new committer starts no task before it has ended. */
+    static final Duration LISTING_TIMEOUT = Duration.ofSeconds(2);
+
     static final int MAX_WORKERS = 2_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(TaskDispatcher.class);
@@ -48,7 +54,10 @@ final class TaskDispatcher implements RewriteExecutor {
 
     private record Assignment(RewriteTask task, long startNanos, CompletableFuture<RewriteResult> result) {}
 
+    private record Listing(String table, long startNanos, CompletableFuture<List<AdoptableTask>> result) {}
+
     private static final class Worker {
+        final List<Listing> listings = new ArrayList<>();
         final Map<String, Assignment> assignments = new LinkedHashMap<>();
         int capacity = 1;
         int maxTaskFormatVersion;
@@ -78,6 +87,18 @@ final class TaskDispatcher implements RewriteExecutor {
     @Override
     public CompletableFuture<RewriteResult> execute(RewriteTask task) {
         return assignTask(task).orElseGet(() -> localExecutor.execute(task));
+    }
+
+    @Override
+    public synchronized CompletableFuture<List<AdoptableTask>> listTasks(String table) {
+        List<CompletableFuture<List<AdoptableTask>>> results = new ArrayList<>();
+        for (Worker worker : workers.values()) {
+            Listing listing = new Listing(table, nanoClock.getAsLong(), new CompletableFuture<>());
+            worker.listings.add(listing);
+            results.add(listing.result());
+        }
+        return Futures.collectResults(results)
+                .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
     }
 
     @Override
@@ -117,11 +138,35 @@ final class TaskDispatcher implements RewriteExecutor {
                 .filter(worker -> worker.assignments.size() < MAX_TASKS_PER_WORKER
                         && worker.maxTaskFormatVersion >= task.getFormatVersion())
                 .min(Comparator.comparingDouble(worker -> worker.getLoad(task)))
-                .map(worker -> {
-                    Assignment assignment = new Assignment(task, nanoClock.getAsLong(), new CompletableFuture<>());
-                    worker.assignments.put(UUID.randomUUID().toString(), assignment);
-                    return assignment.result();
-                });
+                .map(worker -> addAssignment(worker, UUID.randomUUID().toString(), task));
+    }
+
+    private synchronized CompletableFuture<RewriteResult> addAssignment(
+            Worker worker, String taskId, RewriteTask task) {
+        if (!workers.containsValue(worker)) {
+            return CompletableFuture.failedFuture(new IOException("the compactor of task " + taskId + " is lost"));
+        }
+        // An earlier committer on this node can still have the assignment.
+        return worker.assignments
+                .merge(
+                        taskId,
+                        new Assignment(task, nanoClock.getAsLong(), new CompletableFuture<>()),
+                        (existing, added) -> existing.result().isDone() ? added : existing)
+                .result();
+    }
+
+    private void acceptListedTasks(Worker worker, PollRequest request, List<Runnable> completions) {
+        for (Listing listing : List.copyOf(worker.listings)) {
+            if (request.getListedTablesList().contains(listing.table())) {
+                worker.listings.remove(listing);
+                List<AdoptableTask> tasks = request.getListedTasksMap().entrySet().stream()
+                        .filter(entry -> entry.getValue().getTable().equals(listing.table()))
+                        .map(entry -> new AdoptableTask(
+                                entry.getValue(), () -> addAssignment(worker, entry.getKey(), entry.getValue())))
+                        .toList();
+                completions.add(() -> listing.result().complete(tasks));
+            }
+        }
     }
 
     private Stream<Worker> findUsableWorkers() {
@@ -160,7 +205,9 @@ final class TaskDispatcher implements RewriteExecutor {
             }
         }
         assignments.values().removeIf(assignment -> assignment.result().isCancelled());
-        return Optional.of(createResponse(assignments, heldIds));
+        acceptListedTasks(worker, request, completions);
+        return Optional.of(createResponse(assignments, heldIds)
+                .addAllTablesToList(Lists.transform(worker.listings, Listing::table)));
     }
 
     private static PollResponse.Builder createResponse(Map<String, Assignment> assignments, Set<String> heldIds) {
@@ -190,6 +237,13 @@ final class TaskDispatcher implements RewriteExecutor {
             if (isExpired) {
                 worker.usableFromNanos = now + SUSPENSION_AFTER_FAILURE.toNanos();
                 completions.add(() -> failTask(assignment, workerId, problem));
+            }
+            return isExpired;
+        });
+        worker.listings.removeIf(listing -> {
+            boolean isExpired = isLost || now - listing.startNanos() > LISTING_TIMEOUT.toNanos();
+            if (isExpired) {
+                completions.add(() -> listing.result().complete(List.of()));
             }
             return isExpired;
         });

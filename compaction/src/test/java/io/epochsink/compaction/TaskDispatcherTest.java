@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsink.compaction.v1.PollRequest;
 import io.epochsink.compaction.v1.PollResponse;
+import io.epochsink.table.api.AdoptableTask;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The dispatcher and the workers' task tables, with the test as network and clock. */
 class TaskDispatcherTest {
@@ -30,7 +34,7 @@ class TaskDispatcherTest {
 
         Worker(String id, int capacity) {
             executor = new ManualExecutor(capacity);
-            tasks = new HeldTasks(id, executor);
+            tasks = new HeldTasks(id, executor, () -> nowNanos);
         }
 
         PollResponse sendPoll(TaskDispatcher node, String address) {
@@ -95,6 +99,7 @@ class TaskDispatcherTest {
         small.takeExecution().complete(RESULT);
         small.sendPoll(dispatcher, "node");
         small.pollNode();
+        small.pollNode(dispatcher, "alias");
 
         assertThat(result).isCompletedWithValue(RESULT);
         assertThat(small.executor.executions).isEmpty();
@@ -102,11 +107,13 @@ class TaskDispatcherTest {
     }
 
     @Test
-    void passesOnACancellation() {
+    void passesOnACancellationAfterTheRetention() {
         small.pollNode();
         CompletableFuture<RewriteResult> result = dispatcher.execute(TASK);
         small.pollNode();
         result.cancel(false);
+        small.pollNode();
+        nowNanos += HeldTasks.RETENTION.toNanos();
         small.pollNode();
         assertThat(small.takeExecution()).isCancelled();
     }
@@ -122,8 +129,57 @@ class TaskDispatcherTest {
         assertThat(dispatcher.getCapacity()).isEqualTo(1);
 
         small.pollNode();
+        nowNanos += HeldTasks.RETENTION.toNanos();
+        small.pollNode();
         assertThat(small.takeExecution()).isCancelled();
         assertThat(dispatcher.getCapacity()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"running, other", "cancelled, other", "cancelled, node", "acknowledged, other", "acknowledged, node"})
+    void newCommitterAdoptsATaskWithoutAnotherExecution(String taskState, String address) {
+        TaskDispatcher successor = address.equals("node") ? dispatcher : new TaskDispatcher(local, () -> nowNanos);
+        small.pollNode();
+        CompletableFuture<RewriteResult> original = dispatcher.execute(TASK);
+        small.pollNode();
+        CompletableFuture<RewriteResult> execution = small.takeExecution();
+        if (taskState.equals("cancelled")) {
+            original.cancel(false);
+        } else if (taskState.equals("acknowledged")) {
+            execution.complete(RESULT);
+        }
+        small.pollNode();
+        small.pollNode(successor, address);
+
+        CompletableFuture<List<AdoptableTask>> listing = successor.listTasks(TASK.getTable());
+        CompletableFuture<List<AdoptableTask>> otherListing = successor.listTasks("other_table");
+        small.pollNode(successor, address);
+        small.pollNode(successor, address);
+        CompletableFuture<RewriteResult> adopted =
+                listing.getNow(List.of()).get(0).adoption().get();
+        small.pollNode(successor, address);
+        small.tasks.releaseTasks("node");
+        nowNanos += HeldTasks.RETENTION.toNanos();
+        small.pollNode(successor, address);
+        execution.complete(RESULT);
+        small.pollNode(successor, address);
+
+        assertThat(adopted).isCompletedWithValue(RESULT);
+        assertThat(small.executor.executions).isEmpty();
+        assertThat(otherListing).isCompletedWithValue(List.of());
+    }
+
+    @Test
+    void listingOmitsASilentWorker() {
+        small.pollNode();
+        CompletableFuture<List<AdoptableTask>> listing = dispatcher.listTasks(TASK.getTable());
+        dispatcher.expireTasks();
+        assertThat(listing).isNotDone();
+
+        nowNanos += TaskDispatcher.LISTING_TIMEOUT.toNanos() + 1;
+        dispatcher.expireTasks();
+
+        assertThat(listing).isCompletedWithValue(List.of());
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.epochsink.table;
 
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.storage.ObjectStorage;
+import io.epochsink.table.api.AdoptableTask;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.MaintenanceStore;
 import io.epochsink.table.api.MaintenanceStore.CommitAttempt;
@@ -72,14 +73,26 @@ final class IcebergMaintenanceStore implements MaintenanceStore {
     @Override
     public CompletableFuture<RewriteResult> runRewrite(TableView view, RewriteTask task) {
         return calls.submitCall(() -> RewriteFiles.completeTask((LoadedTable) view, task))
-                .thenCompose(complete -> {
-                    CompletableFuture<RewriteResult> result = executor.execute(complete);
-                    runningRewrites.add(result);
-                    if (cancelled) {
-                        result.cancel(false);
-                    }
-                    return result.whenComplete((value, failure) -> runningRewrites.removeIf(CompletableFuture::isDone));
-                });
+                .thenCompose(complete -> trackRewrite(executor.execute(complete)));
+    }
+
+    @Override
+    public CompletableFuture<List<AdoptableTask>> listRewrites(TableView view) {
+        return executor.listTasks(((LoadedTable) view).getName())
+                .thenApply(tasks -> tasks.stream()
+                        .map(listed -> new AdoptableTask(
+                                listed.task(),
+                                () -> trackRewrite(listed.adoption().get())))
+                        .toList());
+    }
+
+    /** Makes the end of this store cancel {@code result}. */
+    private CompletableFuture<RewriteResult> trackRewrite(CompletableFuture<RewriteResult> result) {
+        runningRewrites.add(result);
+        if (cancelled) {
+            result.cancel(false);
+        }
+        return result.whenComplete((value, failure) -> runningRewrites.removeIf(CompletableFuture::isDone));
     }
 
     @Override

@@ -59,6 +59,9 @@ public interface MaintenanceStore {
      */
     CompletableFuture<RewriteResult> runRewrite(TableView view, RewriteTask task);
 
+    /** Lists the rewrites of the table that compactors still have from earlier committers. */
+    CompletableFuture<List<AdoptableTask>> listRewrites(TableView view);
+
     /** Returns whether every output of {@code rewrite} exists, and none of {@code deleteManifests} conflicts with it. */
     CompletableFuture<Boolean> verifyRewrite(TableView view, Rewrite rewrite, List<ManifestInfo> deleteManifests);
 

@@ -2,6 +2,7 @@ package io.epochsink.table.api;
 
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs rewrite tasks, in this process or in others. */
@@ -31,6 +32,11 @@ public interface RewriteExecutor extends AutoCloseable {
 
     /** Does not block. The future always completes, and a failed task is planned again later. */
     CompletableFuture<RewriteResult> execute(RewriteTask task);
+
+    /** Lists the tasks of {@code table} that outlive their committer. It omits those of workers that answer late. */
+    default CompletableFuture<List<AdoptableTask>> listTasks(String table) {
+        return CompletableFuture.completedFuture(List.of());
+    }
 
     /** Returns how many tasks one table may have outstanding. It can change as workers come and go. */
     int getCapacity();

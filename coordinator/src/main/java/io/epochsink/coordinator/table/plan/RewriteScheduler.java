@@ -6,6 +6,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import io.epochsink.protocol.v1.TableStatus;
+import io.epochsink.table.api.AdoptableTask;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CompactionStage;
 import io.epochsink.table.api.MaintenanceSettings.Rewrites;
@@ -15,12 +16,17 @@ import io.epochsink.table.api.Rewrite.ManifestIndex;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.v1.ManifestInfo;
+import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +35,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Starts rewrites and holds their results until a view shows that they were committed or have become invalid. It keeps
- * no durable state: a successor plans the same work again, and orphan removal deletes what was abandoned.
+ * no durable state: a successor adopts the tasks that compactors still have, and orphan removal deletes the outputs of the rest.
  */
 final class RewriteScheduler {
     private static final Logger LOG = LoggerFactory.getLogger(RewriteScheduler.class);
@@ -43,6 +49,12 @@ final class RewriteScheduler {
 
     /** A view, with its settings and the manifests of its head. */
     private record Head(TableView view, Rewrites settings, List<LiveManifest> manifests, ManifestIndex index) {}
+
+    private enum AdoptionState {
+        NOT_STARTED,
+        LISTING,
+        FINISHED
+    }
 
     private final class FinishedRewrite {
         final CallSlot verification = new CallSlot(context, "verify a rewrite");
@@ -68,6 +80,7 @@ final class RewriteScheduler {
     private final List<RewriteTask> running = new ArrayList<>();
     private final List<FinishedRewrite> finished = new ArrayList<>();
     private @Nullable Head head;
+    private AdoptionState adoptionState = AdoptionState.NOT_STARTED;
     private boolean hasNewInput;
     private long readNanos;
     private long plannedNanos;
@@ -96,7 +109,16 @@ final class RewriteScheduler {
             plannedNanos = context.loop().getNanoTime();
             settleRewrites(current);
             if (settings.equals(current.settings()) && (settings.mergesManifests() || settings.compactsFiles())) {
-                startTasks(current, settings);
+                if (adoptionState == AdoptionState.NOT_STARTED) {
+                    adoptionState = AdoptionState.LISTING;
+                    context.loop()
+                            .whenComplete(
+                                    context.store().listRewrites(current.view()),
+                                    this::adoptTasks,
+                                    failure -> adoptTasks(List.of()));
+                } else if (adoptionState == AdoptionState.FINISHED) {
+                    startTasks(current, settings);
+                }
             }
         }
     }
@@ -182,13 +204,53 @@ final class RewriteScheduler {
         return Stream.concat(running.stream(), finished.stream().map(entry -> entry.rewrite.task()));
     }
 
-    private void startTasks(Head current, Rewrites settings) {
-        // Two rewrites of one input would add its rows twice, if they shared a snapshot.
-        Set<String> claimed = streamOutstandingTasks()
-                .flatMap(task ->
+    /** Two rewrites of one input would add its rows twice, if they shared a snapshot. */
+    private static Set<String> getClaimedLocations(Stream<RewriteTask> tasks) {
+        return tasks.flatMap(task ->
                         Stream.concat(task.getInputsList().stream(), task.getUnaffectedManifestsList().stream()))
                 .map(ManifestInfo::getLocation)
                 .collect(Collectors.toSet());
+    }
+
+    /** An adopted result passes the same checks as this term's own, and its outputs are verified first. */
+    private void adoptTasks(List<AdoptableTask> candidates) {
+        Head current = Objects.requireNonNull(head);
+        TableVersion version = current.view().getVersion();
+        Set<String> claimed = new HashSet<>();
+        for (AdoptableTask candidate : candidates) {
+            RewriteTask task = candidate.task();
+            Set<String> locations = getClaimedLocations(Stream.of(task));
+            if (isAdoptable(task, current) && Collections.disjoint(claimed, locations)) {
+                claimed.addAll(locations);
+                leases.observeLease(task.getMaxBaseSequenceNumber());
+                trackTask(
+                        version.uuid(),
+                        task,
+                        candidate.adoption().get(),
+                        context.loop().getNanoTime() - MAX_UNVERIFIED_AGE.toNanos());
+            }
+        }
+        if (!running.isEmpty()) {
+            LOG.info("Table {}: adopted {} rewrites of an earlier committer", context.table(), running.size());
+        }
+        adoptionState = AdoptionState.FINISHED;
+        hasNewInput = true;
+        context.alarm().wakeNow();
+    }
+
+    /** A task that drops delete files depends on its committer's analyses, and has no output to save. */
+    private static boolean isAdoptable(RewriteTask task, Head current) {
+        TableVersion version = current.view().getVersion();
+        return !Rewrite.dropsDeleteFiles(task)
+                && task.getKeepsFiles() != current.settings().compactsFiles()
+                && Rewrite.getLocations(task.getDeleteManifestsList())
+                        .equals(Rewrite.getLocations(current.index().deleteManifests()))
+                && new Rewrite(version.uuid(), task, RewriteResult.getDefaultInstance(), Set.of())
+                        .isApplicable(version, current.index());
+    }
+
+    private void startTasks(Head current, Rewrites settings) {
+        Set<String> claimed = getClaimedLocations(streamOutstandingTasks());
         int capacity = context.store().getRewriteCapacity();
         // Each kind has a share, so that neither long tasks nor a backlog of short ones starves the other.
         int limit = Math.min(capacity, Math.max(1, capacity / 2));
@@ -209,12 +271,19 @@ final class RewriteScheduler {
                 .setTargetFileBytes(settings.targetFileBytes())
                 .setMaxBaseSequenceNumber(leases.issueLease(version, settings))
                 .build();
-        String tableUuid = version.uuid();
-        long startNanos = context.loop().getNanoTime();
+        trackTask(
+                version.uuid(),
+                task,
+                context.store().runRewrite(current.view(), task),
+                context.loop().getNanoTime());
+    }
+
+    private void trackTask(
+            String tableUuid, RewriteTask task, CompletableFuture<RewriteResult> execution, long startNanos) {
         running.add(task);
         context.loop()
                 .whenComplete(
-                        context.store().runRewrite(current.view(), task),
+                        execution,
                         result -> finishTask(
                                 new Rewrite(
                                         tableUuid, task, result, Rewrite.getLocations(task.getDeleteManifestsList())),

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import io.epochsink.simulation.runtime.Scheduler;
+import io.epochsink.table.api.AdoptableTask;
 import io.epochsink.table.api.MaintenanceStore;
 import io.epochsink.table.api.MaintenanceStore.CommitAttempt;
 import io.epochsink.table.api.MaintenanceStore.FilePage;
@@ -57,8 +58,17 @@ record SimulatedMaintenanceStore(StoreConnection connection, ObjectStore objects
         Scheduler scheduler = connection.scheduler();
         return connection.exchangeMessages(reply -> {
             RewriteResult result = new SimulatedRewriter(objects, table).runTask(task);
+            table.recentRewrites.add(Map.entry(task, result));
             scheduler.schedule(scheduler.drawDuration(20, 10_000), () -> reply.accept(result));
         });
+    }
+
+    /** It also lists results that are committed, rolled back or much older than those that a compactor keeps. */
+    @Override
+    public CompletableFuture<List<AdoptableTask>> listRewrites(TableView view) {
+        return callStorage(() -> table.recentRewrites.stream()
+                .map(rewrite -> new AdoptableTask(rewrite.getKey(), () -> callStorage(rewrite::getValue)))
+                .toList());
     }
 
     @Override

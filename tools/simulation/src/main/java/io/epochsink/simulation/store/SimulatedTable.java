@@ -1,12 +1,15 @@
 package io.epochsink.simulation.store;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.StoredFile;
+import io.epochsink.table.v1.RewriteResult;
+import io.epochsink.table.v1.RewriteTask;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -16,6 +19,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -32,6 +36,9 @@ public final class SimulatedTable {
             new CallOutcome.Conflict(),
             new CallOutcome.Throttled(Duration.ofSeconds(1)),
             new CallOutcome.Failed("simulated error"));
+
+    /** The latest rewrites, which compactors keep for a new committer. */
+    final Queue<Map.Entry<RewriteTask, RewriteResult>> recentRewrites = EvictingQueue.create(8);
 
     private final Scheduler scheduler;
     private final ObjectStore objects;
@@ -152,6 +159,11 @@ public final class SimulatedTable {
     /** Sets whether every commit call is acknowledged and not applied. */
     public void setDroppingAll(boolean droppingAll) {
         this.droppingAll = droppingAll;
+    }
+
+    /** Makes the compactors list each recent rewrite twice, as if two committers had planned it. */
+    public void duplicateRecentRewrites() {
+        recentRewrites.addAll(List.copyOf(recentRewrites));
     }
 
     /** Makes {@code version} current. An earlier version stands for a restore of the catalog from a backup. */

@@ -29,12 +29,13 @@ class CompactionTest extends CompactedTableTest {
         int callCount = fixture.simulator.getHistory(0).size();
 
         TableFixture.repeatUntil(
-                "a manifest of level 2 is committed", () -> committer.commitEpoch(job), () -> hasManifestOfLevel(2));
+                "a manifest of level 2 is committed, and the table has fewer files than were staged",
+                () -> committer.commitEpoch(job),
+                () -> hasManifestOfLevel(2)
+                        && fixture.listLiveFiles().size() < job.getCheckpoint().getEpoch() * TestJob.WRITER_COUNT);
 
         assertThat(fixture.simulator.getHistory(0))
                 .hasSize(callCount + (int) job.getCheckpoint().getEpoch());
-        assertThat(fixture.listLiveFiles().size())
-                .isLessThan((int) job.getCheckpoint().getEpoch() * TestJob.WRITER_COUNT);
         assertThat(fixture.loadTable().currentSnapshot().summary())
                 .containsEntry(
                         "total-files-size",

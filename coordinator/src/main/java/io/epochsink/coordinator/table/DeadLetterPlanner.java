@@ -114,6 +114,13 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
                 .orElse("");
     }
 
+    /** Returns whether, as of the last plan, the table has all dead letters of {@code job} up to {@code committed}. */
+    boolean isPublished(String job, Watermark committed) {
+        JobPublication publication = publications.get(job);
+        return committed.deadLetterCount() == 0
+                || (watermarkError.isEmpty() && publication != null && publication.isCompleteUpTo(committed));
+    }
+
     /** Returns the request that points the main table's writers to a new dead-letter table. */
     Optional<TableRequest> findMissingLink() {
         return findVersion(context)

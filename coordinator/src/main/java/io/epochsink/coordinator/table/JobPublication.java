@@ -58,6 +58,15 @@ final class JobPublication {
         return isCurrent && countEpochs() == 0;
     }
 
+    boolean isCompleteUpTo(Watermark committed) {
+        Watermark compared = comparison == null ? null : comparison.watermarks().committed();
+        return compared != null
+                && isComplete()
+                && compared.jobUuid().equals(committed.jobUuid())
+                && compared.epoch() <= committed.epoch()
+                && compared.deadLetterCount() == committed.deadLetterCount();
+    }
+
     /** Returns how many epochs are known to be unpublished. */
     int countEpochs() {
         return comparison == null || !isCurrent
@@ -69,9 +78,8 @@ final class JobPublication {
         if (comparison == null || comparison.watermarks().committed().epoch() > committed.epoch()) {
             return 0;
         }
-        boolean needsNoEntry = isComplete()
-                && !comparison.backlog().hasSupersededEpochs()
-                && comparison.watermarks().committed().deadLetterCount() == committed.deadLetterCount();
+        boolean needsNoEntry =
+                isCompleteUpTo(committed) && !comparison.backlog().hasSupersededEpochs();
         return needsNoEntry
                 ? committed.epoch()
                 : Math.min(committed.epoch(), comparison.backlog().commonEpoch());

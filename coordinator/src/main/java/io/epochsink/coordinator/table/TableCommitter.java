@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The owner of one table for one term: a sequencer for the table, and one for its dead-letter table. */
@@ -49,7 +50,8 @@ public final class TableCommitter {
     public TableCommitter(CommitEnvironment environment, String table, long term) {
         context = new CommitContext(environment, table, term, new Alarm(environment.loop(), this::advanceState));
         epochs = new EpochPlanner(context, this::planFence, () -> drain != null);
-        sequencer = new TableSequencer(context, epochs, describeJobs(this::getFirstNeededEpoch), () -> true);
+        sequencer = new TableSequencer(
+                context, epochs, describeJobs(this::getFirstNeededEpoch, (job, watermark) -> false), () -> true);
         drainProposer = new Proposer(environment.log(), context.loop, context.alarm);
     }
 
@@ -133,21 +135,25 @@ public final class TableCommitter {
         return new DeadLetters(
                 planner,
                 new TableSequencer(
-                        deadLetterContext, planner, describeJobs((job, watermark) -> 0), sequencer::chainsSnapshots));
+                        deadLetterContext,
+                        planner,
+                        describeJobs((job, watermark) -> 0, planner::isPublished),
+                        sequencer::chainsSnapshots));
     }
 
     /** A job gets a watermark in the dead-letter table only with its first published dead letter. */
-    private TableJobs describeJobs(RetainedEpochs retainedEpochs) {
-        return new TableJobs(() -> clusterUuid, this::getMainEpochs, retainedEpochs);
+    private TableJobs describeJobs(RetainedEpochs retainedEpochs, BiPredicate<String, Watermark> isPublished) {
+        return new TableJobs(() -> clusterUuid, () -> getProgress(isPublished), retainedEpochs);
     }
 
-    private Map<String, Long> getMainEpochs() {
-        Map<String, Long> epochsByUuid = new HashMap<>();
-        jobStates.forEach(job -> epochsByUuid.put(job.getUuid(), 0L));
+    private Map<String, TableJobs.Progress> getProgress(BiPredicate<String, Watermark> isPublished) {
+        Map<String, TableJobs.Progress> progressByUuid = new HashMap<>();
+        jobStates.forEach(job -> progressByUuid.put(job.getUuid(), new TableJobs.Progress(0, false)));
         DeadLetterPlanner.getWatermarks(context)
-                .values()
-                .forEach(watermark -> epochsByUuid.put(watermark.jobUuid(), watermark.epoch()));
-        return epochsByUuid;
+                .forEach((job, watermark) -> progressByUuid.put(
+                        watermark.jobUuid(),
+                        new TableJobs.Progress(watermark.epoch(), isPublished.test(job, watermark))));
+        return progressByUuid;
     }
 
     private long getFirstNeededEpoch(String job, Watermark watermark) {

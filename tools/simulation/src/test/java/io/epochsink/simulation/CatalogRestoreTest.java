@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsink.simulation.check.TablePair;
+import io.epochsink.simulation.check.TableSettings;
 import io.epochsink.simulation.store.SimulatedRequest;
 import io.epochsink.simulation.store.TableListener;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Restores of the catalog from a backup. */
@@ -71,6 +73,25 @@ class CatalogRestoreTest {
                     scenario.getTable().releaseHeldCalls();
                 }))
                 .hasMessageContaining("was added to a table that lacks an earlier one");
+    }
+
+    @Test
+    void ledgerKeepsTheEntryOfEveryWatermarkWithinTheGracePeriod() {
+        cluster.tableProperties.putAll(
+                Map.of(TableSettings.GRACE_PERIOD, "8000", "epochsink.ledger-trimming.retention-ms", "0"));
+        cluster.runEachStep(2, (scenario, step) -> {
+            scenario.getTable().getExternalClient().setProperty(TableSettings.GC_ENABLED, Boolean.toString(step == 0));
+            scenario.runSeconds(20);
+            String entry = scenario.getTable()
+                    .getState()
+                    .findWatermark(Scenario.JOB)
+                    .orElseThrow()
+                    .ledgerLocation();
+
+            scenario.runSeconds(7.9);
+            assertThat(scenario.world.objects.hasObject(entry)).isTrue();
+            scenario.waitUntil(() -> !scenario.world.objects.hasObject(entry));
+        });
     }
 
     /** Leaves all machines stopped. */

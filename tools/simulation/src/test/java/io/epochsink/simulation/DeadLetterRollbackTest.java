@@ -113,6 +113,22 @@ class DeadLetterRollbackTest {
         });
     }
 
+    @Test
+    void idleTableDeletesTheFilesOfADiscardedRoundAboveItsWatermark() {
+        cluster.tableProperties.put(TableSettings.GRACE_PERIOD, "2000");
+        cluster.run(scenario -> {
+            scenario.world.awaitConvergence();
+            String discarded = "%s/epochsink/%s/00/%d-1-1-0-00.parquet"
+                    .formatted(
+                            getDeadLetterTable(scenario).getName(),
+                            scenario.getJob().getUuid(),
+                            scenario.getSavedEpoch() + 3);
+            scenario.world.objects.putFile(discarded, List.of());
+
+            scenario.waitUntil(() -> !scenario.world.objects.hasObject(discarded));
+        });
+    }
+
     /** The table's only snapshot does not show whether the catalog has others. */
     @Test
     void tableWithOneCommitDeletesNothingIfTheCatalogHidesItsHistory() {

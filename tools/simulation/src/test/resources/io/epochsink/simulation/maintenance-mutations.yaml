@@ -382,3 +382,33 @@
   guard: 'deadLetters.planner().reloadTable();'
   replacement: ''
   test: 'simulation.DeadLetterRollbackTest#drainEndsOnlyOnceAnEarlierRollbackIsRepaired'
+
+- mechanism: the ledger keeps the watermarks of the grace period
+  file: LedgerTrimmer
+  guard: 'getFirstRestorableEpoch(watermark.jobUuid(), markedEpochs)'
+  replacement: 'Long.MAX_VALUE'
+  test: 'simulation.CatalogRestoreTest#ledgerKeepsTheEntryOfEveryWatermarkWithinTheGracePeriod'
+
+- mechanism: staged dead letters are kept until they are published
+  file: DeletionRule
+  guard: 'job.isPublished()'
+  replacement: 'true'
+  violation: 'unpublished dead letters need it'
+
+- mechanism: a request asserts its references
+  file: SnapshotChain
+  guard: 'Sets.union(Set.of(MAIN), snapshotIdsByReference.keySet())'
+  replacement: 'Set.<String>of()'
+  violation: 'P[1-6]|rewrites'
+
+- mechanism: a request with epochs asserts the schema id
+  file: IntentEncoder
+  guard: '<<chain.addAssertion(Assertion.SCHEMA_ID);>> IntStream'
+  replacement: ''
+  violation: 'schema'
+
+- mechanism: a request holds only the rewrites that are valid on its base
+  file: IntentEncoder
+  guard: 'rewrite.isValidOn(base.getVersion(), manifests)'
+  replacement: 'true'
+  violation: 'rewrites|twice|deleted file'

@@ -24,8 +24,9 @@ import java.util.function.Predicate;
 record DeletionRule(CollectionMarker marker, StoredFile markerFile, Duration age, Predicate<String> isReferenced) {
     static final String DELETE_METADATA_PROPERTY = "write.metadata.delete-after-commit.enabled";
 
-    /** {@code mainEpochs} are those of {@link TableJobs}. */
-    static CollectionMarker createMarker(TableVersion version, Map<String, Long> mainEpochs) {
+    /** {@code progress} is that of {@link TableJobs}. */
+    static CollectionMarker createMarker(TableVersion version, Map<String, TableJobs.Progress> progress) {
+        Map<String, Long> mainEpochs = Maps.transformValues(progress, TableJobs.Progress::mainEpoch);
         CollectionMarker.Builder marker = CollectionMarker.newBuilder()
                 .setLastSequenceNumber(version.lastSequenceNumber())
                 .setLeaseFloor(Rewrite.getLeaseFloor(version));
@@ -41,6 +42,9 @@ record DeletionRule(CollectionMarker marker, StoredFile markerFile, Duration age
                 .forEach(watermark -> epochs.put(
                         watermark.jobUuid(),
                         Math.min(watermark.epoch(), mainEpochs.getOrDefault(watermark.jobUuid(), Long.MAX_VALUE))));
+        // That watermark stays at the last epoch with a dead letter.
+        epochs.putAll(Maps.transformValues(
+                Maps.filterValues(progress, job -> job.isPublished()), TableJobs.Progress::mainEpoch));
         marker.putAllCommittedEpochs(epochs);
         version.metadataLog().stream()
                 .flatMap(location -> MetadataFile.parseLocation(location).stream())
@@ -70,8 +74,8 @@ record DeletionRule(CollectionMarker marker, StoredFile markerFile, Duration age
      * of the catalog, epochs, sequence numbers and versions repeat. So the file must also be older than the marker, and
      * settled in {@code current}.
      */
-    Predicate<StoredFile> createSettlementTest(TableVersion current, Map<String, Long> mainEpochs) {
-        CollectionMarker currentMarker = createMarker(current, mainEpochs);
+    Predicate<StoredFile> createSettlementTest(TableVersion current, Map<String, TableJobs.Progress> progress) {
+        CollectionMarker currentMarker = createMarker(current, progress);
         return file -> file.modifiedAt().isBefore(markerFile.modifiedAt())
                 && isSettled(file, marker)
                 && isSettled(file, currentMarker)
@@ -81,6 +85,12 @@ record DeletionRule(CollectionMarker marker, StoredFile markerFile, Duration age
     /** Returns whether neither the table nor the cluster had the job at the marker, as after a restore to before its submission. */
     boolean isUnknownJob(String jobUuid) {
         return !marker.containsCommittedEpochs(jobUuid);
+    }
+
+    /** Returns whether {@code file} is a copy whose request has outlasted the grace period. */
+    boolean isAbandonedCopy(StoredFile file) {
+        return file.kind() instanceof StoredFile.CopiedFile
+                && markerFile.modifiedAt().isAfter(file.modifiedAt());
     }
 
     boolean isRetainedLedgerFile(StoredFile file, MaintenanceSettings.Cleanup settings) {

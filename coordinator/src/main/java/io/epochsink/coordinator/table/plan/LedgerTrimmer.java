@@ -6,13 +6,16 @@ import io.epochsink.table.api.StoredFile;
 import io.epochsink.table.api.StoredFile.EpochFile;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.Watermark;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Deletes the ledger entries that have passed their retention, one page of one job at a time. */
+/** Deletes the ledger entries that have passed their retention, one page of one job at a time. It keeps the entry of every watermark within the grace period, from which a job continues after a restore of the catalog. */
 final class LedgerTrimmer {
     private final PlannerContext context;
     private final CallSlot calls;
@@ -26,15 +29,24 @@ final class LedgerTrimmer {
     /** The floor that was stored since {@link #entries} were listed. */
     private long storedFloor;
 
+    /** The committed epochs at {@link #sampleNanos}, by job UUID. Without orphan removal, no marker has them. */
+    private Map<String, Long> sampledEpochs = Map.of();
+
+    private long sampleNanos;
+
+    /** The previous sample, which has outlived the grace period. */
+    private Map<String, Long> expiredEpochs = Map.of();
+
     LedgerTrimmer(PlannerContext context) {
         this.context = context;
         calls = new CallSlot(context, "trim the ledger");
     }
 
-    void advanceState(TableVersion version, Cleanup settings, RetainedEpochs retained) {
+    void advanceState(TableVersion version, Cleanup settings, RetainedEpochs retained, Map<String, Long> markedEpochs) {
         if (!settings.trimsLedger()) {
             return;
         }
+        sampleEpochs(version, settings.gracePeriod());
         if (jobs.isEmpty() && calls.isDue(settings.getCheckInterval())) {
             jobs.addAll(version.watermarks().keySet());
         }
@@ -45,7 +57,11 @@ final class LedgerTrimmer {
         }
         while (!jobs.isEmpty() && calls.isFree()) {
             Watermark watermark = version.watermarks().get(jobs.element());
-            long firstNeededEpoch = watermark == null ? 0 : retained.getFirstNeededEpoch(jobs.element(), watermark);
+            long firstNeededEpoch = watermark == null
+                    ? 0
+                    : Math.min(
+                            retained.getFirstNeededEpoch(jobs.element(), watermark),
+                            getFirstRestorableEpoch(watermark.jobUuid(), markedEpochs));
             if (watermark == null
                     || firstNeededEpoch <= 1
                     || !startNextCall(version, watermark, firstNeededEpoch, settings)) {
@@ -57,6 +73,19 @@ final class LedgerTrimmer {
 
     String getError() {
         return calls.getError();
+    }
+
+    private void sampleEpochs(TableVersion version, Duration gracePeriod) {
+        if (sampledEpochs.isEmpty() || context.loop().getElapsed(sampleNanos).compareTo(gracePeriod) >= 0) {
+            expiredEpochs = sampledEpochs;
+            sampledEpochs = version.watermarks().values().stream()
+                    .collect(Collectors.toMap(Watermark::jobUuid, Watermark::epoch, Math::min));
+            sampleNanos = context.loop().getNanoTime();
+        }
+    }
+
+    private long getFirstRestorableEpoch(String jobUuid, Map<String, Long> markedEpochs) {
+        return Math.max(markedEpochs.getOrDefault(jobUuid, 0L), expiredEpochs.getOrDefault(jobUuid, 0L));
     }
 
     /** Returns false if the job has nothing left to trim. */

@@ -79,6 +79,7 @@ final class OrphanRemover {
     private long markerNanos;
     private long advancedNanos;
     private long deletedFileCount;
+    private Map<String, Long> markedEpochs = Map.of();
     private String sweepError = "";
     private String copyBlocker = "";
 
@@ -126,7 +127,7 @@ final class OrphanRemover {
         } else if (state instanceof ListingMarkers listing) {
             startCall(store.listMarkers(view), markers -> selectMarkers(listing.pass(), markers, settings));
         } else if (state instanceof ReadingMarkers reading) {
-            readMarkers(reading);
+            readMarkers(reading, settings);
         } else if (state instanceof Sweeping sweeping && sweeping.sweep().advanceState(view.getVersion(), settings)) {
             endPass();
         }
@@ -144,6 +145,11 @@ final class OrphanRemover {
 
     boolean needsCommit(TableVersion current) {
         return state instanceof Sweeping sweeping && sweeping.sweep().needsCommit(current);
+    }
+
+    /** Returns, by job UUID, an epoch that was committed a grace period ago. */
+    Map<String, Long> getMarkedEpochs() {
+        return markedEpochs;
     }
 
     long getDeletedFileCount() {
@@ -189,7 +195,7 @@ final class OrphanRemover {
     private void storeMarker(TableView view) {
         isPassOutdated = false;
         CollectionMarker marker = DeletionRule.createMarker(
-                        view.getVersion(), jobs.mainEpochs().get())
+                        view.getVersion(), jobs.progress().get())
                 .toBuilder()
                 .setWriter(ownership.getIdentity())
                 .build();
@@ -226,17 +232,17 @@ final class OrphanRemover {
                 : new Idle();
     }
 
-    private void readMarkers(ReadingMarkers reading) {
+    private void readMarkers(ReadingMarkers reading, Cleanup settings) {
         MarkerWindow window = reading.window();
         startCall(
                 Futures.collectResults(window.retained().stream()
                                 .map(marker -> store.readMarker(marker.location()))
                                 .toList())
                         .thenCombine(store.deleteFiles(window.supersededLocations()), (markers, deleted) -> markers),
-                markers -> startSweep(reading.pass().view(), window, markers));
+                markers -> startSweep(reading.pass().view(), window, markers, settings));
     }
 
-    private State startSweep(TableView view, MarkerWindow window, List<Marker> markers) {
+    private State startSweep(TableView view, MarkerWindow window, List<Marker> markers, Cleanup settings) {
         copyBlocker = markers.stream()
                 .map(Marker::state)
                 .filter(marker ->
@@ -253,6 +259,9 @@ final class OrphanRemover {
                 window.age(),
                 location -> markers.stream()
                         .anyMatch(marker -> marker.isReferenced().test(location)));
+        if (copyBlocker.isEmpty() && rule.isValidFor(view.getVersion(), settings.gracePeriod())) {
+            markedEpochs = rule.marker().getCommittedEpochsMap();
+        }
         return copyBlocker.isEmpty()
                 ? new Sweeping(new Sweep(context, view, rule, prefixes.getPrefixes(view), jobs, leases))
                 : new Idle();

@@ -70,7 +70,7 @@ final class Sweep {
         this.jobs = jobs;
         this.leases = leases;
         wasSettled = rule.createSettlementTest(
-                startView.getVersion(), jobs.mainEpochs().get());
+                startView.getVersion(), jobs.progress().get());
         prefixes.forEach(prefix -> queue.add(new Listing(new FileRange(prefix, ""))));
         queue.add(new LedgerSearch());
     }
@@ -141,7 +141,7 @@ final class Sweep {
             startCall(slot, context.store().resolveOwners(startView, resolution.files()), this::enqueueOrphans);
         } else if (item instanceof Deletion deletion) {
             List<String> locations = deletion.files().stream()
-                    .filter(rule.createSettlementTest(current, jobs.mainEpochs().get()))
+                    .filter(rule.createSettlementTest(current, jobs.progress().get()))
                     .filter(file -> !rule.isRetainedLedgerFile(file, settings))
                     .map(StoredFile::location)
                     .toList();
@@ -152,7 +152,10 @@ final class Sweep {
     private void enqueueOrphans(List<StoredFile> files) {
         ListMultimap<String, StoredFile> orphansByTable = ArrayListMultimap.create();
         for (StoredFile file : files) {
-            if (wasSettled.test(file) && !rule.isReferenced().test(file.location())) {
+            // The deletion of an unsettled copy removes nothing, but causes the commit that settles it for a later
+            // sweep.
+            if ((wasSettled.test(file) || rule.isAbandonedCopy(file))
+                    && !rule.isReferenced().test(file.location())) {
                 orphansByTable.put(file.tableUuid(), file);
             } else if (file.kind() instanceof StoredFile.RewriteFile output
                     && file.tableUuid().equals(startView.getVersion().uuid())) {

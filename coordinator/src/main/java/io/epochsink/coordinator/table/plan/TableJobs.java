@@ -6,7 +6,15 @@ import java.util.function.Supplier;
 /**
  * What maintenance must know of a table's jobs, beyond what the table itself shows.
  *
- * @param mainEpochs for each job that can still commit files to the table, by UUID: its last epoch in the main table, or 0
+ * @param progress of each job that can still commit files to the table, by UUID
  */
 public record TableJobs(
-        Supplier<String> clusterUuid, Supplier<Map<String, Long>> mainEpochs, RetainedEpochs retainedEpochs) {}
+        Supplier<String> clusterUuid, Supplier<Map<String, Progress>> progress, RetainedEpochs retainedEpochs) {
+    /**
+     * The epochs of one job.
+     *
+     * @param mainEpoch its last epoch in the main table, or 0
+     * @param isPublished whether this is a dead-letter table that has all the job's dead letters up to that epoch
+     */
+    public record Progress(long mainEpoch, boolean isPublished) {}
+}

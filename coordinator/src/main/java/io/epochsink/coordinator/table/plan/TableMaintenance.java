@@ -203,7 +203,12 @@ public final class TableMaintenance {
             planners.orphans().advanceState(view, settings.cleanup(), ownerBlocker.isEmpty());
             deletionBlocker = ownerBlocker.orElse("");
             if (ownerBlocker.isEmpty()) {
-                planners.ledger().advanceState(version, settings.cleanup(), jobs.retainedEpochs());
+                planners.ledger()
+                        .advanceState(
+                                version,
+                                settings.cleanup(),
+                                jobs.retainedEpochs(),
+                                planners.orphans().getMarkedEpochs());
                 planners.leases()
                         .planRevocation(version, settings, planners.rewrites().getLowestLease());
             }

@@ -46,7 +46,7 @@ final class MaintenanceBacklog {
                 .map(work -> "table " + table.getName() + " " + work);
     }
 
-    /** Commits to the main table go on. The dead-letter table's have ended, so it keeps what a further commit could add. */
+    /** Commits to the main table go on. The dead-letter table's may have ended, so it keeps the metadata that a further commit could add, but no rows. */
     private boolean becomesDeletable(StoredFile file) {
         if (file.kind() instanceof StoredFile.MetadataFile metadata) {
             // After a restore, a lost version can have the number of one that is in the log.
@@ -61,10 +61,8 @@ final class MaintenanceBacklog {
         if (table.equals(tables.main()) || file.kind() instanceof StoredFile.RewriteFile) {
             return true;
         }
-        if (file.kind() instanceof StoredFile.EpochFile epochFile) {
-            return initialVersion.watermarks().values().stream()
-                    .anyMatch(watermark ->
-                            watermark.jobUuid().equals(epochFile.jobUuid()) && watermark.epoch() >= epochFile.epoch());
+        if (file.kind() instanceof StoredFile.EpochFile || file.kind() instanceof StoredFile.CopiedFile) {
+            return initialVersion.firstCommitUnixMillis() > 0;
         }
         return file.kind() instanceof StoredFile.RequestFile requestFile
                 && requestFile.maxBaseSequenceNumber() < initialVersion.lastSequenceNumber();

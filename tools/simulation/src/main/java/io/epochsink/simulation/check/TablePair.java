@@ -36,16 +36,8 @@ public record TablePair(ObjectStore objects, SimulatedTable main, SimulatedTable
                             .map(Watermark::epoch)
                             .orElse(0L);
                     return job.getValue().lastEpochOnMain() == job.getValue().epoch()
-                            && objects
-                                    .listLedgerChain(
-                                            job.getValue().digest(),
-                                            Math.min(
-                                                    publishedEpoch,
-                                                    job.getValue().epoch() - 1))
-                                    .stream()
-                                    .filter(entry -> entry.deadLetters().isPresent()
-                                            || entry.getEpochNumber()
-                                                    == job.getValue().epoch())
+                            && objects.listLedgerChain(job.getValue().digest(), publishedEpoch).stream()
+                                    .filter(entry -> entry.deadLetters().isPresent())
                                     .allMatch(entry -> objects.hasObject(entry.location()));
                 });
         return hasLedger

@@ -92,7 +92,7 @@
 
 - mechanism: a replay verifies checksums
   file: EntryReader
-  guard: 'header.getInt() != FrameBuilder.computeChecksum(extent.header(), body, 0, length)'
+  guard: 'header.getInt() != FrameBuilder.computeChecksum(extent.header(), body, bodyStart, length)'
   replacement: 'false'
   violation: 'P2|No progress|Exception|P9|P10'
 

@@ -52,12 +52,13 @@ class DeletionSafetyTest extends SequencedTableTest {
 
         enableMaintenance(fixture.loadTable(), WITHOUT_REWRITES);
         enableMaintenance(fixture.loadDeadLetterTable(), WITHOUT_REWRITES);
+        TableFixture.waitUntil(
+                "the orphans are deleted", () -> abandoned.stream().noneMatch(fixture::hasObject));
         waitForSweep(fixture.loadTable());
         waitForSweep(fixture.loadDeadLetterTable());
 
         assertThat(readDeadLetterEpochs()).containsExactly(1L, 1L);
         assertTableHolds(job);
-        assertThat(abandoned).noneMatch(fixture::hasObject);
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.epochsink.table.commit;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.epochsink.protocol.v1.TableSettings;
@@ -231,12 +232,15 @@ public final class RequestBuilder {
         Map<String, byte[]> lists = new HashMap<>();
         snapshots.forEach((snapshot, manifests) ->
                 lists.put(snapshot.manifestListLocation(), manifestLists.encodeList(snapshot, manifests)));
+        Stopwatch upload = Stopwatch.createStarted();
         // The list of a single job is usually stored beside its data. That of several jobs delays them all.
         if (watermarks.size() > 1) {
             uploader.storeUrgentObjects(lists);
         } else {
             uploader.storeObjects(lists);
         }
+
+        upload.stop();
 
         List<MetadataUpdate> updates = new ArrayList<>();
         if (newSchema != null) {
@@ -250,7 +254,9 @@ public final class RequestBuilder {
             addMainUpdates(requireNonNull(head), updates);
         }
         return new BuildResult.Built(
-                new PinnedRequest(new UpdateTableRequest(createRequirements(), updates)), chain.getResultSnapshotId());
+                new PinnedRequest(new UpdateTableRequest(createRequirements(), updates)),
+                chain.getResultSnapshotId(),
+                upload.elapsed());
     }
 
     private List<UpdateRequirement> createRequirements() {

@@ -21,6 +21,24 @@ final class CommitPlan {
     private boolean fenceRequired;
     private String rollback = "";
 
+    void addPlan(CommitPlan other) {
+        updates.addAll(other.updates);
+        epochs.addAll(other.epochs);
+        newJobUuids.putAll(other.newJobUuids);
+        schemaChanges.addAll(other.schemaChanges);
+        localRequests.addAll(other.localRequests);
+        fenceRequired |= other.fenceRequired;
+        rollback = other.rollback.isEmpty() ? rollback : other.rollback;
+    }
+
+    boolean hasOnlyEpochs() {
+        return updates.isEmpty()
+                && schemaChanges.isEmpty()
+                && localRequests.isEmpty()
+                && !fenceRequired
+                && rollback.isEmpty();
+    }
+
     void addUpdate(JobUpdate update) {
         updates.add(update);
     }

@@ -30,12 +30,16 @@ final class JobReconciler {
     private static final ExponentialBackoff REFUSAL_BACKOFF =
             new ExponentialBackoff(Duration.ofSeconds(15), Duration.ofMinutes(4));
 
+    /** The plan of a job in its steady state, which no timer or call can change while its inputs stay the same. */
+    private record SteadyPlan(JobState job, TableView view, boolean hasStateVersion3, CommitPlan plan) {}
+
     private final CommitContext context;
     private final TermVerifier termVerifier;
     private JobState job;
     private @Nullable Adoption adoption;
     private @Nullable UnconfirmedRollback unconfirmedRollback;
     private @Nullable String failure;
+    private @Nullable SteadyPlan steadyPlan;
 
     // When and after which epoch the layout got its schema_refusal, and how many refusals the job has had.
     private long refusalNanos;
@@ -100,7 +104,32 @@ final class JobReconciler {
         return adoption == null ? "" : adoption.getError();
     }
 
-    void reconcile(TableView view, CommitPlan plan) {
+    /** It runs for every job of the table whenever one of them changes. */
+    void reconcile(TableView view, CommitPlan tablePlan) {
+        if (steadyPlan != null
+                && steadyPlan.view().equals(view)
+                && steadyPlan.job().equals(job)
+                && steadyPlan.hasStateVersion3() == context.hasStateVersion3
+                && isSteady()) {
+            tablePlan.addPlan(steadyPlan.plan());
+            return;
+        }
+        CommitPlan plan = new CommitPlan();
+        planJob(view, plan);
+        steadyPlan =
+                isSteady() && plan.hasOnlyEpochs() ? new SteadyPlan(job, view, context.hasStateVersion3, plan) : null;
+        tablePlan.addPlan(plan);
+    }
+
+    private boolean isSteady() {
+        return adoption == null
+                && unconfirmedRollback == null
+                && failure == null
+                && Jobs.isVerified(job)
+                && job.getLayout().getSchemaRefusal().isEmpty();
+    }
+
+    private void planJob(TableView view, CommitPlan plan) {
         try {
             planNextStep(view, plan);
         } catch (InvalidJobException invalid) {

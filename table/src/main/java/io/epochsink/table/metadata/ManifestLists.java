@@ -41,7 +41,9 @@ import org.apache.iceberg.io.CloseableIterable;
  * is reachable only through commit code that deletes files after errors.
  */
 public final class ManifestLists {
-    private static final int CACHE_SIZE = 16;
+    /** Exceeds the lists of all requests that race on one base. */
+    private static final int CACHE_SIZE = 32;
+
     private static final int MEAN_CHUNK_SIZE = 251;
     private static final String PARENT_ID_KEY = "parent-snapshot-id";
     private static final org.apache.avro.Schema AVRO_SCHEMA = AvroSchemaUtil.convert(

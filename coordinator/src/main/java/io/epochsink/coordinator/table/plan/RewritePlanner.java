@@ -39,6 +39,12 @@ final class RewritePlanner {
     /** Smaller outputs are mostly footers and dictionaries, and say little about the size of a row. */
     private static final long MIN_SAMPLE_ROWS_PER_FILE = 10_000;
 
+    /**
+     * Every commit writes, and every query reads, the list of all manifests. While more new ones than this wait, a merge
+     * combines only the manifests, which is much faster, and leaves their files to the final encoding.
+     */
+    private static final int MAX_WAITING_NEW_MANIFESTS = 1_000;
+
     /** The manifests of the head by location, oldest first. */
     private Map<String, TrackedManifest> manifests = Map.of();
 
@@ -112,11 +118,17 @@ final class RewritePlanner {
         List<TrackedManifest> available = deletes.data().stream()
                 .filter(isAvailable.and(manifest -> !verified.contains(manifest.info.getLocation())))
                 .toList();
+        boolean hasManifestBacklog = available.stream()
+                        .filter(manifest -> manifest.stage == CompactionStage.NEW)
+                        .count()
+                > MAX_WAITING_NEW_MANIFESTS;
         for (Batch batch : planBatches(available, policy, needsPurge)) {
+            boolean keepsFiles = !settings.compactsFiles()
+                    || (hasManifestBacklog && batch.level() == CompactionStage.MERGED.getLevel());
             tasks.add(RewriteTask.newBuilder()
                     .addAllInputs(Lists.transform(batch.inputs(), input -> input.info))
                     .setLevel(batch.level())
-                    .setKeepsFiles(!settings.compactsFiles())
+                    .setKeepsFiles(keepsFiles)
                     .setPurgesDeletedRows(
                             settings.compactsFiles() && batch.inputs().stream().anyMatch(needsPurge))
                     .setTargetFileBytes(settings.targetFileBytes())

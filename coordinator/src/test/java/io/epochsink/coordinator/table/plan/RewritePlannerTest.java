@@ -52,6 +52,21 @@ class RewritePlannerTest {
     }
 
     @Test
+    void backlogOfNewManifestsIsCombinedWithoutMergingItsFiles() {
+        for (int index = 0; index < 1_000; index++) {
+            addManifest(CompactionStage.NEW.getLevel(), 1);
+            addManifest(CompactionStage.MERGED.getLevel(), 100);
+        }
+        assertThat(planAfter(Duration.ZERO)).isNotEmpty().noneMatch(RewriteTask::getKeepsFiles);
+
+        addManifest(CompactionStage.NEW.getLevel(), 1);
+
+        assertThat(planAfter(Duration.ZERO))
+                .anyMatch(RewriteTask::getKeepsFiles)
+                .allMatch(task -> task.getKeepsFiles() == CompactionStage.isMerge(task));
+    }
+
+    @Test
     void smallFilesOfOldDataAreGroupedWhileNewDataArrives() {
         List<ManifestInfo> open = List.of(
                 addManifest(CompactionStage.OPEN.getLevel(), 1), addManifest(CompactionStage.OPEN.getLevel(), 1));

@@ -32,3 +32,54 @@ A throwaway event model compared the policies: 60 jobs, 2,500 epochs, the defaul
   two overtakes give, and otherwise schedules as before. A serializing catalog can receive a request and its duplicate in either order, so a call now overtakes only
   one that was sent 100 ms earlier.
 - A hedge with other jobs is another request, with its own snapshot id and list. `models/shared_table.pml` covers their race.
+
+## On real processes
+
+`shared-table`, 80 s, with all 12 processes on one idle machine of 8 cores. Each figure is one run.
+
+| | Seed 1 | Seed 2 | Calls | PUT/s | Serialized, seed 1 | Calls |
+|---|---|---|---|---|---|---|
+| Before | 1,100 / 1,800 | 1,149 / 1,833 | 177 | 203 | 1,234 / 2,845 | 119 |
+| Eager | 1,027 / 1,699 | 1,057 / 1,792 | 433 | 207 | 1,260 / 2,882 | 119 |
+
+Repetitions of the eager runs gave medians of 1,019 to 1,027. The further manifest lists cost $2 a day, and the coordinators use 0.1 cores more.
+
+| Step of the median job | After the close | Its own time | Its bound on this store |
+|---|---|---|---|
+| Reports are in | 92 | 92 | A round trip and the encoding |
+| Rows, manifest and ledger entry are stored | 208 | 116 | 58: the slowest of three PUTs |
+| Prepared | 232 | 24 | 5: one log write |
+| The request starts | 268 | 36 | 0 |
+| Its list is stored, and the call is sent | 313 | 45 | 19: the faster of two PUTs |
+| Applied | 429 | 116 | About 70 with two calls at once |
+| A load has shown it | 476 | 47 | 10: half a load |
+| Committed | 491 | 15 | 5 |
+
+## The log
+
+A node already has one entry in flight, and puts all records that arrive meanwhile into the next. A flush took 0.8 ms, so the 24 ms are thread handoffs while all jobs use the CPU. None
+of these was adopted:
+
+| Variant | Stored to prepared, median job / slowest | Seen to committed | Coordinators' cores |
+|---|---|---|---|
+| As it is | 24 / 13 | 15 | 1.98 |
+| Two entries in flight | 22 / 11 | 14 | 1.92 |
+| No separate heartbeat channel | 30 / 19 | 16 | 1.97 |
+| No commit-index entries; the leader wakes its appenders instead | 22 / 79 | 54 | 1.87 |
+| The optimizing compiler, after 50 s | 37 / 23 | 23 | 3.44 |
+
+Half of the committer's event loop went to comparing every job with the table after each entry. A job in its steady state now keeps its plan while its state and the view are unchanged.
+
+## Metadata
+
+Each snapshot had two summary keys for each of its jobs. With 600 jobs, the 54 snapshots that are always kept would take about 3.7 MB.
+
+| Option | Result |
+|---|---|
+| Keep fewer snapshots | Corrections and incremental readers need the consecutive ones. |
+| Move the epochs to the manifest list's header | Constant, but the audit and the report of a rollback would read every list. |
+| Pack the epochs in every table | Saves about 1 KB a snapshot with 60 jobs, and breaks every query of those keys. |
+| **Omit the source times above 16 jobs, and pack the epochs above 100** | With every job in every snapshot and random names: 557 KB for 60 jobs in 164 snapshots, and 706 KB for 600 jobs in 69. |
+
+One manifest for each node or commit would save 60 of 200 PUTs a second. It was not built: the ledger, the audit and orphan removal identify an epoch by its own manifest, and
+a job would again wait for others. The list stays short because the merge of a backlog skips the files. It still grows if the final encoding lags, by one manifest for each merge.

@@ -6,13 +6,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.MoreExecutors;
+import com.google.protobuf.ByteString;
+import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.metadata.Summaries;
 import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.Target;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ExpireSnapshots;
@@ -21,6 +29,7 @@ import org.apache.iceberg.OverwriteFiles;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.common.DynConstructors;
 import org.apache.iceberg.common.DynMethods;
@@ -48,6 +57,44 @@ class ExpiryTest extends MaintainedTableTest {
         // The limit applies to the base of a request, which adds one.
         assertThat(listSnapshotIds()).hasSize(36 + GUARD_SNAPSHOT_COUNT).contains(first);
         assertTableHolds(job);
+    }
+
+    /** Every job is in every snapshot, and has a name that compresses badly. */
+    @ParameterizedTest
+    @CsvSource({"4, 400000, 300", "16, 500000, 150", "60, 600000, 150", "600, 900000, 30"})
+    void metadataOfASharedTableStaysSmall(int jobCount, int maxBytes, int minSnapshotCount) {
+        TestJob first = startJob("epochsink.maintenance.enabled", "true");
+        Checkpoint template = first.prepareEmptyEpoch().getCheckpoint();
+        Map<String, String> uuidsByJob = new TreeMap<>();
+        while (uuidsByJob.size() < jobCount - 1) {
+            String uuid = UUID.randomUUID().toString();
+            uuidsByJob.put("parcel-scans-" + uuid.substring(0, 8), uuid);
+        }
+        committer.commitBatch(new CommitIntent.Fence(uuidsByJob));
+        long epochCount = minSnapshotCount + 60L;
+        List<PreparedEpoch> epochs = LongStream.rangeClosed(1, epochCount)
+                .mapToObj(epoch -> PreparedEpoch.newBuilder()
+                        .setCheckpoint(template.toBuilder().setEpoch(epoch))
+                        .setPreviousDigest(epoch == 1 ? ByteString.EMPTY : template.getDigest())
+                        .build())
+                .toList();
+
+        for (List<PreparedEpoch> chain : Lists.partition(epochs, 16)) {
+            committer.commitBatch(new CommitIntent.Epochs(uuidsByJob.entrySet().stream()
+                    .map(job -> new CommitIntent.JobEpochs(job.getKey(), job.getValue(), chain))
+                    .toList()));
+        }
+
+        TableMetadata metadata = ((LoadedTable) committer.loadTable()).getMetadata();
+        assertThat(TableMetadataParser.toJson(metadata).length()).isLessThan(maxBytes);
+        assertThat(metadata.snapshots().size()).isGreaterThan(minSnapshotCount);
+        assertThat(uuidsByJob.keySet()).allSatisfy(job -> {
+            assertThat(Summaries.findEpoch(metadata.currentSnapshot(), job)).hasValue(epochCount);
+            assertThat(metadata.currentSnapshot().summary().containsKey("epochsink.epoch." + job))
+                    .isEqualTo(jobCount <= 100);
+            assertThat(metadata.currentSnapshot().summary().containsKey("epochsink.source-time." + job))
+                    .isEqualTo(jobCount <= 16);
+        });
     }
 
     @Test

@@ -67,17 +67,18 @@ public final class EpochAppender {
 
     public static void appendEpochs(RequestBuilder request, List<JobEpochs> jobs, int index) {
         List<EpochManifest> manifests = new ArrayList<>();
-        Map<String, String> summary = new TreeMap<>();
+        Map<String, Long> epochsByJob = new TreeMap<>();
+        Map<String, Instant> sourceTimesByJob = new TreeMap<>();
         for (JobEpochs job : jobs) {
             PreparedEpoch epoch = job.epochs().get(index);
             parseManifest(epoch).ifPresent(manifests::add);
-            summary.put(
-                    Summaries.EPOCH_PREFIX + job.job(),
-                    Long.toString(epoch.getCheckpoint().getEpoch()));
+            epochsByJob.put(job.job(), epoch.getCheckpoint().getEpoch());
             Optional<Instant> sourceTime = findSourceTime(epoch.getCheckpoint());
-            sourceTime.ifPresent(time -> summary.put(Summaries.SOURCE_TIME_PREFIX + job.job(), time.toString()));
+            sourceTime.ifPresent(time -> sourceTimesByJob.put(job.job(), time));
             request.getSourceTime().setJobTimes(job.job(), sourceTime, findSavedThrough(epoch.getCheckpoint()));
         }
+        Map<String, String> summary = Summaries.describeEpochs(
+                epochsByJob, sourceTimesByJob, request.getBase().getJobNames().size());
         Snapshot snapshot = request.addSnapshot(SnapshotChange.createAppend(manifests, summary));
         for (JobEpochs job : jobs) {
             Checkpoint checkpoint = job.epochs().get(index).getCheckpoint();

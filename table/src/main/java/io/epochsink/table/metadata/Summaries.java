@@ -5,9 +5,11 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import io.epochsink.table.api.TableVersion;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.apache.iceberg.Snapshot;
 
 /** The keys that epochsink adds to snapshot summaries. */
@@ -22,6 +24,10 @@ public final class Summaries {
     public static final String HISTORY_GUARD = "epochsink.history-guard";
 
     public static final String EPOCH_PREFIX = "epochsink.epoch.";
+
+    /** Replaces the keys with {@link #EPOCH_PREFIX} in a table of many jobs. */
+    public static final String PACKED_EPOCHS = "epochsink.packed-epochs";
+
     public static final String REPLAY_BATCH_PREFIX = "epochsink.replay-batch.";
     public static final String SOURCE_TIME_PREFIX = "epochsink.source-time.";
 
@@ -31,7 +37,25 @@ public final class Summaries {
     /** In each snapshot of a dead-letter table, JOB=EPOCH for every job, so that it is known after a rollback to any. */
     public static final String PUBLISHED_EPOCHS = "epochsink.published-epochs";
 
+    // The table's metadata repeats these keys for each retained snapshot, and each commit and load pays for its size.
+    private static final int MAX_JOBS_WITH_SOURCE_TIME_KEYS = 16;
+    private static final int MAX_JOBS_WITH_EPOCH_KEYS = 100;
+
     private Summaries() {}
+
+    /** Returns the entries of a snapshot that adds these epochs to a table that has the watermarks of {@code tableJobCount} jobs. */
+    public static Map<String, String> describeEpochs(
+            Map<String, Long> epochsByJob, Map<String, Instant> sourceTimesByJob, int tableJobCount) {
+        if (tableJobCount > MAX_JOBS_WITH_EPOCH_KEYS) {
+            return Map.of(PACKED_EPOCHS, PackedEpochs.packEpochs(epochsByJob));
+        }
+        Map<String, String> summary = new TreeMap<>();
+        epochsByJob.forEach((job, epoch) -> summary.put(EPOCH_PREFIX + job, epoch.toString()));
+        if (tableJobCount <= MAX_JOBS_WITH_SOURCE_TIME_KEYS) {
+            sourceTimesByJob.forEach((job, time) -> summary.put(SOURCE_TIME_PREFIX + job, time.toString()));
+        }
+        return summary;
+    }
 
     public static String formatPublishedEpochs(Map<String, Long> epochsByJob) {
         return Joiner.on(',').withKeyValueSeparator('=').join(epochsByJob);
@@ -41,12 +65,12 @@ public final class Summaries {
     public static Optional<Map<String, Long>> findPublishedEpochs(Snapshot snapshot) {
         return Optional.ofNullable(snapshot.summary())
                 .map(summary -> summary.get(PUBLISHED_EPOCHS))
-                .map(text -> Maps.transformValues(
-                        Splitter.on(',')
-                                .omitEmptyStrings()
-                                .withKeyValueSeparator('=')
-                                .split(text),
-                        Long::parseLong));
+                .map(Summaries::parseEpochs);
+    }
+
+    static Map<String, Long> parseEpochs(String text) {
+        return Maps.transformValues(
+                Splitter.on(',').omitEmptyStrings().withKeyValueSeparator('=').split(text), Long::parseLong);
     }
 
     public static boolean isOwnSnapshot(Snapshot snapshot) {
@@ -61,8 +85,15 @@ public final class Summaries {
 
     /** Returns the epoch of {@code job} that {@code snapshot} adds. */
     public static OptionalLong findEpoch(Snapshot snapshot, String job) {
-        String epoch = isOwnSnapshot(snapshot) ? snapshot.summary().get(EPOCH_PREFIX + job) : null;
-        return epoch == null ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(epoch));
+        if (!isOwnSnapshot(snapshot)) {
+            return OptionalLong.empty();
+        }
+        return Optional.ofNullable(snapshot.summary().get(EPOCH_PREFIX + job))
+                .map(Long::parseLong)
+                .or(() -> Optional.ofNullable(snapshot.summary().get(PACKED_EPOCHS))
+                        .map(packed -> PackedEpochs.unpackEpochs(packed).get(job)))
+                .map(OptionalLong::of)
+                .orElse(OptionalLong.empty());
     }
 
     /** Returns one of Iceberg's optional counters, or nothing if it is absent or malformed. */

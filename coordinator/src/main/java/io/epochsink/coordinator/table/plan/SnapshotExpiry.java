@@ -20,10 +20,13 @@ import java.util.Set;
  * commit is too: one for each interval of the recent past, and the latest ones up to the limit.
  */
 final class SnapshotExpiry {
-    /** Keeps metadata.json under 1 MB when many jobs share a table, and each summary names them all. */
-    private static final long MAX_SUMMARY_BYTES = 512 << 10;
+    /** Keeps metadata.json under 1 MB when many jobs share a table, and each has a watermark and is in the summaries. */
+    private static final long MAX_SUMMARY_AND_PROPERTY_BYTES = 640 << 10;
 
-    private static final long BYTES_PER_SUMMARY_ENTRY = 48;
+    private static final long JSON_BYTES_PER_ENTRY = 6;
+    /** A shared table takes several commits for each epoch, so by default it keeps twice as many while they are this small. */
+    private static final long MAX_BYTES_WITH_DOUBLED_COUNT = 300 << 10;
+
     /** Other clients validate their commits against consecutive snapshots, so the history never displaces these. */
     private static final long MIN_CONSECUTIVE_COUNT = 30;
 
@@ -110,9 +113,14 @@ final class SnapshotExpiry {
     }
 
     private void retainLatest(List<SnapshotInfo> oldestFirst, List<SnapshotInfo> history) {
-        long bytes = history.stream().mapToLong(SnapshotExpiry::estimateBytes).sum();
+        long bytes = estimateBytes(table.properties())
+                + history.stream()
+                        .mapToLong(snapshot -> estimateBytes(snapshot.summary()))
+                        .sum();
         long minCount =
                 Math.max(settings.minSnapshotCount(), Math.min(MIN_CONSECUTIVE_COUNT, settings.maxSnapshotCount()));
+        boolean doublesCount =
+                table.watermarks().size() > 1 && !table.properties().containsKey("epochsink.expiry.max-snapshots");
         long count = 0;
         for (SnapshotInfo snapshot : Lists.reverse(oldestFirst)) {
             if (snapshot.origin() == SnapshotInfo.Origin.ROLLED_BACK) {
@@ -121,9 +129,10 @@ final class SnapshotExpiry {
             if (count >= settings.minSnapshotCount() && snapshot.sequenceNumber() < erasureSequenceNumber) {
                 return;
             }
-            bytes += estimateBytes(snapshot);
-            if (count >= minCount
-                    && (count + history.size() >= settings.maxSnapshotCount() || bytes > MAX_SUMMARY_BYTES)) {
+            bytes += estimateBytes(snapshot.summary());
+            long maxCount =
+                    settings.maxSnapshotCount() * (doublesCount && bytes <= MAX_BYTES_WITH_DOUBLED_COUNT ? 2 : 1);
+            if (count >= minCount && (count + history.size() >= maxCount || bytes > MAX_SUMMARY_AND_PROPERTY_BYTES)) {
                 return;
             }
             retainedIds.add(snapshot.id());
@@ -152,7 +161,9 @@ final class SnapshotExpiry {
         return !age.isZero() && nowMillis - snapshot.timestampMillis() < age.toMillis();
     }
 
-    private static long estimateBytes(SnapshotInfo snapshot) {
-        return snapshot.summary().size() * BYTES_PER_SUMMARY_ENTRY;
+    private static long estimateBytes(Map<String, String> entries) {
+        return entries.entrySet().stream()
+                .mapToLong(entry -> entry.getKey().length() + entry.getValue().length() + JSON_BYTES_PER_ENTRY)
+                .sum();
     }
 }

@@ -59,8 +59,8 @@ public final class SavedThroughCheck {
             if (isRequired && time.isBefore(previousTime) && !job.mayResetTimes(epoch)) {
                 addViolation(epoch.epoch(), time, "the previous one had " + previousTime);
             }
-            Instant sourceTime =
-                    SourceTimeCheck.findSourceTime(job, epoch.snapshot()).orElse(Instant.MIN);
+            Instant sourceTime = SourceTimeCheck.findSourceTime(job, epoch.call(), epoch.snapshot())
+                    .orElse(Instant.MIN);
             if (isRequired && sourceTime.isAfter(time)) {
                 addViolation(epoch.epoch(), time, "its source time is " + sourceTime);
             }

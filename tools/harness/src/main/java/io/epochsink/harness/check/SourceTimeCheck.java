@@ -18,6 +18,9 @@ import java.util.Optional;
 final class SourceTimeCheck {
     private static final String TABLE_KEY = "epochsink.table-source-time";
 
+    /** In a table of more jobs, only the watermarks have their source times. */
+    private static final int MAX_JOBS_WITH_SUMMARY_KEYS = 16;
+
     private final JobHistory job;
     private final JobLoad load;
     private final Violations violations;
@@ -28,7 +31,13 @@ final class SourceTimeCheck {
         this.violations = violations;
     }
 
-    static Optional<Instant> findSourceTime(JobHistory job, CommitCall.Snapshot snapshot) {
+    static Optional<Instant> findSourceTime(JobHistory job, CommitCall call, CommitCall.Snapshot snapshot) {
+        if (job.getTableJobCount() > MAX_JOBS_WITH_SUMMARY_KEYS) {
+            return Optional.ofNullable(call.parseWatermark(job.getLoad().name())
+                            .path("source_time")
+                            .textValue())
+                    .map(Instant::parse);
+        }
         return snapshot.findTime("epochsink.source-time." + job.getLoad().name());
     }
 
@@ -36,7 +45,10 @@ final class SourceTimeCheck {
     void checkEpochs() {
         Instant previousTime = Instant.MIN;
         for (CommittedEpoch epoch : job.getEpochs()) {
-            Instant time = findSourceTime(job, epoch.snapshot()).orElse(Instant.MIN);
+            if (job.getTableJobCount() > MAX_JOBS_WITH_SUMMARY_KEYS && !job.isLastOfRequest(epoch)) {
+                continue;
+            }
+            Instant time = findSourceTime(job, epoch.call(), epoch.snapshot()).orElse(Instant.MIN);
             if (time.isBefore(previousTime) && !job.mayResetTimes(epoch)) {
                 violations.addViolation(
                         Violation.Promise.METADATA,
@@ -65,7 +77,7 @@ final class SourceTimeCheck {
                 for (JobHistory job : jobs) {
                     String name = job.getLoad().name();
                     if (snapshot.findEpoch(name).isPresent()) {
-                        timesByJob.put(name, findSourceTime(job, snapshot).orElse(Instant.MIN));
+                        timesByJob.put(name, findSourceTime(job, call, snapshot).orElse(Instant.MIN));
                         lastTableTime = tableTime;
                     } else if (job.getInputStartMicros(0) < call.appliedMicros()) {
                         timesByJob.putIfAbsent(name, Instant.MIN);

@@ -1,18 +1,27 @@
 package io.epochsink.harness.history;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import io.epochsink.harness.util.Json;
 import io.epochsink.tablesim.api.CommitCall.AddedSnapshot;
 import io.epochsink.tablesim.api.CommitCall.Changes;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.InflaterInputStream;
 
 /**
  * One commit request, as the catalog recorded it.
@@ -48,7 +57,18 @@ public record CommitCall(
     public record Snapshot(long id, long parentId, String operation, Map<String, String> summary) {
         /** Returns the epoch of {@code job} that this snapshot adds. */
         public OptionalLong findEpoch(String job) {
-            return findNumber("epochsink.epoch." + job);
+            String packed = summary.get("epochsink.packed-epochs");
+            if (packed == null) {
+                return findNumber("epochsink.epoch." + job);
+            }
+            try (var input = new InflaterInputStream(
+                    new ByteArrayInputStream(Base64.getDecoder().decode(packed)))) {
+                Matcher entry = Pattern.compile("," + Pattern.quote(job) + "=(\\d+)")
+                        .matcher("," + new String(input.readAllBytes(), UTF_8));
+                return entry.find() ? OptionalLong.of(Long.parseLong(entry.group(1))) : OptionalLong.empty();
+            } catch (IOException e) {
+                throw new UncheckedIOException("Snapshot " + id + " has malformed packed epochs", e);
+            }
         }
 
         /** Returns the ISO 8601 time under {@code summaryKey}. */

@@ -23,6 +23,7 @@ public final class JobHistory {
     private final TreeMap<Long, CommittedEpoch> epochs = new TreeMap<>();
     private final TreeMap<Long, Long> epochsByAppliedMicros = new TreeMap<>();
     private final long addedTopicMicros;
+    private final long tableJobCount;
 
     /**
      * An epoch that the catalog applied.
@@ -44,6 +45,11 @@ public final class JobHistory {
         this.load = load;
         this.events = events;
         this.calls = calls;
+        this.tableJobCount = calls.stream()
+                .flatMap(call -> call.properties().keySet().stream())
+                .filter(key -> key.startsWith("epochsink.watermark."))
+                .distinct()
+                .count();
         this.addedTopicMicros = getEvents(WriterEvent.AddedTopic.class).stream()
                 .mapToLong(WriterEvent::timeMicros)
                 .min()
@@ -144,6 +150,11 @@ public final class JobHistory {
     public long[] getEndOffsetsAt(long unixMicros) {
         Map.Entry<Long, Long> entry = epochsByAppliedMicros.floorEntry(unixMicros);
         return getEndOffsets(entry == null ? 0 : entry.getValue());
+    }
+
+    /** Returns how many jobs have a watermark in the job's table. */
+    public long getTableJobCount() {
+        return tableJobCount;
     }
 
     public boolean isLastOfRequest(CommittedEpoch epoch) {

@@ -45,6 +45,41 @@ class CompletenessChecksTest {
     }
 
     @Test
+    void readsPackedEpochs() {
+        var snapshot = new CommitCall.Snapshot(
+                2, 1, "append", Map.of("epochsink.packed-epochs", "eJzLyk8ysDXXyQJSBramhkYGAC6xBKw="));
+
+        assertThat(snapshot.findEpoch("job00")).hasValue(5_120);
+        assertThat(snapshot.findEpoch("job0")).hasValue(7);
+        assertThat(snapshot.findEpoch("b0")).isEmpty();
+    }
+
+    @Test
+    void checksTheSourceTimeOfTheWatermarkInATableOfManyJobs() {
+        CommitCall call = run.calls.get(2);
+        Map<String, String> properties = new HashMap<>();
+        for (int index = 0; index < 17; index++) {
+            properties.put(
+                    "epochsink.watermark.job%02d".formatted(index),
+                    "{\"saved_through\": \"%s\", \"source_time\": \"%s\"}"
+                            .formatted(formatTime(2_500), formatTime(2_600)));
+        }
+        run.calls.set(
+                2,
+                new CommitCall(
+                        call.table(),
+                        call.receivedMicros(),
+                        call.appliedMicros(),
+                        call.repliedMicros(),
+                        call.snapshots(),
+                        call.mainSnapshotId(),
+                        List.of(),
+                        properties));
+
+        assertThat(checkTimes()).anyMatch(message -> message.contains("its source time is"));
+    }
+
+    @Test
     void findsAJobThatNeverGetsASavedThroughTime() {
         assertThat(checkTimes()).singleElement().asString().contains("time none, but it is the last");
     }

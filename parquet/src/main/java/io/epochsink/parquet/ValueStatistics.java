@@ -119,62 +119,45 @@ public final class ValueStatistics {
 
     private int scanByteStrings(byte[] values, int length) {
         int width = column.valueWidth();
-        int lowestStart = 0;
-        int lowestEnd = 0;
-        int highestStart = 0;
-        int highestEnd = 0;
+        // With this bit inverted, unsigned bytes compare as signed words.
+        long firstWordMask = column.physicalType() == PhysicalType.SIGNED_FIXED ? 0 : Long.MIN_VALUE;
+        PageBound lowest = new PageBound();
+        PageBound highest = new PageBound();
         int count = 0;
         int end = 0;
         while (end < length) {
             int start = width == 0 ? end + Integer.BYTES : end;
             end = start + (width == 0 ? LittleEndian.getInt(values, end) : width);
+            long firstWord = readPaddedWord(values, start, end) ^ firstWordMask;
+            long secondWord = readPaddedWord(values, start + Long.BYTES, end) ^ Long.MIN_VALUE;
             // Increasing values, such as ids and times, need only the first comparison.
-            int order = count == 0 ? 1 : compareRanges(values, start, end, highestStart, highestEnd);
+            int order = count == 0 ? 1 : highest.compareValue(values, start, end, firstWord, secondWord);
             if (order > 0) {
-                highestStart = start;
-                highestEnd = end;
+                highest.setValue(start, end, firstWord, secondWord);
             }
-            if (count == 0 || (order < 0 && compareRanges(values, start, end, lowestStart, lowestEnd) < 0)) {
-                lowestStart = start;
-                lowestEnd = end;
+            if (count == 0 || (order < 0 && lowest.compareValue(values, start, end, firstWord, secondWord) < 0)) {
+                lowest.setValue(start, end, firstWord, secondWord);
             }
             count++;
         }
         if (count > 0) {
             extendBounds(
-                    Arrays.copyOfRange(values, lowestStart, lowestEnd),
-                    Arrays.copyOfRange(values, highestStart, highestEnd));
+                    Arrays.copyOfRange(values, lowest.start, lowest.end),
+                    Arrays.copyOfRange(values, highest.start, highest.end));
         }
         return count;
     }
 
-    /** Compares eight bytes at a time. For short values, that is faster than {@link Arrays#compareUnsigned}. */
-    private int compareRanges(byte[] values, int leftStart, int leftEnd, int rightStart, int rightEnd) {
-        if (column.physicalType() == PhysicalType.SIGNED_FIXED && values[leftStart] != values[rightStart]) {
-            return values[leftStart] - values[rightStart];
+    /** Returns the eight bytes from {@code start} in big-endian order, with zeros for those from {@code end}. */
+    private static long readPaddedWord(byte[] values, int start, int end) {
+        int length = Math.min(end - start, Long.BYTES);
+        if (length <= 0) {
+            return 0;
         }
-        int commonLength = Math.min(leftEnd - leftStart, rightEnd - rightStart);
-        int index = 0;
-        int lastWordIndex = values.length - Long.BYTES - Math.max(leftStart, rightStart);
-        for (; index < commonLength && index <= lastWordIndex; index += Long.BYTES) {
-            long left = LittleEndian.getLong(values, leftStart + index);
-            long right = LittleEndian.getLong(values, rightStart + index);
-            if (left != right) {
-                // Shifts out the bytes past the common length.
-                int shift = Byte.SIZE * Math.max(0, index + Long.BYTES - commonLength);
-                int order = Long.compareUnsigned(Long.reverseBytes(left) >>> shift, Long.reverseBytes(right) >>> shift);
-                if (order != 0) {
-                    return order;
-                }
-            }
-        }
-        for (; index < commonLength; index++) {
-            int difference = (values[leftStart + index] & 0xFF) - (values[rightStart + index] & 0xFF);
-            if (difference != 0) {
-                return difference;
-            }
-        }
-        return (leftEnd - leftStart) - (rightEnd - rightStart);
+        long word = start <= values.length - Long.BYTES
+                ? LittleEndian.getLong(values, start)
+                : LittleEndian.getLong(Arrays.copyOfRange(values, start, start + Long.BYTES), 0);
+        return Long.reverseBytes(word) & (-1L << (Long.SIZE - Byte.SIZE * length));
     }
 
     private void extendBounds(byte[] lowest, byte[] highest) {
@@ -183,6 +166,36 @@ public final class ValueStatistics {
         }
         if (maximum == null || column.physicalType().compareValues(highest, maximum) > 0) {
             maximum = highest;
+        }
+    }
+
+    /** A value of a page. Its first 16 bytes, as two words, decide most comparisons. */
+    private static final class PageBound {
+        int start;
+        int end;
+        private long firstWord;
+        private long secondWord;
+
+        void setValue(int valueStart, int valueEnd, long valueFirstWord, long valueSecondWord) {
+            start = valueStart;
+            end = valueEnd;
+            firstWord = valueFirstWord;
+            secondWord = valueSecondWord;
+        }
+
+        /** Returns a positive number if the given value is above this bound, and a negative one if it is below. */
+        int compareValue(byte[] values, int valueStart, int valueEnd, long valueFirstWord, long valueSecondWord) {
+            if (valueFirstWord != firstWord) {
+                return valueFirstWord > firstWord ? 1 : -1;
+            }
+            if (valueSecondWord != secondWord) {
+                return valueSecondWord > secondWord ? 1 : -1;
+            }
+            int prefixBytes = 2 * Long.BYTES;
+            return Math.min(valueEnd - valueStart, end - start) <= prefixBytes
+                    ? (valueEnd - valueStart) - (end - start)
+                    : Arrays.compareUnsigned(
+                            values, valueStart + prefixBytes, valueEnd, values, start + prefixBytes, end);
         }
     }
 }

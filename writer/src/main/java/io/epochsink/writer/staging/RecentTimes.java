@@ -18,6 +18,10 @@ final class RecentTimes {
     private long[] micros = new long[INITIAL_CAPACITY];
 
     private long addedCount;
+    /** The result of {@link #getSupportedMicros} for the first {@link #sortedCount} times. */
+    private long supportedMicros = NO_TIME;
+
+    private long sortedCount;
 
     void addTime(long time) {
         if (addedCount == micros.length && addedCount < CAPACITY) {
@@ -39,10 +43,18 @@ final class RecentTimes {
 
     /** Returns the highest time that no gap separates from the upper quartile. */
     long getSupportedMicros() {
+        if (sortedCount != addedCount) {
+            sortedCount = addedCount;
+            supportedMicros = computeSupportedMicros();
+        }
+        return supportedMicros;
+    }
+
+    private long computeSupportedMicros() {
         long[] sorted = Arrays.copyOf(micros, (int) Math.min(addedCount, CAPACITY));
         Arrays.sort(sorted);
         int index = sorted.length * 3 / 4;
-        if (sorted.length == 0 || sorted[index] == NO_TIME) {
+        if (sorted[index] == NO_TIME) {
             return NO_TIME;
         }
         int medianIndex = sorted.length / 2;

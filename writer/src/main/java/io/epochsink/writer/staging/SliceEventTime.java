@@ -1,6 +1,7 @@
 package io.epochsink.writer.staging;
 
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The highest event time that counts among consecutive records of one slice.
@@ -27,6 +28,10 @@ public final class SliceEventTime {
     private int refutingCount;
     private RecentTimes recentTimes = new RecentTimes();
 
+    // The draft, the report and the save of an epoch all append it to the same earlier state.
+    private @Nullable SliceEventTime lastEarlier;
+    private @Nullable SliceEventTime lastResult;
+
     /** Returns the state of a slice whose earlier records were saved by another writer or process. */
     public static SliceEventTime createResumed() {
         SliceEventTime resumed = new SliceEventTime();
@@ -38,9 +43,17 @@ public final class SliceEventTime {
 
     /**
      * Returns the state after a slice's records so far, {@code earlier}, and those of its next {@code epoch}. It modifies
-     * neither argument, and the result is valid only as {@code earlier} of the next call.
+     * the times of neither argument, and the result is valid only as {@code earlier} of the next call.
      */
     public static SliceEventTime appendEpoch(SliceEventTime earlier, SliceEventTime epoch) {
+        if (epoch.lastResult == null || !earlier.equals(epoch.lastEarlier)) {
+            epoch.lastEarlier = earlier;
+            epoch.lastResult = combineStates(earlier, epoch);
+        }
+        return epoch.lastResult;
+    }
+
+    private static SliceEventTime combineStates(SliceEventTime earlier, SliceEventTime epoch) {
         // The whole epoch can contradict the confirmed time, if that came from consecutive wrong records.
         boolean isReplaced = earlier.getConfirmedMicros() == NO_TIME
                 || Math.max(epoch.confirmedMicros, epoch.jumpMicros) + MAX_STEP_MICROS < earlier.confirmedMicros;

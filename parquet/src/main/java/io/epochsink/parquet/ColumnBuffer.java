@@ -19,6 +19,9 @@ public final class ColumnBuffer {
     final ByteSink values = new ByteSink(0);
 
     private final int maxDefinitionLevel;
+    /** Of the length before each value of a variable width. */
+    private final int prefixBytes;
+
     private int rowFirstEntry;
     private int rowFirstByte;
 
@@ -26,6 +29,7 @@ public final class ColumnBuffer {
         this.column = column;
         isRepeated = column.maxRepetitionLevel() > 0;
         maxDefinitionLevel = column.maxDefinitionLevel();
+        prefixBytes = column.valueWidth() == 0 ? Integer.BYTES : 0;
     }
 
     /** Writes an entry without a value: a null, or an empty list, of this column or of an ancestor. */
@@ -71,10 +75,11 @@ public final class ColumnBuffer {
     /** Writes a string in UTF-8, or a binary, fixed or uuid value. */
     public void writeBytes(int repetitionLevel, byte[] bytes, int offset, int length) {
         writeLevels(repetitionLevel, maxDefinitionLevel);
-        if (column.valueWidth() == 0) {
-            values.writeInt(length);
+        int start = values.allocate(prefixBytes + length);
+        if (prefixBytes > 0) {
+            values.setInt(start, length);
         }
-        values.write(bytes, offset, length);
+        System.arraycopy(bytes, offset, values.getArray(), start + prefixBytes, length);
     }
 
     public int getEntryCount() {

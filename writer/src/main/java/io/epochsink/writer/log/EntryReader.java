@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** Reads the frames of a list of extents, in the format of {@link FrameBuilder}. Bad bytes cause an IOException. */
 final class EntryReader implements Closeable {
     private static final RecordEncoding[] ENCODINGS = RecordEncoding.values();
+    /** Holds 63 bits. */
+    private static final int MAX_VARINT_BYTES = 9;
 
     // The current entry.
     int slice;
@@ -182,14 +184,27 @@ final class EntryReader implements Closeable {
     }
 
     private long readVarint(long maxValue) throws IOException {
+        int index = bodyIndex;
+        if (index < bodyEnd && body[index] >= 0 && body[index] <= maxValue) {
+            bodyIndex = index + 1;
+            return body[index];
+        }
+        return readLongVarint(maxValue);
+    }
+
+    private long readLongVarint(long maxValue) throws IOException {
+        byte[] bytes = body;
+        int index = bodyIndex;
+        int end = Math.min(bodyEnd, index + MAX_VARINT_BYTES);
         long value = 0;
-        for (int shift = 0; shift < Long.SIZE - 1 && bodyIndex < bodyEnd; shift += 7) {
-            byte part = body[bodyIndex++];
+        for (int shift = 0; index < end; shift += 7) {
+            byte part = bytes[index++];
             value |= (long) (part & 0x7F) << shift;
             if (part >= 0) {
                 if (value > maxValue) {
                     break;
                 }
+                bodyIndex = index;
                 return value;
             }
         }

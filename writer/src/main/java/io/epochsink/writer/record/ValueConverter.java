@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Utf8;
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.storage.LittleEndian;
 import io.epochsink.writer.record.JsonReader.Token;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -150,7 +151,9 @@ public final class ValueConverter {
 
     /** Writes a string, which need not be valid UTF-8 for a binary or fixed column. */
     public void writeText(Field column, byte[] bytes, int start, int length) throws InvalidValueException {
-        if (column.kind == FieldKind.STRING && !Utf8.isWellFormed(bytes, start, length)) {
+        if (column.kind == FieldKind.STRING
+                && !isAscii(bytes, start, length)
+                && !Utf8.isWellFormed(bytes, start, length)) {
             throw new InvalidValueException(column, "the text is not valid UTF-8");
         }
         if (column.kind == FieldKind.STRING || column.kind == FieldKind.BINARY || column.kind == FieldKind.FIXED) {
@@ -179,6 +182,19 @@ public final class ValueConverter {
             case TIMESTAMP, TIMESTAMPTZ -> row.writeLong(column, text.parseTimestamp(column, timeParser, spec));
             default -> throw createMismatch(column, text.describeText());
         }
+    }
+
+    /** Tests eight bytes at a time, of which the last eight can overlap. It returns false for a shorter range. */
+    private static boolean isAscii(byte[] bytes, int start, int length) {
+        if (length < Long.BYTES) {
+            return false;
+        }
+        int lastWordIndex = start + length - Long.BYTES;
+        long bits = LittleEndian.getLong(bytes, lastWordIndex);
+        for (int index = start; index < lastWordIndex; index += Long.BYTES) {
+            bits |= LittleEndian.getLong(bytes, index);
+        }
+        return (bits & JsonReader.HIGH_BITS) == 0;
     }
 
     private void writeDecimal(Field column, BigDecimal value) throws InvalidValueException {

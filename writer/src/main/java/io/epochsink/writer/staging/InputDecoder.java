@@ -28,6 +28,11 @@ final class InputDecoder {
     private static final int LARGE_PAYLOAD_BYTES = 1 << 20;
     /** Bounds the time that is spent on records that will be decoded again. */
     private static final int MAX_SCHEMA_CHANGE_RECORD_COUNT = 10_000;
+    /**
+     * A larger request amortizes new buffers, and has several threads. The collector can interleave their batches, which
+     * then share cache lines for as long as they are reused; see journal/writer-throughput.md.
+     */
+    private static final long MAX_REUSING_REQUEST_BYTES = 4 << 20;
 
     private final StagingPlan plan;
     private final StagingRequest request;
@@ -109,7 +114,9 @@ final class InputDecoder {
         }
         batch.flushRows();
         deadLetters.flushRows();
-        pool.releaseBatch(plan.parquetLayout(), batch.getColumns());
+        if (request.getPayloadBytes() <= MAX_REUSING_REQUEST_BYTES) {
+            pool.releaseBatch(plan.parquetLayout(), batch.getColumns());
+        }
     }
 
     boolean hasDeferredSchemaChange() {

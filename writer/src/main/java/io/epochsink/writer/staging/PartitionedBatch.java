@@ -1,5 +1,6 @@
 package io.epochsink.writer.staging;
 
+import com.google.common.primitives.Longs;
 import io.epochsink.parquet.ColumnBatch;
 import io.epochsink.parquet.FileSizeBounds;
 import io.epochsink.parquet.ParquetLayout;
@@ -15,8 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class PartitionedBatch {
     static final int MAX_BATCH_BYTES = 1 << 20;
 
-    /** Memory is reserved in steps of this size, so that threads rarely contend for the draft's lock. */
+    /** Memory is reserved in steps of at least this size, so that threads rarely contend for the draft's lock. */
     private static final int RESERVATION_STEP_BYTES = 32 << 10;
+
+    /** A lease that grows computes its fair share, so the steps grow to this fraction of what the thread has reserved. */
+    private static final int RESERVATION_STEP_DIVISOR = 32;
 
     private static final int BLOCK_OBJECT_BYTES = 96;
 
@@ -48,6 +52,7 @@ final class PartitionedBatch {
     private List<@Nullable Object> lastPartition = List.of();
     private int rowCount;
     private long sizeBytes;
+    private long reservedBytes;
     private long unusedReservedBytes;
 
     PartitionedBatch(
@@ -126,10 +131,11 @@ final class PartitionedBatch {
 
     private boolean tryReserveBytes(long byteCount) {
         if (byteCount > unusedReservedBytes) {
-            long stepBytes = Math.max(byteCount, RESERVATION_STEP_BYTES);
+            long stepBytes = Longs.max(byteCount, RESERVATION_STEP_BYTES, reservedBytes / RESERVATION_STEP_DIVISOR);
             if (!draft.tryReserveBytes(stepBytes)) {
                 return false;
             }
+            reservedBytes += stepBytes;
             unusedReservedBytes += stepBytes;
         }
         unusedReservedBytes -= byteCount;

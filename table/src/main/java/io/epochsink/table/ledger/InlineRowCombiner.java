@@ -10,6 +10,8 @@ import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PartitionValue;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.StagedFile;
+import io.epochsink.storage.Prefetcher;
+import io.epochsink.storage.ThreadPools;
 import io.epochsink.table.api.CompletedEpoch;
 import io.epochsink.table.api.InvalidJobException;
 import java.security.SecureRandom;
@@ -17,7 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.ExecutorService;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
@@ -29,12 +31,14 @@ import java.util.function.Supplier;
  */
 final class InlineRowCombiner {
     private static final long MIN_STATISTICS_HEAP_BYTES = 2 << 20;
+    private static final int THREAD_COUNT = Math.min(4, Runtime.getRuntime().availableProcessors());
+    /** An epoch with many partitions queues only this many at a time, so the epochs of other jobs do not wait for it. */
+    private static final Prefetcher.Window ENCODING_WINDOW = new Prefetcher.Window(THREAD_COUNT, Long.MAX_VALUE);
 
     private record Part(String writerId, InlineRows rows) {}
 
-    /** Only a thread that holds a permit has uncompressed rows in memory. No upload holds one. */
-    private final Semaphore permits =
-            new Semaphore(Math.min(4, Runtime.getRuntime().availableProcessors()), true);
+    /** Only these threads have uncompressed rows in memory. They never wait for an upload, and end when they are idle. */
+    private final ExecutorService threads = ThreadPools.createElasticPool("inline-encoder", THREAD_COUNT);
 
     private final SecureRandom random = new SecureRandom();
 
@@ -58,35 +62,37 @@ final class InlineRowCombiner {
         String directory = StagedFileNames.getStagingLocation(job.getLayout().getDataLocation(), job.getUuid());
         long statisticsBytes = Math.max(MIN_STATISTICS_HEAP_BYTES, reservedBytes / 2);
         List<StagedFile> files = new ArrayList<>();
-        for (Map.Entry<List<PartitionValue>, List<Part>> partition : partsByPartition.entrySet()) {
-            EncodedFile file = encodeFile(partition.getValue(), layout.get());
-            String name = names.createName(random.nextLong());
-            uploader.accept(directory + name, file.content());
-            files.add(
-                    ReportSizes.trimStatistics(file.description(), statisticsBytes / partsByPartition.size())
-                            .toBuilder()
-                            .setName(name)
-                            .addAllPartition(partition.getKey())
-                            .build());
+        try (Prefetcher<List<Part>, EncodedFile> encoder = new Prefetcher<>(
+                List.copyOf(partsByPartition.values()),
+                parts -> 0,
+                parts -> encodeFile(parts, layout.get()),
+                ENCODING_WINDOW,
+                threads)) {
+            for (List<PartitionValue> partition : partsByPartition.keySet()) {
+                EncodedFile file = encoder.takeNext();
+                String name = names.createName(random.nextLong());
+                uploader.accept(directory + name, file.content());
+                files.add(
+                        ReportSizes.trimStatistics(file.description(), statisticsBytes / partsByPartition.size())
+                                .toBuilder()
+                                .setName(name)
+                                .addAllPartition(partition)
+                                .build());
+            }
         }
         return files;
     }
 
-    private EncodedFile encodeFile(List<Part> parts, ParquetLayout layout) {
-        permits.acquireUninterruptibly();
-        try {
-            InlineFileWriter writer = new InlineFileWriter(layout);
-            for (Part part : parts) {
-                try {
-                    writer.addRows(part.rows());
-                } catch (IllegalArgumentException error) {
-                    throw new InvalidJobException(
-                            "The inline_rows of writer " + part.writerId() + " are invalid: " + error.getMessage());
-                }
+    private static EncodedFile encodeFile(List<Part> parts, ParquetLayout layout) {
+        InlineFileWriter writer = new InlineFileWriter(layout);
+        for (Part part : parts) {
+            try {
+                writer.addRows(part.rows());
+            } catch (IllegalArgumentException error) {
+                throw new InvalidJobException(
+                        "The inline_rows of writer " + part.writerId() + " are invalid: " + error.getMessage());
             }
-            return writer.finishFile();
-        } finally {
-            permits.release();
         }
+        return writer.finishFile();
     }
 }

@@ -1,6 +1,7 @@
 package io.epochsink.table.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
@@ -15,6 +16,7 @@ import io.epochsink.protocol.v1.PartitionValue;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.table.api.CompletedEpoch;
+import io.epochsink.table.api.InvalidJobException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,7 @@ import org.junit.jupiter.api.Test;
 /** Each partition has one row. */
 class InlineRowCombinerTest {
     private final Map<String, Long> sizesByLocation = new HashMap<>();
+    private int reportedRowCount = 1;
 
     @Test
     void eachPartitionHasAFileWithAllStatistics() {
@@ -48,6 +51,15 @@ class InlineRowCombinerTest {
                 .isLessThan(4 << 20);
     }
 
+    @Test
+    void malformedRowsStopTheJobAndNameTheWriter() {
+        reportedRowCount = 2;
+
+        assertThatThrownBy(() -> encodeFiles(10, 20))
+                .isInstanceOf(InvalidJobException.class)
+                .hasMessage("The inline_rows of writer w0 are invalid: row_count is 2, but the content has 1 rows");
+    }
+
     private List<StagedFile> encodeFiles(int columnCount, int partitionCount) {
         Schema schema = new Schema(IntStream.rangeClosed(1, columnCount)
                 .mapToObj(id -> Types.NestedField.optional(id, "column" + id, Types.LongType.get()))
@@ -56,8 +68,10 @@ class InlineRowCombinerTest {
         ColumnBatch row = new ColumnBatch(layout);
         IntStream.range(0, columnCount).forEach(index -> row.getColumn(index).writeLong(0, index));
         row.commitRow(0);
-        InlineRows rows = RowBlockCodec.encodeBlocks(row.drainBlocks()).build();
-        Report.Builder report = Report.newBuilder();
+        InlineRows rows = RowBlockCodec.encodeBlocks(row.drainBlocks())
+                .setRowCount(reportedRowCount)
+                .build();
+        Report.Builder report = Report.newBuilder().setWriterId("w0");
         for (int partition = 0; partition < partitionCount; partition++) {
             report.addInlineRows(rows.toBuilder()
                     .addPartition(

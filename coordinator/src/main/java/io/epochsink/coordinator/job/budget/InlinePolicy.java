@@ -21,6 +21,9 @@ final class InlinePolicy {
     /** A node stores this many files in less than a second. */
     private static final int MAX_PARTITION_COUNT = 1_024;
 
+    /** Of all groups together. */
+    private static final int MAX_UNSHARED_PARTITION_COUNT = 512;
+
     private static final int MIN_GROUPS_PER_SHARED_PARTITION = 8;
 
     private final int maxPartitionBytes;
@@ -40,7 +43,7 @@ final class InlinePolicy {
         int distinctCount = sampledHashes.elementSet().size();
         // One sampled partition can be the only partition, such as the present hour.
         boolean isShared = distinctCount > 1 && sampledHashes.size() >= MIN_GROUPS_PER_SHARED_PARTITION * distinctCount;
-        boolean isDisjoint = !isShared && distinctCount * PartitionSample.INTERVAL > 2 * MAX_PARTITION_COUNT;
+        boolean isDisjoint = !isShared && distinctCount * PartitionSample.INTERVAL > MAX_UNSHARED_PARTITION_COUNT;
         sampledHashes.clear();
         if (processCount < MIN_COMBINED_PROCESS_COUNT || isDisjoint) {
             return FileBudget.getDefaultInstance();

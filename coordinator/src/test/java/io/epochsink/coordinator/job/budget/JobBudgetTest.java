@@ -118,7 +118,7 @@ class JobBudgetTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, 100, 0, 0", "6, 100, 0, 64", "100, 1, 0, 64", "100, 100, 0, 1024", "100, 50, 50, 0"})
+    @CsvSource({"2, 100, 0, 0", "6, 100, 0, 64", "100, 1, 0, 64", "100, 100, 0, 1024", "20, 50, 50, 0"})
     void manyPartitionsAreInlineOnlyIfManyGroupsShareThem(
             int groupCount, int partitionCount, int partitionStride, int expectedLimit) {
         JobBudget job = createJob(groupCount);

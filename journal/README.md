@@ -34,6 +34,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Coordinator memory that follows the live data](coordinator-memory.md)
 - [Bounding the reports that a node holds](report-budget.md)
 - [One rule for every shared resource](fair-shares.md)
+- [Backlogs beside 0.1.0](backlogs.md)
 - [Transport and security](transport.md)
 - [Heartbeats only where they detect something](heartbeats.md)
 

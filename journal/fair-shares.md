@@ -47,7 +47,22 @@ group. Otherwise each of 400 groups would spend five turns on learning it.
 Segments are now deleted in any order. *Wrong guess:* that saved records need not count against a slice's share of a full log. Segments that
 a backlog retained then filled the reserve, and the simulation found a slice that could not append for 12 epochs. They count in the last eighth.
 
-A live record still waits for two epochs. Beside a backfill over 21,600 hours, whose epochs have 5,000 files, that was 13 s.
+## Short epochs beside a backfill
+
+A live record still waits for two epochs. Beside a backfill over 21,600 hours they had 5,000 files each, and took 13 s on a loaded machine.
+
+| Option | Outcome |
+|---|---|
+| A fixed limit of 1,024 files | Not built. `bucket(2048)` would get about 1,400 rows in each epoch. |
+| Derive it from the partition spec | Not built. An identity partition has no known size. |
+| Count the rows per file | Not built. A sparse backfill and a truncated hashed input both have about one. |
+| **1,024, or eight times the files whose partition a recent epoch had** | Repeated partitions cost at most an eighth more files. A hashed input over 4,096 partitions pays up to five short epochs once. |
+
+With 300,000 records on 8 idle cores, a live record's median / longest wait fell from 3.4 / 5.0 and 3.9 / 6.7 s to 1.4 / 2.9 and 1.6 / 2.7 s.
+The backfill takes 23 s instead of 14, so the limit applies only while some slice of the job is caught up. A backfill in random order repeats its partitions, and
+keeps its long epochs: the wait was 5.7 s on a loaded machine.
+
+An epoch that is older than 5 s has its files checked. A HEAD for each of 12,000 took 8 s, so a directory with six or more is now listed: 5,167 files took under 1 s.
 
 ## Wide files
 
@@ -55,12 +70,7 @@ A footer of 1,000 columns takes about 200 KB, so a lease held too few of them fo
 a batch has memory for footers. 12,000 such rows take 17 s in one process; 0.1.0 saved 4,506 in 60 s.
 
 With 25 processes a backlog was 25 to 70% slower than in 0.1.0. Its inline rows took the coordinator 0.6 s per epoch, and saved a tenth of the
-files. A process now sends none if they would save less than half of its small files. **That did not close the gap:** on 8 idle cores, four shapes with 25
-processes still take 4.6 to 7.9 s, against 3.6 to 5.0 s. The first large report of a process takes 1.2 s instead of 0.8 s. The SDK alone is not the cause, because
-0.1.0 took 0.86 s through it. An untested guess is that a process whose rows have all been inline has not yet warmed its encoder and uploads.
-
-With 25 processes and 1,000 buckets, one run took 30 s against 21 s. Its first epoch had 16,000 files and took 11 s to commit, probably because
-an epoch that is older than 5 s has each of its files checked. More than 25 real processes were not run.
+files. A process now sends none if they would save less than half of its small files. That did not close the gap; see [Backlogs beside 0.1.0](backlogs.md).
 
 *Wrong guess:* that a report within its budget always fits. Ranges and dead-letter files are outside the budget, so a job that had reserved its whole share
 lost writers. Such a report may now exceed the share, and all together the capacity by a quarter.

@@ -48,3 +48,49 @@ Inline rows are the default: with 24 processes or more per job they cut the pric
 each, inline rows saved a fifth of the price, but added 20 ms to every epoch, and the stalls were about 0.5 s longer. The 20 ms fit one
 thread encoding what eight did in parallel; the stalls were not traced. So the limit is 32 KiB times the job's process count, up to
 512 KiB. `steady` then stages a file per process, and the spread and 400-process rows are unchanged.
+
+## Row groups that are only copied
+
+On the fleet, coordinators decompressed, validated and compressed 50 MB/s under C1, and took 248 ms to store an epoch's rows. The floor is one copy and one checksum
+of the compressed bytes, about 0.3 ms for a job's 0.8 MB, and then the slowest of three concurrent PUTs, about 60 ms at the median.
+
+| Option | Outcome |
+|---|---|
+| Send rows before the close | Not built. It hides the time but not the CPU, and the coordinator would hold speculative rows. |
+| Join all writers' pages into one row group | Not built. Without decoding, a malformed page could shift other writers' rows. |
+| Whole Parquet files in the report | Not built. It needs a footer parser, and a second way to merge truncated bounds. |
+| **A row group for each writer, with its exact statistics** | The file writer's own code builds the footer and the bounds. |
+
+One epoch of 33,000 rows of 10 columns, under C1:
+
+| Processes | Coordinator's CPU, ms: blocks / row groups | Bytes per row sent | Bytes per row stored |
+|---|---|---|---|
+| 15 | 22.6 / 0.7 | 21 / 19 | 15 / 19 |
+| 75 | 20.9 / 2.2 | 25 / 26 | 14 / 27 |
+| 400 | 26.6 / 10.2 | 26 / 37 | 18 / 40 |
+
+So a writer sends a row group from 4 KiB per column, which is about 75 processes here. With 6 such jobs on 15 real processes, profiles showed 26.6 and 1.6 ms for each job and
+epoch, and 7.0 and 5.8 MB/s.
+
+## Many partitions
+
+A row of 1,000 columns reserves 20 KB, but its file has a footer of 200 KB and 300 KB of statistics, and all files were held until the manifest was encoded. Each is now
+uploaded at once, with bounded bytes in flight, and statistics are trimmed. For 813 such files the node's peak RSS fell from 584 to 448 MB.
+
+The limit of 64 partitions left 400 processes with `bucket(1000)` a file for nearly every row. It is now 1,024 if the last epoch's partitions had eight processes on average. Otherwise
+more than 512 partitions turn inline rows off, because one node would store what all processes can store in parallel.
+
+## Where a coordinator's CPU time goes
+
+Shares of the three nodes' samples in the first 70 s, on 8 cores:
+
+| Part | `shared-table`, 1.73 cores | `steady`, 0.81 cores |
+|---|---|---|
+| Ratis, and the probes between nodes | 34% | 45% |
+| PUTs | 16% | 2% |
+| Maintenance, with its GETs | 15% | 12% |
+| The event loop, and the writers' connections | 15% | 17% |
+| Inline rows | 4% | 0 |
+
+In `shared-table` a job needs 7.5 ms of CPU time from its last report to its three PUTs, and all 60 need it at once. That adds about 50 ms to the floor of 60, and
+only fewer objects per job can remove it.

@@ -56,7 +56,7 @@ The simulated grace period is a few seconds, and the default is 24 hours.
 | 95595938, 95130249 | Dead letters stay unpublished | A drain ended by a view from before a rollback of their table. It now loads that table first. `DeadLetterRollbackTest` |
 | 95962459, 95529785 | The same | After a restore of the main table, the comparison of both chains stopped at a trimmed entry of the lost one. The entries up to that epoch which still exist are now published. `DeadLetterRollbackTest` |
 | 95731018, 95409839, 95123670, 95177737, 95612766, 95133300, 95268573 | An orphan under a former `write.data.path` stays | See [file ownership](file-ownership.md). |
-| 95212838, 95395770, 95919113 | P9: a slice is left out of 7 or 8 epochs | Not traced |
+| 95212838, 95395770, 95919113 | P9: a slice is left out of 7 or 8 epochs | A wrong check. The first of those epochs held the record; they were in the table, but not yet recorded as committed. It now counts from the first record that the table lacks (`FairnessTest`). |
 
 ## The restoration floor
 

@@ -98,6 +98,28 @@ Reading is the slow part: 45 s for 5 million rows on 8 cores. In a profile, 17% 
 parsing its default XML once per file, which an empty `core-default.xml` now hides; the rest is Iceberg's generic reader
 on small files. The gain in wall time was not measured on a quiet machine.
 
+## Using all cores, and many machines
+
+After ten minutes of `fleet-small`, the checker of release 0.2.0 needed about 17 more: it read one snapshot at a time. On 910 machines its shards had not finished
+after 6 minutes, because each read every manifest list and every small manifest.
+
+Half of `fleet-small` (30 jobs, 250,000 events/s) on one 8-core machine, one run each; each row adds to the one above. The last row's cluster was a later build. Checking the histories takes another 30 s.
+
+| Scan | Rows | Seconds | Per million rows |
+|---|---|---|---|
+| 128 snapshots at a time | 100 million | 185 | 1.85 |
+| Manifests are read ahead on threads of their own, row counts are summed in parallel and sorted as arrays, and the final scan decodes a file again only if its bytes, entry or schema have changed | 132 million, when the disk became full | 158 | 1.20 |
+| The row groups of a large file are read in parallel; the scan above had ended with two cores busy | 100 million | 123 | 1.23 |
+
+The last change gained nothing measurable on 8 cores; it is kept for larger machines, where the largest file would set the time, and was not measured on one. In a run
+of 90 s the second gained nothing either (13.2 and 13.4 s). On a run of 4 million sorted rows, the outputs before and after the second change are identical.
+
+| Option for many shards | Outcome |
+|---|---|
+| A range of snapshots for each shard | Not built. It must read every file twice, to add and to subtract its rows. |
+| Each manifest belongs to one shard | Not built. A file would be read again whenever its manifest is rewritten, and one manifest can have most rows. |
+| **`list-files` reads each manifest once, and assigns files by their rows** | Chosen. For those 4 million rows and 910 shards it took 44 CPU seconds, and a shard then took 9 instead of 21, with the JVM's start. |
+
 ## Which round made an epoch
 
 Several rounds can report one epoch, and P5 concerns the one that was committed. The first version took the round with

@@ -8,7 +8,7 @@ import io.epochsink.protocol.v1.CatalogCapability;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitRequest;
-import io.epochsink.table.commit.StagedFileVerifier;
+import io.epochsink.table.api.StagedFileAge;
 import io.epochsink.table.metadata.Summaries;
 import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.Target;
@@ -85,7 +85,7 @@ class SequencerTest extends SequencedTableTest {
         var fault = fixture.simulator.addFault(Fault.truncate().forSubstring("_dead_letters/metadata/epochsink/"));
         restartNode(() -> {
             committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
-            Uninterruptibles.sleepUninterruptibly(StagedFileVerifier.MAX_UNVERIFIED_AGE);
+            Uninterruptibles.sleepUninterruptibly(StagedFileAge.MAX_UNVERIFIED_AGE);
         });
         TableFixture.waitUntil(
                 "the status names the manifest",

@@ -2,7 +2,6 @@ package io.epochsink.table;
 
 import com.google.common.base.Throwables;
 import io.epochsink.protocol.v1.Checkpoint;
-import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CallOutcome;
@@ -68,11 +67,6 @@ final class IcebergTableStore implements TableStore {
             }
             return createEncoder((LoadedTable) base).encodeIntents(intents);
         });
-    }
-
-    @Override
-    public boolean needsFileCheck(PreparedEpoch epoch) {
-        return !StagedFileVerifier.isRecent(epoch.getClosedAtUnixMs());
     }
 
     @Override

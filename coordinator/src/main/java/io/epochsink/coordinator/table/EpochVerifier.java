@@ -3,6 +3,7 @@ package io.epochsink.coordinator.table;
 import io.epochsink.coordinator.table.plan.CallSlot;
 import io.epochsink.runtime.ExponentialBackoff;
 import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.StagedFileAge;
 import io.epochsink.table.api.TableView;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,7 +60,9 @@ final class EpochVerifier {
         List<CommitIntent.JobEpochs> verified = new ArrayList<>();
         boolean isBatchComplete = true;
         for (CommitIntent.JobEpochs job : jobs) {
-            Check check = job.epochs().stream().anyMatch(context.store::needsFileCheck)
+            Check check = job.epochs().stream()
+                            .anyMatch(epoch ->
+                                    StagedFileAge.needsCheck(epoch.getClosedAtUnixMs(), context.loop.getUnixMillis()))
                     ? checks.computeIfAbsent(job, unused -> new Check(job.job()))
                     : null;
             if (check == null || check.passedNanos != null) {

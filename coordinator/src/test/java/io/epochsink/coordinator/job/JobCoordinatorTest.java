@@ -168,7 +168,7 @@ class JobCoordinatorTest {
     }
 
     @Test
-    void repeatedJoinAfterTheAlignDisturbsNobody() {
+    void repeatedJoinAfterTheAlignOpensNoRound() {
         job.first.sendJoin(1);
 
         assertThat(job.first.listRefusals())

@@ -48,7 +48,7 @@ class StorageCheckerTest {
     }
 
     @Test
-    void storageErrorRefusesNobodyAndIsShownInTheStatus() {
+    void storageErrorRefusesNoWriterAndIsShownInTheStatus() {
         secondFileSize.completeExceptionally(new IOException("HTTP 503"));
         job.loop.runDueTasks();
 

@@ -134,7 +134,7 @@ class LivenessPolicyTest {
     }
 
     @Test
-    void leaderThatWasPausedExpiresNobody() {
+    void leaderThatWasPausedExpiresNoNode() {
         behaviors.put("b", Behavior.SILENT);
         runTick(Duration.ofMinutes(5));
         runTicks(300);
@@ -146,7 +146,7 @@ class LivenessPolicyTest {
 
     @ParameterizedTest
     @EnumSource(names = {"SILENT", "ONLY_ANSWERS", "REFUSES"})
-    void leaderThatIsCutOffStepsDownAndExpiresNobody(Behavior behavior) {
+    void leaderThatIsCutOffStepsDownAndExpiresNoNode(Behavior behavior) {
         assertThat(policy.decideRequiredTerm(createStatus("a").build())).isEqualTo(1);
         behaviors.replaceAll((id, previous) -> behavior);
         runTicks(1200);

@@ -140,11 +140,6 @@ class AdoptionTest {
         }
 
         @Override
-        public boolean needsFileCheck(PreparedEpoch epoch) {
-            return false;
-        }
-
-        @Override
         public CompletableFuture<Optional<String>> findMissingFile(TableView base, CommitIntent.JobEpochs job) {
             throw new UnsupportedOperationException();
         }

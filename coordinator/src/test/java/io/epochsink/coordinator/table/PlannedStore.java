@@ -4,7 +4,6 @@ import io.epochsink.coordinator.table.plan.PlannerContext;
 import io.epochsink.coordinator.table.plan.TableJobs;
 import io.epochsink.coordinator.table.plan.TableMaintenance;
 import io.epochsink.protocol.v1.Checkpoint;
-import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.runtime.Alarm;
 import io.epochsink.runtime.ThreadEventLoop;
 import io.epochsink.table.api.BuildResult;
@@ -93,11 +92,6 @@ public final class PlannedStore implements TableStore {
                 new ArrayList<>(callOnLoop(() -> composer.composeDataRequest(base, intents.get(0))));
         request.addAll(intents.subList(1, intents.size()));
         return buildIntents(base, request);
-    }
-
-    @Override
-    public boolean needsFileCheck(PreparedEpoch epoch) {
-        return store.needsFileCheck(epoch);
     }
 
     @Override

@@ -119,29 +119,22 @@ public sealed interface CommitIntent {
         }
     }
 
-    /** Sets table properties of maintenance. It is left out of a request that does not move {@code main}. */
-    record Properties(Map<String, String> values) implements CommitIntent {
+    /** An intent without a snapshot. It is left out of a request that does not move {@code main}. */
+    sealed interface MetadataChange extends CommitIntent {
         @Override
-        public int getSnapshotCount() {
+        default int getSnapshotCount() {
             return 0;
         }
 
         @Override
-        public boolean movesMain() {
+        default boolean movesMain() {
             return false;
         }
     }
 
-    /** Removes snapshots from the metadata, and with them any reference to them. It deletes no file, and is left out of a request that does not move {@code main}. */
-    record Expiry(List<Long> snapshotIds) implements CommitIntent {
-        @Override
-        public int getSnapshotCount() {
-            return 0;
-        }
+    /** Sets table properties of maintenance. */
+    record Properties(Map<String, String> values) implements MetadataChange {}
 
-        @Override
-        public boolean movesMain() {
-            return false;
-        }
-    }
+    /** Removes snapshots from the metadata, and with them any reference to them. It deletes no file. */
+    record Expiry(List<Long> snapshotIds) implements MetadataChange {}
 }

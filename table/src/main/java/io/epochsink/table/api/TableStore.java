@@ -1,7 +1,6 @@
 package io.epochsink.table.api;
 
 import io.epochsink.protocol.v1.Checkpoint;
-import io.epochsink.protocol.v1.PreparedEpoch;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -16,9 +15,6 @@ public interface TableStore extends AutoCloseable {
      * table has no later sequence number.
      */
     CompletableFuture<BuildResult> buildRequest(TableView base, List<CommitIntent> intents);
-
-    /** Returns whether another client's orphan removal may have deleted a file of {@code epoch}. It performs no I/O. */
-    boolean needsFileCheck(PreparedEpoch epoch);
 
     /** Returns the location of a file of the job's epochs that is missing, or has another size. */
     CompletableFuture<Optional<String>> findMissingFile(TableView base, CommitIntent.JobEpochs job);

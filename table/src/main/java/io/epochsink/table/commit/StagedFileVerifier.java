@@ -10,7 +10,6 @@ import io.epochsink.table.metadata.DamagedFileException;
 import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.v1.LedgerEntry;
 import io.epochsink.table.v1.ManifestInfo;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -23,8 +22,6 @@ import org.apache.iceberg.exceptions.NotFoundException;
  * client's orphan removal sees them as orphans. A file with another size counts as missing.
  */
 public final class StagedFileVerifier {
-    /** How long an uncommitted file is assumed to be intact without a check. */
-    public static final Duration MAX_UNVERIFIED_AGE = Duration.ofSeconds(5);
 
     private final ObjectStorage storage;
     private final Executor executor;
@@ -32,11 +29,6 @@ public final class StagedFileVerifier {
     public StagedFileVerifier(ObjectStorage storage, Executor executor) {
         this.storage = storage;
         this.executor = executor;
-    }
-
-    /** Returns whether an epoch needs no check. A clock that is behind the one that closed it causes a check too. */
-    public static boolean isRecent(long closedAtUnixMillis) {
-        return Math.abs(System.currentTimeMillis() - closedAtUnixMillis) < MAX_UNVERIFIED_AGE.toMillis();
     }
 
     /** Returns the location of a missing file that {@code epoch} needs: its ledger entry, a manifest or a data file. */

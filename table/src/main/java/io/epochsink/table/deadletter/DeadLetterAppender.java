@@ -5,6 +5,7 @@ import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.table.api.CommitIntent.JobDeadLetters;
 import io.epochsink.table.api.DeadLetterBacklog;
 import io.epochsink.table.api.RequestFormat.DeadLetterSelection;
+import io.epochsink.table.api.StagedFileAge;
 import io.epochsink.table.api.Watermark;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.RequestBuilder;
@@ -207,7 +208,7 @@ public final class DeadLetterAppender {
         // The files of a dropped table may have been purged with it, whatever their age.
         Optional<String> missing =
                 epoch.manifest().getTableUuid().equals(base.getMetadata().uuid())
-                                && StagedFileVerifier.isRecent(epoch.closedAtUnixMillis())
+                                && !StagedFileAge.needsCheck(epoch.closedAtUnixMillis(), System.currentTimeMillis())
                         ? Optional.empty()
                         : verifier.findMissingFile(
                                 epoch.manifest().getManifest(),

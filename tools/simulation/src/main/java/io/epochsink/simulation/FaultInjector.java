@@ -33,6 +33,9 @@ final class FaultInjector {
     private ClusterState backup = ClusterTransitions.INITIAL_STATE;
     private int duplicateProcessCount;
 
+    /** Another client's orphan removal must spare the files of the last 5 s, by the clock of every node. */
+    private Duration minOrphanAge = Duration.ofSeconds(5);
+
     FaultInjector(World world) {
         this.world = world;
         scheduler = world.scheduler;
@@ -94,9 +97,11 @@ final class FaultInjector {
                 world.network.setExtraDelay(machine.name, scheduler.drawDuration(50, 5_000));
                 repairLater(() -> world.network.setExtraDelay(machine.name, Duration.ZERO));
             }
-            case SKEW_CLOCK ->
-                machine.getProcess()
-                        .setClockSkew(Duration.ofMillis(scheduler.getRandom().nextLong(-3_600_000, 3_600_000)));
+            case SKEW_CLOCK -> {
+                Duration skew = Duration.ofMillis(scheduler.getRandom().nextLong(-3_600_000, 3_600_000));
+                machine.getProcess().setClockSkew(skew);
+                minOrphanAge = minOrphanAge.plus(skew.abs());
+            }
             case SUSPECT_NODE -> scheduler.drawElement(world.coordinators).expireNode();
             case REBALANCE ->
                 world.getLog()
@@ -141,7 +146,7 @@ final class FaultInjector {
                     table.getExternalClient().changeSchema();
                 }
             }
-            case DELETE_STAGED_FILES -> world.objects.deleteUnrequestedFiles();
+            case DELETE_STAGED_FILES -> world.objects.deleteUnrequestedFiles(minOrphanAge);
             case LOSE_COORDINATOR_STATE -> world.replaceClusterState(ClusterTransitions.INITIAL_STATE);
             case RESTORE_COORDINATOR_STATE -> {
                 world.replaceClusterState(backup);

@@ -91,7 +91,7 @@ class StoreFailureTest {
             scenario.waitForSavedEpochs(1);
             scenario.world.coordinators.forEach(machine -> scenario.world.network.block(machine.name, Network.STORE));
             scenario.runSeconds(20);
-            scenario.world.objects.deleteUnrequestedFiles();
+            scenario.world.objects.deleteUnrequestedFiles(Duration.ofSeconds(5));
             scenario.world.coordinators.forEach(machine -> scenario.world.network.unblock(machine.name, Network.STORE));
         });
 

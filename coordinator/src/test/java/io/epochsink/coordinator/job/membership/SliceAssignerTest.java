@@ -35,7 +35,7 @@ class SliceAssignerTest {
     }
 
     @Test
-    void scaleDownMovesOnlyTheSlicesOfTheLeavers() {
+    void scaleDownMovesOnlyTheSlicesOfRemovedWriters() {
         JobState job = assignSlices(createJob(2_000), 0, 400);
 
         SliceAssigner.Assignment assignment = SliceAssigner.assignSlices(job, listWriterIds(0, 250));

@@ -18,6 +18,7 @@ import io.epochsink.table.api.StoredFile.Kind;
 import io.epochsink.table.v1.ManifestInfo;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -104,8 +105,13 @@ public final class ObjectStore {
     }
 
     /** Acts like an orphan cleanup by another program. */
-    public void deleteUnrequestedFiles() {
-        List.copyOf(unrequestedFiles).forEach(this::deleteObject);
+    public void deleteUnrequestedFiles(Duration minAge) {
+        Instant cutoff = getTime().minus(minAge);
+        unrequestedFiles.stream()
+                .filter(location ->
+                        describeFile(location).orElseThrow().modifiedAt().isBefore(cutoff))
+                .toList()
+                .forEach(this::deleteObject);
     }
 
     /** Sets whether reads of {@code location} fail, as the product's verified reads of a truncated object do. */

@@ -1,5 +1,6 @@
 package io.epochsink.simulation.store;
 
+import com.google.common.collect.Iterables;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
@@ -23,7 +24,6 @@ import io.epochsink.table.api.TableStore;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Warehouse;
 import io.epochsink.table.api.Watermark;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,7 +36,6 @@ import java.util.stream.Stream;
 
 /** One coordinator process's access to the simulated store. */
 public final class SimulatedWarehouse implements Warehouse {
-    private static final Duration MAX_UNVERIFIED_AGE = Duration.ofSeconds(5);
 
     private final StoreConnection connection;
     private final SimulatedProcess process;
@@ -94,6 +93,10 @@ public final class SimulatedWarehouse implements Warehouse {
         return new Store(Objects.requireNonNull(tables.get(table), table));
     }
 
+    private void markRequested(CommitIntent.JobEpochs job) {
+        job.epochs().stream().flatMap(this::streamFileLocations).forEach(objects::markRequested);
+    }
+
     private Stream<String> streamFileLocations(PreparedEpoch epoch) {
         return objects.getLedgerRecord(epoch.getCheckpoint().getDigest()).streamFileLocations();
     }
@@ -112,6 +115,8 @@ public final class SimulatedWarehouse implements Warehouse {
 
         @Override
         public CompletableFuture<BuildResult> buildRequest(TableView base, List<CommitIntent> intents) {
+            Iterables.filter(intents, CommitIntent.Epochs.class)
+                    .forEach(epochs -> epochs.jobs().forEach(SimulatedWarehouse.this::markRequested));
             return connection.callStore(() -> {
                 BuildResult result = new IntentEncoder(
                                 table.getName(),
@@ -127,20 +132,8 @@ public final class SimulatedWarehouse implements Warehouse {
         }
 
         @Override
-        public boolean needsFileCheck(
-                PreparedEpoch
-                        epoch) { // A real orphan removal deletes only old files, so an epoch that the simulated one has
-            // damaged counts as old.
-            streamFileLocations(epoch).forEach(objects::markRequested);
-            return objects.getTime().toEpochMilli() - epoch.getClosedAtUnixMs() >= MAX_UNVERIFIED_AGE.toMillis()
-                    || !streamFileLocations(epoch).allMatch(objects::hasObject);
-        }
-
-        @Override
         public CompletableFuture<Optional<String>> findMissingFile(TableView base, CommitIntent.JobEpochs job) {
-            job.epochs().stream()
-                    .flatMap(SimulatedWarehouse.this::streamFileLocations)
-                    .forEach(objects::markRequested);
+            markRequested(job);
             return connection.callStore(() -> job.epochs().stream()
                     .flatMap(SimulatedWarehouse.this::streamFileLocations)
                     .filter(location -> !objects.hasObject(location))

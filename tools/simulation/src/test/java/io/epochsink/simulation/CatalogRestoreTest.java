@@ -3,6 +3,8 @@ package io.epochsink.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochsink.protocol.v1.AlterJob;
+import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.simulation.check.TablePair;
 import io.epochsink.simulation.check.TableSettings;
 import io.epochsink.simulation.store.SimulatedRequest;
@@ -91,6 +93,28 @@ class CatalogRestoreTest {
             scenario.runSeconds(7.9);
             assertThat(scenario.world.objects.hasObject(entry)).isTrue();
             scenario.waitUntil(() -> !scenario.world.objects.hasObject(entry));
+        });
+    }
+
+    @Test
+    void delayedCallAppliesATableRequestThatTheRestoreHasUndone() {
+        cluster.run(scenario -> {
+            scenario.world.alterJob(AlterJob.newBuilder().setJob(Scenario.JOB).setPaused(true));
+            scenario.runSeconds(90);
+            scenario.getTable().setHolding(true);
+            TableRequest.Builder request = TableRequest.newBuilder();
+            request.getSettingsBuilder().putDefaultProperties("comment", "requested");
+            new RequestClient(scenario.world).submitRequest(scenario.getTable().getName(), request);
+            scenario.holdOneCommit();
+            long backupNanos = scenario.world.scheduler.getNowNanos();
+            scenario.waitUntil(() -> scenario.world.getLog().getState().getPendingRequestsCount() == 0);
+
+            CatalogRestore restore = restoreTable(scenario, backupNanos);
+            scenario.getTable().releaseHeldCalls();
+
+            assertThat(scenario.getTable().getState().getVersion().properties()).containsEntry("comment", "requested");
+            restore.startMachines();
+            scenario.world.alterJob(AlterJob.newBuilder().setJob(Scenario.JOB).setPaused(false));
         });
     }
 

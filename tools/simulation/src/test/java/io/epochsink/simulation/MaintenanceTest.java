@@ -203,6 +203,8 @@ class MaintenanceTest {
     private void assertDeletionStops(
             int reactionSeconds, Consumer<SimulatedTable> fault, Consumer<SimulatedTable> repair) {
         cluster.run(scenario -> {
+            // Otherwise the wait for a commit would stop the deletions too.
+            scenario.getTable().getExternalClient().setProperty("epochsink.restoration-floor", "50000");
             assertThat(countDeletions(scenario, 20)).isPositive();
             fault.accept(scenario.getTable());
             scenario.runSeconds(reactionSeconds);

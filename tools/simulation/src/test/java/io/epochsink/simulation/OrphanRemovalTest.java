@@ -102,6 +102,7 @@ class OrphanRemovalTest {
             scenario.getTable().setDroppingAll(true);
             scenario.runSeconds(12);
             scenario.getTable().getExternalClient().setProperty(Rewrite.LEASE_FLOOR_PROPERTY, "50000");
+            scenario.getTable().getExternalClient().setProperty("epochsink.restoration-floor", "50000");
             // A revocation is part of a commit, which takes the sequence number of the requests in flight.
             scenario.getTable().getExternalClient().commitToAnotherBranch();
             scenario.runSeconds(15);

@@ -143,6 +143,21 @@ class StoreFailureTest {
         });
     }
 
+    @Test
+    void rollbackThatIsUndoneWithinSecondsDoesNotStopTheJob() {
+        cluster.run(scenario -> {
+            Snapshot head =
+                    scenario.getTable().getState().findSnapshot(TableState.MAIN).orElseThrow();
+            scenario.getTable().getExternalClient().rollBack();
+            scenario.runSeconds(4);
+            scenario.getTable().getExternalClient().setReference(TableState.MAIN, head, false);
+
+            scenario.runSeconds(10);
+
+            assertThat(scenario.getJob().getFailure()).isEmpty();
+        });
+    }
+
     /** The operator undoes a rollback by the last entries of the table's history. */
     @Test
     void maintenanceDoesNotMoveMainAfterARollback() {

@@ -315,7 +315,7 @@
   file: RewritePlanner
   guard: 'claimed.contains(manifest.info.getLocation())'
   replacement: 'false'
-  violation: 'other rows'
+  violation: 'Two rewrites have the input'
 
 - mechanism: a rewrite keeps the row count
   file: RewriteScheduler

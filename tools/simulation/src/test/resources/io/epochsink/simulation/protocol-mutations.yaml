@@ -94,7 +94,7 @@
   file: Comparison
   guard: 'prepared.subList(index + 1, prepared.size())'
   replacement: 'prepared'
-  violation: 'P4'
+  violation: 'does not follow epoch'
 
 - mechanism: the watermark is compared by digest
   file: Comparison
@@ -106,7 +106,7 @@
   file: Comparison
   guard: 'found.get().isRolledBack()'
   replacement: 'false'
-  violation: 'P4|No progress'
+  test: 'simulation.StoreFailureTest#rollbackThatIsUndoneWithinSecondsDoesNotStopTheJob'
 
 - mechanism: an epoch with the key of an added column is staged again
   file: JobReconciler

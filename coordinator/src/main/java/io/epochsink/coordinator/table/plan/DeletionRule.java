@@ -43,8 +43,8 @@ record DeletionRule(CollectionMarker marker, StoredFile markerFile, Duration age
                         watermark.jobUuid(),
                         Math.min(watermark.epoch(), mainEpochs.getOrDefault(watermark.jobUuid(), Long.MAX_VALUE))));
         // That watermark stays at the last epoch with a dead letter.
-        epochs.putAll(Maps.transformValues(
-                Maps.filterValues(progress, job -> job.isPublished()), TableJobs.Progress::mainEpoch));
+        Maps.filterValues(progress, job -> job.isPublished())
+                .forEach((uuid, job) -> epochs.merge(uuid, job.mainEpoch(), Math::max));
         marker.putAllCommittedEpochs(epochs);
         version.metadataLog().stream()
                 .flatMap(location -> MetadataFile.parseLocation(location).stream())

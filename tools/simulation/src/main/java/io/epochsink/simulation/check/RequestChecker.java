@@ -1,5 +1,6 @@
 package io.epochsink.simulation.check;
 
+import com.google.common.collect.Sets;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.FinishRequest;
 import io.epochsink.protocol.v1.TableRequest;
@@ -9,8 +10,10 @@ import io.epochsink.simulation.store.SimulatedTable;
 import io.epochsink.simulation.store.TableListener;
 import io.epochsink.simulation.store.TableState;
 import io.epochsink.table.api.CommitIntent;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -33,6 +36,11 @@ public final class RequestChecker implements TableListener {
 
     /** The jobs that were retired while they were deleted, and have not been submitted since. */
     private final Set<String> retiredJobs = new HashSet<>();
+
+    private final List<SimulatedRequest> builtCalls = new ArrayList<>();
+
+    /** The calls from before a restore that removed their outcomes. The catalog can still hold one, and it applies to the restored table. */
+    private final Set<SimulatedRequest> revivedCalls = Sets.newIdentityHashSet();
 
     RequestChecker(Scheduler scheduler, SimulatedTable table, Supplier<ClusterState> clusterState) {
         this.scheduler = scheduler;
@@ -67,6 +75,13 @@ public final class RequestChecker implements TableListener {
     }
 
     @Override
+    public void onRequestBuilt(SimulatedRequest request) {
+        if (request.intents().get(0) instanceof CommitIntent.Request) {
+            builtCalls.add(request);
+        }
+    }
+
+    @Override
     public void onRequestApplied(SimulatedRequest request) {
         request.epochs().stream()
                 .filter(epochs -> retiredJobs.contains(epochs.job()))
@@ -75,7 +90,7 @@ public final class RequestChecker implements TableListener {
             if (intent instanceof CommitIntent.Request queued) {
                 settledVersions.put(queued.request().getId(), table.getState().getVersionNumber() + 1);
                 if (queued.refusal().isEmpty()) {
-                    recordApplication(queued.request());
+                    recordApplication(queued.request(), revivedCalls.contains(request));
                 }
             }
         }
@@ -86,6 +101,11 @@ public final class RequestChecker implements TableListener {
         if (current.getVersionNumber() < previous.getVersionNumber()) {
             appliedVersions.values().removeIf(version -> version > current.getVersionNumber());
             retiredJobs.clear();
+            builtCalls.stream()
+                    .filter(call -> call.intents().get(0) instanceof CommitIntent.Request queued
+                            && settledVersions.getOrDefault(queued.request().getId(), Long.MAX_VALUE)
+                                    > current.getVersionNumber())
+                    .forEach(revivedCalls::add);
             // If the coordinators' state was restored too, neither it nor the table has the outcome any more.
             clusterState.get().getPendingRequestsList().stream()
                     .map(TableRequest::getId)
@@ -98,9 +118,9 @@ public final class RequestChecker implements TableListener {
                         scheduler.reportViolation("The retired job " + job + " counts in the source time again"));
     }
 
-    private void recordApplication(TableRequest request) {
+    private void recordApplication(TableRequest request, boolean isRevived) {
         if (appliedVersions.put(request.getId(), table.getState().getVersionNumber() + 1) != null
-                || finishedIds.contains(request.getId())) {
+                || (finishedIds.contains(request.getId()) && !isRevived)) {
             scheduler.reportViolation("Table request " + request.getId() + " is applied twice, or after its outcome");
         }
         if (request.hasReplay()) {

@@ -7,6 +7,7 @@ import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.runtime.EventLoop;
 import io.epochsink.runtime.ExponentialBackoff;
 import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.SequenceNumber;
 import io.epochsink.table.api.SnapshotInfo;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
@@ -63,7 +64,7 @@ final class CatalogCapabilities {
     private record SentRequest(long snapshotId, List<CommitIntent> intents) {}
 
     /** What a request asserts, explicitly or through its sequence numbers. */
-    private record Base(long headSnapshotId, long lastSequenceNumber) {
+    private record Base(long headSnapshotId, SequenceNumber lastSequenceNumber) {
         Base(TableVersion version) {
             this(version.headSnapshotId(), version.lastSequenceNumber());
         }
@@ -131,7 +132,9 @@ final class CatalogCapabilities {
     void observeVersion(TableVersion version) {
         Base previous = base;
         Base next = new Base(version);
-        if (previous == null || previous.equals(next) || next.lastSequenceNumber() < previous.lastSequenceNumber()) {
+        if (previous == null
+                || previous.equals(next)
+                || next.lastSequenceNumber().isBefore(previous.lastSequenceNumber())) {
             return;
         }
         sentRequests.stream()

@@ -206,10 +206,11 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
             creation.startCall(main.store.createDeadLetterTable(), locations -> {
                 TableVersion version = findVersion(main).orElseThrow();
                 linkRequest = TableRequest.newBuilder()
-                        .setId("link-%d-%08x".formatted(version.lastSequenceNumber(), locations.hashCode()))
+                        .setId("link-%d-%08x"
+                                .formatted(version.lastSequenceNumber().value(), locations.hashCode()))
                         .setTable(main.table)
                         .setTableUuid(version.uuid())
-                        .setBaseSequenceNumber(version.lastSequenceNumber())
+                        .setBaseSequenceNumber(version.lastSequenceNumber().value())
                         .setSettings(TableSettings.newBuilder().setDeadLetterLocations(locations))
                         .build();
                 loadNumber = context.loader.requestLoad();

@@ -84,7 +84,7 @@ final class EpochPlanner implements DataPlanner {
         jobError = "";
         reconcilers.forEach((job, reconciler) -> {
             try {
-                reconciler.reconcile(view, plan);
+                reconciler.reconcileJob(view, plan);
             } catch (RuntimeException error) {
                 // One job's state must not stop the other jobs of the table. The next view tries the job again.
                 reconciler.abandonAdoption();

@@ -105,7 +105,7 @@ final class JobReconciler {
     }
 
     /** It runs for every job of the table whenever one of them changes. */
-    void reconcile(TableView view, CommitPlan tablePlan) {
+    void reconcileJob(TableView view, CommitPlan tablePlan) {
         if (steadyPlan != null
                 && steadyPlan.view().equals(view)
                 && steadyPlan.job().equals(job)

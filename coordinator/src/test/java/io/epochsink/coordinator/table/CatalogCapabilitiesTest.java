@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import com.google.common.reflect.Reflection;
 import io.epochsink.coordinator.table.CatalogCapabilities.Feature;
 import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.SequenceNumber;
 import io.epochsink.table.api.SnapshotInfo;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
@@ -104,9 +105,21 @@ class CatalogCapabilitiesTest {
 
     private TableVersion createVersion() {
         Map<Long, SnapshotInfo> snapshots = Maps.toMap(
-                snapshotIds, id -> new SnapshotInfo(id, -1, id, 0, SnapshotInfo.Origin.OWN, "", Map.of(), false));
+                snapshotIds,
+                id -> new SnapshotInfo(
+                        id, -1, new SequenceNumber(id), 0, SnapshotInfo.Origin.OWN, "", Map.of(), false));
         long headId = Collections.max(snapshotIds);
         return new TableVersion(
-                "uuid", headId, headId, snapshots, Map.of(), Map.of(), Map.of(), Map.of(), List.of(), 0, "");
+                "uuid",
+                new SequenceNumber(headId),
+                headId,
+                snapshots,
+                Map.of(),
+                Map.of(),
+                Map.of(),
+                Map.of(),
+                List.of(),
+                0,
+                "");
     }
 }

@@ -109,7 +109,7 @@ final class ReplayTarget {
     /** Returns the lease for the files of the next batch. */
     long getLease() {
         TableVersion version = table.getVersion();
-        return Math.max(version.lastSequenceNumber(), Rewrite.getLeaseFloor(version)) + LEASE_LENGTH;
+        return Math.max(version.lastSequenceNumber().value(), Rewrite.getLeaseFloor(version)) + LEASE_LENGTH;
     }
 
     /** Returns the refusal, unless the table now has another schema. */

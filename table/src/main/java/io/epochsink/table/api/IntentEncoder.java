@@ -143,7 +143,7 @@ public record IntentEncoder(String table, TableView base, RequestFormat format, 
         format.setRequestLog(base.getRequestLog()
                 .addEntry(
                         request.getId(),
-                        base.getVersion().lastSequenceNumber() + 1,
+                        base.getVersion().lastSequenceNumber().value() + 1,
                         refusal,
                         limits.requestLogCapacity()));
     }

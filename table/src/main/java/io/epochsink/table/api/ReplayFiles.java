@@ -39,6 +39,6 @@ public final class ReplayFiles {
     }
 
     public static boolean hasLeaseEnded(long lease, TableVersion version) {
-        return lease < Math.max(version.lastSequenceNumber(), Rewrite.getLeaseFloor(version));
+        return lease < Math.max(version.lastSequenceNumber().value(), Rewrite.getLeaseFloor(version));
     }
 }

@@ -40,7 +40,7 @@ public record Rewrite(String tableUuid, RewriteTask task, RewriteResult result, 
     /** Returns whether the base has all inputs, and the outputs are still safe from orphan removal. */
     public boolean isApplicable(TableVersion base, ManifestIndex manifests) {
         return base.uuid().equals(tableUuid)
-                && base.lastSequenceNumber() <= task.getMaxBaseSequenceNumber()
+                && base.lastSequenceNumber().value() <= task.getMaxBaseSequenceNumber()
                 && getLeaseFloor(base) <= task.getMaxBaseSequenceNumber()
                 && manifests.locations().containsAll(getLocations(task.getInputsList()))
                 && (!dropsDeleteFiles(task) || areDeletesUnused(manifests))

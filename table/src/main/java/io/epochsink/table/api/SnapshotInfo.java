@@ -11,7 +11,7 @@ import java.util.Map;
 public record SnapshotInfo(
         long id,
         long parentId,
-        long sequenceNumber,
+        SequenceNumber sequenceNumber,
         long timestampMillis,
         Origin origin,
         String manifestList,

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record TableVersion(
         String uuid,
-        long lastSequenceNumber,
+        SequenceNumber lastSequenceNumber,
         long headSnapshotId,
         Map<Long, SnapshotInfo> snapshots,
         Map<String, Reference> references,
@@ -62,7 +62,8 @@ public record TableVersion(
     public boolean awaitsRollbackRepair() {
         return watermarks().values().stream().anyMatch(Watermark::isRolledBack)
                 && findHead()
-                        .filter(head -> head.isOwnCommit() && head.sequenceNumber() == lastSequenceNumber())
+                        .filter(head ->
+                                head.isOwnCommit() && head.sequenceNumber().equals(lastSequenceNumber))
                         .isEmpty();
     }
 

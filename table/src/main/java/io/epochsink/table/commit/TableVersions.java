@@ -4,6 +4,7 @@ import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
+import io.epochsink.table.api.SequenceNumber;
 import io.epochsink.table.api.SnapshotInfo;
 import io.epochsink.table.api.SnapshotInfo.Origin;
 import io.epochsink.table.api.TableVersion;
@@ -30,7 +31,7 @@ public final class TableVersions {
     public static TableVersion describeEarlierVersion(TableMetadata metadata) {
         return new TableVersion(
                 metadata.uuid(),
-                metadata.lastSequenceNumber(),
+                new SequenceNumber(metadata.lastSequenceNumber()),
                 metadata.currentSnapshot() == null
                         ? -1
                         : metadata.currentSnapshot().snapshotId(),
@@ -48,7 +49,7 @@ public final class TableVersions {
         TableMetadata metadata = table.getMetadata();
         return new TableVersion(
                 metadata.uuid(),
-                metadata.lastSequenceNumber(),
+                new SequenceNumber(metadata.lastSequenceNumber()),
                 table.getHeadSnapshotId(),
                 describeSnapshots(metadata, table::isOnMain),
                 describeReferences(metadata),
@@ -79,7 +80,7 @@ public final class TableVersions {
                         snapshot -> new SnapshotInfo(
                                 snapshot.snapshotId(),
                                 Objects.requireNonNullElse(snapshot.parentId(), -1L),
-                                snapshot.sequenceNumber(),
+                                new SequenceNumber(snapshot.sequenceNumber()),
                                 snapshot.timestampMillis(),
                                 findOrigin(snapshot, isOnMain),
                                 Strings.nullToEmpty(snapshot.manifestListLocation()),

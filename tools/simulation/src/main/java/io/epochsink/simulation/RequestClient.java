@@ -52,7 +52,7 @@ record RequestClient(World world) {
         request.setId(world.createUuid())
                 .setTable(table)
                 .setTableUuid(version.uuid())
-                .setBaseSequenceNumber(version.lastSequenceNumber());
+                .setBaseSequenceNumber(version.lastSequenceNumber().value());
         world.getLog()
                 .applyRecord(
                         ClusterTransitions.newRecord().setSubmitRequest(request).build());
@@ -66,8 +66,9 @@ record RequestClient(World world) {
                 table.findWatermark(job.getName()).map(Watermark::jobUuid).orElse("");
         long batch =
                 ReplayFiles.getLastBatches(table.getVersion()).getOrDefault(ReplayFiles.getStagingId(jobUuid), 0L) + 1;
-        long lease = Math.max(table.getVersion().lastSequenceNumber(), Rewrite.getLeaseFloor(table.getVersion()))
-                + REPLAY_LEASE_LENGTH;
+        long lease =
+                Math.max(table.getVersion().lastSequenceNumber().value(), Rewrite.getLeaseFloor(table.getVersion()))
+                        + REPLAY_LEASE_LENGTH;
         return ReplayBatch.newBuilder()
                 .setLease(lease)
                 .setJob(job.getName())

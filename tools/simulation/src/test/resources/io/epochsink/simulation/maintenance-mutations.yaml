@@ -97,7 +97,7 @@
 
 - mechanism: a marker is not ahead of the table
   file: DeletionRule
-  guard: 'version.lastSequenceNumber() >= marker.getLastSequenceNumber()'
+  guard: 'version.lastSequenceNumber().value() >= marker.getLastSequenceNumber()'
   replacement: 'true'
   test: 'coordinator.table.plan.DeletionRuleTest'
 
@@ -283,7 +283,7 @@
 
 - mechanism: only references that our commits removed are restored
   file: ReferenceRestorer
-  guard: 'head.sequenceNumber() > previous.lastSequenceNumber()'
+  guard: 'head.sequenceNumber().isAfter(previous.lastSequenceNumber())'
   replacement: 'true'
   violation: 'another client dropped'
 
@@ -295,7 +295,7 @@
 
 - mechanism: a rewrite needs its lease
   file: api/Rewrite
-  guard: 'base.lastSequenceNumber() <= task.getMaxBaseSequenceNumber()'
+  guard: 'base.lastSequenceNumber().value() <= task.getMaxBaseSequenceNumber()'
   replacement: 'true'
   violation: 'deleted file|although'
 
@@ -361,8 +361,8 @@
 
 - mechanism: one snapshot does not prove that the catalog shows its history
   file: TableMaintenance
-  guard: 'version.lastSequenceNumber() == 0'
-  replacement: 'version.lastSequenceNumber() <= 1'
+  guard: 'version.lastSequenceNumber().value() == 0'
+  replacement: 'version.lastSequenceNumber().value() <= 1'
   test: 'simulation.DeadLetterRollbackTest#tableWithOneCommitDeletesNothingIfTheCatalogHidesItsHistory'
 
 - mechanism: a copy of a dead letter stays until its request is fenced

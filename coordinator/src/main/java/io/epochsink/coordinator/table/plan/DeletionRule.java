@@ -28,7 +28,7 @@ record DeletionRule(CollectionMarker marker, StoredFile markerFile, Duration age
     static CollectionMarker createMarker(TableVersion version, Map<String, TableJobs.Progress> progress) {
         Map<String, Long> mainEpochs = Maps.transformValues(progress, TableJobs.Progress::mainEpoch);
         CollectionMarker.Builder marker = CollectionMarker.newBuilder()
-                .setLastSequenceNumber(version.lastSequenceNumber())
+                .setLastSequenceNumber(version.lastSequenceNumber().value())
                 .setLeaseFloor(Rewrite.getLeaseFloor(version));
         version.snapshots()
                 .values()
@@ -61,11 +61,11 @@ record DeletionRule(CollectionMarker marker, StoredFile markerFile, Duration age
     boolean isValidFor(TableVersion version, Duration gracePeriod) {
         Set<String> markedLists = Set.copyOf(marker.getManifestListsList());
         return age.compareTo(gracePeriod) >= 0
-                && version.lastSequenceNumber() >= marker.getLastSequenceNumber()
+                && version.lastSequenceNumber().value() >= marker.getLastSequenceNumber()
                 && MarkedSnapshots.findLastRestoration(version) <= marker.getLastSequenceNumber()
                 && MarkedSnapshots.descendsFrom(version, marker.getNewestSnapshotId())
                 && version.snapshots().values().stream()
-                        .filter(snapshot -> snapshot.sequenceNumber() <= marker.getLastSequenceNumber())
+                        .filter(snapshot -> snapshot.sequenceNumber().value() <= marker.getLastSequenceNumber())
                         .allMatch(snapshot -> markedLists.contains(snapshot.manifestList()));
     }
 

@@ -110,7 +110,8 @@ final class FileOwnership {
                         : Map.of();
         TableIdentity own = getIdentity();
         return Optional.ofNullable(properties.get(TABLE_PROPERTY))
-                .or(() -> Optional.ofNullable(version.lastSequenceNumber() == 0 ? own.getTable() : presumedOwner))
+                .or(() ->
+                        Optional.ofNullable(version.lastSequenceNumber().value() == 0 ? own.getTable() : presumedOwner))
                 .map(table -> TableIdentity.newBuilder()
                         .setTable(table.strip())
                         .setCatalogId(properties

@@ -73,7 +73,7 @@ final class HistoryGuard {
 
     /** Returns whether a snapshot that is due to expire has rows that were deleted since. */
     boolean isErasureDue() {
-        return removals.stream().anyMatch(snapshot -> snapshot.sequenceNumber() < erasureSequenceNumber);
+        return removals.stream().anyMatch(snapshot -> snapshot.sequenceNumber().value() < erasureSequenceNumber);
     }
 
     Optional<CommitIntent> findExpiry() {
@@ -100,12 +100,14 @@ final class HistoryGuard {
                 && base.snapshots().values().stream()
                         .filter(isExpired.or(isAncestor).negate())
                         .anyMatch(other -> settings.enabled()
-                                || other.sequenceNumber() < ancestors.get(0).sequenceNumber());
+                                || other.sequenceNumber()
+                                        .isBefore(ancestors.get(0).sequenceNumber()));
         needsTag = hasGap || prefix.size() < expiredAncestors.size();
-        missingSinceSequenceNumber =
-                needsTag ? Math.min(missingSinceSequenceNumber, base.lastSequenceNumber()) : NOT_MISSING;
+        missingSinceSequenceNumber = needsTag
+                ? Math.min(missingSinceSequenceNumber, base.lastSequenceNumber().value())
+                : NOT_MISSING;
         if (!expiredAncestors.isEmpty()
-                && base.lastSequenceNumber() - missingSinceSequenceNumber
+                && base.lastSequenceNumber().value() - missingSinceSequenceNumber
                         >= UNTAGGED_SNAPSHOT_FACTOR * settings.maxSnapshotCount()) {
             prefix =
                     ancestors

@@ -43,7 +43,7 @@ final class MarkedSnapshots {
     static long findLastRestoration(TableVersion version) {
         return version.snapshots().values().stream()
                 .filter(snapshot -> snapshot.origin() == SnapshotInfo.Origin.RESTORED_COPY)
-                .mapToLong(SnapshotInfo::sequenceNumber)
+                .mapToLong(info -> info.sequenceNumber().value())
                 .reduce(version.getLongProperty(RESTORATION_PROPERTY), Math::max);
     }
 

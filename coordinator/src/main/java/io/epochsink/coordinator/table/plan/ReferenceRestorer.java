@@ -8,6 +8,7 @@ import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CommitIntent.RestoreReference;
 import io.epochsink.table.api.MaintenanceSettings;
+import io.epochsink.table.api.SequenceNumber;
 import io.epochsink.table.api.SnapshotInfo;
 import io.epochsink.table.api.TableVersion;
 import java.time.Duration;
@@ -43,7 +44,7 @@ final class ReferenceRestorer {
 
     /** The part of one version of the table's metadata that is compared. {@code ownHead} is its head, if it is ours. */
     private record Version(
-            String location, long lastSequenceNumber, Optional<SnapshotInfo> ownHead, List<String> names) {
+            String location, SequenceNumber lastSequenceNumber, Optional<SnapshotInfo> ownHead, List<String> names) {
         Version(String location, TableVersion version) {
             this(
                     location,
@@ -87,7 +88,7 @@ final class ReferenceRestorer {
         removals.values()
                 .removeIf(removal -> removal.head().timestampMillis() <= cutoffMillis
                         || RestorationFloor.coversSequenceNumber(
-                                current, removal.head().sequenceNumber()));
+                                current, removal.head().sequenceNumber().value()));
     }
 
     /** Returns the references that a request on {@code base} restores. */
@@ -153,7 +154,7 @@ final class ReferenceRestorer {
         current.names().forEach(removals::remove);
         Version previous = comparedVersion.orElse(current);
         current.ownHead()
-                .filter(head -> head.sequenceNumber() > previous.lastSequenceNumber())
+                .filter(head -> head.sequenceNumber().isAfter(previous.lastSequenceNumber()))
                 .ifPresent(head -> previous.names().stream()
                         .filter(name -> !current.names().contains(name))
                         .forEach(name -> {

@@ -27,7 +27,7 @@ final class RewriteLeases {
 
     long issueLease(TableVersion version, MaintenanceSettings.Rewrites settings) {
         long lease = Longs.max(
-                version.lastSequenceNumber() + settings.leaseCommitCount(),
+                version.lastSequenceNumber().value() + settings.leaseCommitCount(),
                 Rewrite.getLeaseFloor(version),
                 plannedFloor);
         observeLease(lease);
@@ -46,7 +46,8 @@ final class RewriteLeases {
             return;
         }
         plannedNanos = loop.getNanoTime();
-        long nextLease = version.lastSequenceNumber() + settings.rewrites().leaseCommitCount();
+        long nextLease =
+                version.lastSequenceNumber().value() + settings.rewrites().leaseCommitCount();
         // After a commit that only raised the floor, nextLease equals the floor, so an idle table gets no further
         // commit.
         if (Math.max(nextLease - 1, highestKnownLease) >= Rewrite.getLeaseFloor(version)) {

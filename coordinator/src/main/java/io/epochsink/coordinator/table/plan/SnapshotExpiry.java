@@ -69,7 +69,7 @@ final class SnapshotExpiry {
                 .filter(snapshot -> snapshot.timestampMillis() <= maxTimestampMillis
                         && snapshot.summary()
                                 .containsKey(snapshot.isOwnCommit() ? "removed-delete-files" : "deleted-records"))
-                .mapToLong(SnapshotInfo::sequenceNumber)
+                .mapToLong(info -> info.sequenceNumber().value())
                 .findFirst()
                 .orElse(0);
     }
@@ -103,7 +103,7 @@ final class SnapshotExpiry {
             } else if (isYoungerThan(snapshot, settings.maxSnapshotAge())) {
                 retainedIds.add(snapshot.id());
             } else if (isYoungerThan(snapshot, settings.historyRetention())
-                    && snapshot.sequenceNumber() >= erasureSequenceNumber) {
+                    && snapshot.sequenceNumber().value() >= erasureSequenceNumber) {
                 byInterval.putIfAbsent(
                         snapshot.timestampMillis() / settings.historyInterval().toMillis(), snapshot);
             }
@@ -126,7 +126,8 @@ final class SnapshotExpiry {
             if (snapshot.origin() == SnapshotInfo.Origin.ROLLED_BACK) {
                 continue;
             }
-            if (count >= settings.minSnapshotCount() && snapshot.sequenceNumber() < erasureSequenceNumber) {
+            if (count >= settings.minSnapshotCount()
+                    && snapshot.sequenceNumber().value() < erasureSequenceNumber) {
                 return;
             }
             bytes += estimateBytes(snapshot.summary());

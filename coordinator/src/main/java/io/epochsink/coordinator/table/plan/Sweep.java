@@ -98,7 +98,7 @@ final class Sweep {
     Map<String, String> planProperties(TableVersion base) {
         // A marker from before a restore of the catalog can be ahead of the table.
         return RestorationFloor.planProperties(
-                base, Math.min(base.lastSequenceNumber(), rule.marker().getLastSequenceNumber()));
+                base, Math.min(base.lastSequenceNumber().value(), rule.marker().getLastSequenceNumber()));
     }
 
     /** Returns whether a deletion waits for a commit with {@link #planProperties}. */

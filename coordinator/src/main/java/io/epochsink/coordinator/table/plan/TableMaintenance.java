@@ -172,10 +172,11 @@ public final class TableMaintenance {
     private void acceptView(TableView view) {
         TableVersion version = view.getVersion();
         TableVersion previous = latestView == null ? version : latestView.getVersion();
-        if (!version.uuid().equals(previous.uuid()) || version.lastSequenceNumber() < previous.lastSequenceNumber()) {
+        if (!version.uuid().equals(previous.uuid())
+                || version.lastSequenceNumber().isBefore(previous.lastSequenceNumber())) {
             planners = Planners.create(context, jobs);
         }
-        if (latestView == null || version.lastSequenceNumber() != previous.lastSequenceNumber()) {
+        if (latestView == null || !version.lastSequenceNumber().equals(previous.lastSequenceNumber())) {
             lastCommitNanos = context.loop().getNanoTime();
         }
         if (!view.equals(latestView)) {
@@ -195,8 +196,9 @@ public final class TableMaintenance {
         planners.prefixes().advanceState(view, settings.cleanup().getPassInterval(), ownerBlocker.isEmpty());
         String damage = blocker.isEmpty() ? findDeletionBlocker(version).orElse("") : blocker;
         // A new term has learned nothing yet. Our requests never expire their base, so they leave two snapshots.
-        boolean showsHistory = version.snapshots().size() > 1 || version.lastSequenceNumber() == 0;
-        deletionBlocker = !showsHistory && version.lastSequenceNumber() > 1 && damage.isEmpty()
+        boolean showsHistory =
+                version.snapshots().size() > 1 || version.lastSequenceNumber().value() == 0;
+        deletionBlocker = !showsHistory && version.lastSequenceNumber().value() > 1 && damage.isEmpty()
                 ? "The catalog does not return earlier snapshots, so the files that it may retain are unknown"
                 : damage;
         if (showsHistory && deletionBlocker.isEmpty()) {

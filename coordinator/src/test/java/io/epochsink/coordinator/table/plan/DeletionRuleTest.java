@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.epochsink.table.api.Rewrite;
+import io.epochsink.table.api.SequenceNumber;
 import io.epochsink.table.api.SnapshotInfo;
 import io.epochsink.table.api.StoredFile;
 import io.epochsink.table.api.StoredFile.EpochFile;
@@ -86,9 +87,19 @@ class DeletionRuleTest {
     void markerIsInvalidIfAReferenceWasRestoredAfterItEvenOnceThatHasExpired() {
         TableVersion restored = new TableVersion(
                 "table-uuid",
-                6,
+                new SequenceNumber(6),
                 -1,
-                Map.of(6L, new SnapshotInfo(6, -1, 6, 0, SnapshotInfo.Origin.RESTORED_COPY, "list-6", Map.of(), false)),
+                Map.of(
+                        6L,
+                        new SnapshotInfo(
+                                6,
+                                -1,
+                                new SequenceNumber(6),
+                                0,
+                                SnapshotInfo.Origin.RESTORED_COPY,
+                                "list-6",
+                                Map.of(),
+                                false)),
                 Map.of(),
                 later.properties(),
                 Map.of(),
@@ -130,12 +141,19 @@ class DeletionRuleTest {
     private static TableVersion createVersion(long number, String manifestList, Map<String, String> properties) {
         return new TableVersion(
                 "table-uuid",
-                number,
+                new SequenceNumber(number),
                 number,
                 Map.of(
                         number,
                         new SnapshotInfo(
-                                number, -1, number, 0, SnapshotInfo.Origin.OWN, manifestList, Map.of(), false)),
+                                number,
+                                -1,
+                                new SequenceNumber(number),
+                                0,
+                                SnapshotInfo.Origin.OWN,
+                                manifestList,
+                                Map.of(),
+                                false)),
                 Map.of(),
                 properties,
                 Map.of("job", new Watermark("uuid", number, ByteString.EMPTY, "", number, 0)),

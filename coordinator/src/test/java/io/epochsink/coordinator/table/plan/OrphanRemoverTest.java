@@ -8,6 +8,7 @@ import com.google.common.reflect.Reflection;
 import io.epochsink.runtime.Alarm;
 import io.epochsink.table.api.MaintenanceSettings;
 import io.epochsink.table.api.MaintenanceStore;
+import io.epochsink.table.api.SequenceNumber;
 import io.epochsink.table.api.StoredFile;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
@@ -31,7 +32,7 @@ class OrphanRemoverTest {
             new MaintenanceSettings.Cleanup(true, Duration.ofSeconds(40), false, Duration.ZERO);
     private static final TableVersion VERSION = new TableVersion(
             "uuid",
-            100,
+            new SequenceNumber(100),
             -1,
             Map.of(),
             Map.of(),

@@ -9,6 +9,7 @@ import io.epochsink.table.api.MaintenanceSettings;
 import io.epochsink.table.api.MaintenanceSettings.Rewrites;
 import io.epochsink.table.api.MaintenanceStore.LiveManifest;
 import io.epochsink.table.api.Rewrite;
+import io.epochsink.table.api.SequenceNumber;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.RewriteResult;
@@ -27,8 +28,8 @@ class RewritePlannerTest {
                     Map.of("write.target-file-size-bytes", "1000"))
             .rewrites();
 
-    private static final TableVersion TABLE =
-            new TableVersion("table", 0, -1, Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), List.of(), 0, "");
+    private static final TableVersion TABLE = new TableVersion(
+            "table", new SequenceNumber(0), -1, Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), List.of(), 0, "");
 
     private final RewritePlanner planner = new RewritePlanner();
 

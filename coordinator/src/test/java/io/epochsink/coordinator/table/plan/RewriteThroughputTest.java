@@ -12,6 +12,7 @@ import io.epochsink.table.api.MaintenanceStore;
 import io.epochsink.table.api.MaintenanceStore.LiveManifest;
 import io.epochsink.table.api.ManifestCounts;
 import io.epochsink.table.api.Rewrite;
+import io.epochsink.table.api.SequenceNumber;
 import io.epochsink.table.api.SnapshotInfo;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
@@ -82,14 +83,14 @@ class RewriteThroughputTest {
     private TableView createView() {
         TableVersion version = new TableVersion(
                 "uuid",
-                sequenceNumber,
+                new SequenceNumber(sequenceNumber),
                 1,
                 Map.of(
                         1L,
                         new SnapshotInfo(
                                 1,
                                 -1,
-                                sequenceNumber,
+                                new SequenceNumber(sequenceNumber),
                                 0,
                                 SnapshotInfo.Origin.OWN,
                                 "",

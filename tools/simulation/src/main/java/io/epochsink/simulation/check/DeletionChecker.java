@@ -58,8 +58,10 @@ final class DeletionChecker implements TableListener {
     @Override
     public void onVersion(TableState previous, TableState current) {
         references.recordVersion(previous, current, scheduler.getNowNanos());
-        requests.removeIf(request -> request.base().getVersion().lastSequenceNumber()
-                < current.getVersion().lastSequenceNumber());
+        requests.removeIf(request -> request.base()
+                .getVersion()
+                .lastSequenceNumber()
+                .isBefore(current.getVersion().lastSequenceNumber()));
         boolean isRolledBack = table.equals(tables.main()) && tables.isRolledBack();
         rolledBackSinceNanos = isRolledBack ? Math.min(rolledBackSinceNanos, scheduler.getNowNanos()) : NEVER;
         boolean isEnabled = current.getVersion()

@@ -65,7 +65,8 @@ final class MaintenanceBacklog {
             return initialVersion.firstCommitUnixMillis() > 0;
         }
         return file.kind() instanceof StoredFile.RequestFile requestFile
-                && requestFile.maxBaseSequenceNumber() < initialVersion.lastSequenceNumber();
+                && requestFile.maxBaseSequenceNumber()
+                        < initialVersion.lastSequenceNumber().value();
     }
 
     /** Without the guard tag, another client's snapshot keeps all later ones, because their expiry would leave a gap. */

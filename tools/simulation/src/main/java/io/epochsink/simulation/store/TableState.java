@@ -8,6 +8,7 @@ import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.table.api.JobSourceTime;
 import io.epochsink.table.api.RequestLog;
+import io.epochsink.table.api.SequenceNumber;
 import io.epochsink.table.api.SnapshotInfo;
 import io.epochsink.table.api.SnapshotInfo.Origin;
 import io.epochsink.table.api.TableVersion;
@@ -191,7 +192,7 @@ public final class TableState implements TableView {
                 stored.deadLetterCount()));
         return new TableVersion(
                 name,
-                lastSequenceNumber,
+                new SequenceNumber(lastSequenceNumber),
                 getHeadSnapshotId(),
                 describeSnapshots(head.orElse(null)),
                 references,
@@ -214,7 +215,7 @@ public final class TableState implements TableView {
             newestFirst.add(new SnapshotInfo(
                     snapshot.id(),
                     snapshot.parent() == null ? -1 : snapshot.parent().id(),
-                    snapshot.sequenceNumber(),
+                    new SequenceNumber(snapshot.sequenceNumber()),
                     snapshot.timestampMillis(),
                     snapshot.origin() == Origin.OWN && !isOnMain ? Origin.ROLLED_BACK : snapshot.origin(),
                     snapshot.manifestList(),

@@ -42,9 +42,9 @@ Seeds drift with every change, so each cause has a scripted test.
 | 80578670, 80593911 | A wrong check. A restore removed the watermark of a job without a saved epoch, and the check expected the job to continue. The job cannot tell that from a removed watermark, after which it would double rows. It now must stop. | `CatalogRestoreTest` |
 | 80513651, 80599079 | A wrong check. It allowed no commit after a restore, but a request from before it can wait in the catalog and be pinned to the restored head. Now only such a request may add an epoch. | `CatalogRestoreTest` |
 
-## The seeds that 0.3.0 fails
+## The seeds that failed before 0.3.0
 
-Of 980,000 seeds between 95,000,000 and 96,000,000 (26.3 billion events), at the commit "Test the expiry of a member limit", 22 fail. No check was changed for them.
+Of 980,000 seeds between 95,000,000 and 96,000,000 (26.3 billion events), at the commit "Test the expiry of a member limit", 22 failed.
 The simulated grace period is a few seconds, and the default is 24 hours.
 
 | Seeds | Failure | Cause |
@@ -66,11 +66,36 @@ The simulated grace period is a few seconds, and the default is 24 hours.
 | Sweep only if the head is a grace period newer than the marker's | It depends on the committers' clocks. |
 | A commit raises a floor, below which nothing is restored (chosen) | It needs no memory and no clock. Only data files and manifests wait for it. Manifest lists do not, or the garbage of each empty commit would cause another. |
 
+The floor is a second guard behind three others, whose mutations it masked. Their tests now raise it first. *Wrong guess:* that a waiting
+sweep can end after one pass interval. An idle table's commit takes up to 10 s, so short grace periods then skipped passes.
+
+## Exemptions that hid limits
+
+| The checks excused | Fix |
+|---|---|
+| Files of discarded rounds above the watermark of an idle dead-letter table | Once all dead letters are published, the main table's epoch settles them. |
+| A backup within the grace period whose watermark's ledger entry was trimmed, as after a long pause | An entry stays until a marker, or a sample in memory, shows a later epoch committed a grace period ago. The age of the next entry does not prove that, because it can stay prepared. |
+| The simulated store asked for a file check whenever a file was missing, which production cannot know. | `EpochVerifier` decides by the epoch's age. |
+
+## One encoder of requests
+
+The simulation had its own copy of the rules for a request's assertions, dead letters and rewrites, so no seed could fail without the product's assertion of the schema id.
+Running the Iceberg builder in it was not tried: it needs Avro manifests and JSON metadata for every commit, and draws its own random ids.
+`IntentEncoder` and `SnapshotChain` now decide for both, and each store implements `RequestFormat`. Summaries, the lineage and the table's source time remain in the Iceberg format alone, where the tests of `table` cover them.
+
 ## What the checks do not expect
 
 | Case | Reason |
 |---|---|
 | Deletions and table requests while a table stays rolled back; deletions while the catalog hides its history | They are unsafe then. |
 | That a rolled-back dead letter is published again once its ledger entry or staged file has passed its retention | Nothing else has the row. |
-| The deletion of those files of an idle dead-letter table that a further commit could add | A request can still add them. |
-| A restore to a backup whose files were deleted, or that differs in whether deletion is allowed | Such a backup is not restored. |
+| The deletion of the manifest lists and metadata files that a further commit to an idle dead-letter table could add | A request can still add them, and a commit that fenced it could leave others. They have no rows. |
+| A restore to a backup that lacks a file, or the ledger entry of a dead letter that it has not published | Another client's expiry, or the retention, has made that backup unusable. The deletion check covers the grace period. |
+| That a call which was built before a restore has no effect after it | The catalog can hold it, and it is pinned to the restored head. Seed 96023869 applied a table request again whose effect the restore had removed. |
+| That deletion stops sooner than 14 s after a rollback, or a change of `gc.enabled` or of the owner | A view can be 10 s old, and a replica 4 s behind. |
+| That expiry spares a reference which is newer than the request's base | No requirement can assert that. It is restored instead. |
+| That the files of a manifest stay which another client has deleted | Their names are lost with it. |
+| Expiry in a catalog without tags or without the removal of snapshots | It would leave a gap, or is impossible. |
+| The deletion of metadata files from before the first commit | They are another client's. |
+| A known outcome for a table request that later ones have evicted | The table keeps a bounded number. |
+| That an epoch survives the deletion of a file that is under 5 s old, or whose request is built | No check can follow a sent request. Checking younger files would add requests to every epoch. |

@@ -56,6 +56,9 @@ public final class ObjectStore {
     /** The staged files that no request holds yet. Only these are damaged permanently, because no check can follow a sent request. */
     private final Set<String> unrequestedFiles = new LinkedHashSet<>();
 
+    /** A request can be built from draft reports, before their files are stored. */
+    private final Set<String> requestedFiles = new HashSet<>();
+
     private final Set<String> truncatedFiles = new HashSet<>();
     /** Every ledger entry that was ever written, by digest. */
     private final Map<ByteString, LedgerRecord> ledger = new HashMap<>();
@@ -77,7 +80,9 @@ public final class ObjectStore {
         List<String> parts = Splitter.on('/').splitToList(location);
         long epoch = Long.parseLong(parts.get(4), 0, parts.get(4).indexOf('-'), 10);
         putObject(location, getOwner(parts.get(0)), new EpochFile(parts.get(2), epoch), new StagedRows(rows));
-        unrequestedFiles.add(location);
+        if (!requestedFiles.contains(location)) {
+            unrequestedFiles.add(location);
+        }
     }
 
     public Optional<List<Row>> findFile(String location) {
@@ -262,6 +267,7 @@ public final class ObjectStore {
     }
 
     void markRequested(String location) {
+        requestedFiles.add(location);
         unrequestedFiles.remove(location);
     }
 

@@ -23,8 +23,8 @@ final class ValueDictionary {
     private final ByteSink entries = new ByteSink(0);
     /** The offset at which each entry starts, and then the end of the last. */
     private int[] entryOffsets = new int[INITIAL_SLOT_COUNT / 2 + 1];
-    /** An open-addressing table, at most half full, of ids plus 1. */
-    private int[] slots = new int[INITIAL_SLOT_COUNT];
+    /** An open-addressing table, at most half full, whose slots have a hash in the high half and an id plus 1 in the low. */
+    private long[] slots = new long[INITIAL_SLOT_COUNT];
 
     private int entryCount;
     /** The entries that pages use. */
@@ -64,7 +64,9 @@ final class ValueDictionary {
     }
 
     long getMemoryBytes() {
-        return entries.getArray().length + (long) Integer.BYTES * (slots.length + entryOffsets.length);
+        return entries.getArray().length
+                + (long) Long.BYTES * slots.length
+                + (long) Integer.BYTES * entryOffsets.length;
     }
 
     private BytesInput encodeIds(int[] ids) throws IOException {
@@ -79,12 +81,17 @@ final class ValueDictionary {
     }
 
     private int findOrAddEntry(byte[] values, int start, int end) {
-        int slot = findSlot(values, start, end);
-        if (slots[slot] != 0) {
-            return slots[slot] - 1;
+        int hash = hashValue(values, start, end);
+        int mask = slots.length - 1;
+        int index = hash & mask;
+        for (; slots[index] != 0; index = (index + 1) & mask) {
+            int id = (int) slots[index] - 1;
+            if (getHash(slots[index]) == hash && hasValue(id, values, start, end)) {
+                return id;
+            }
         }
         entries.write(values, start, end - start);
-        slots[slot] = ++entryCount;
+        slots[index] = (long) hash << Integer.SIZE | ++entryCount;
         entryOffsets[entryCount] = entries.getSize();
         if (2 * entryCount == slots.length) {
             growTable();
@@ -92,24 +99,28 @@ final class ValueDictionary {
         return entryCount - 1;
     }
 
-    /** Returns the slot that has the value, or the free one that it belongs in. */
-    private int findSlot(byte[] values, int start, int end) {
+    private boolean hasValue(int id, byte[] values, int start, int end) {
+        return Arrays.equals(entries.getArray(), entryOffsets[id], entryOffsets[id + 1], values, start, end);
+    }
+
+    private void growTable() {
+        long[] previous = slots;
+        slots = new long[2 * previous.length];
+        entryOffsets = Arrays.copyOf(entryOffsets, previous.length + 1);
         int mask = slots.length - 1;
-        for (int slot = hashValue(values, start, end) & mask; ; slot = (slot + 1) & mask) {
-            int id = slots[slot] - 1;
-            if (id < 0
-                    || Arrays.equals(entries.getArray(), entryOffsets[id], entryOffsets[id + 1], values, start, end)) {
-                return slot;
+        for (long slot : previous) {
+            if (slot != 0) {
+                int index = getHash(slot) & mask;
+                while (slots[index] != 0) {
+                    index = (index + 1) & mask;
+                }
+                slots[index] = slot;
             }
         }
     }
 
-    private void growTable() {
-        slots = new int[2 * slots.length];
-        entryOffsets = Arrays.copyOf(entryOffsets, slots.length / 2 + 1);
-        for (int id = 0; id < entryCount; id++) {
-            slots[findSlot(entries.getArray(), entryOffsets[id], entryOffsets[id + 1])] = id + 1;
-        }
+    private static int getHash(long slot) {
+        return (int) (slot >> Integer.SIZE);
     }
 
     private static int hashValue(byte[] values, int start, int end) {

@@ -103,7 +103,7 @@ final class FileGrouper {
 
     /** It decides for all files of a partition, because a merge of some would put their rows after later rows of the others. */
     private boolean needsMerge(List<LiveFile> staged) {
-        return LiveFile.sumBytes(staged) < minUnmergedBytes * staged.size();
+        return task.getMergesLargeFiles() || LiveFile.sumBytes(staged) < minUnmergedBytes * staged.size();
     }
 
     private Stream<List<LiveFile>> groupSmallFiles(List<LiveFile> files) {

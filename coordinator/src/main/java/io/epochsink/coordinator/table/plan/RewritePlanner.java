@@ -122,13 +122,16 @@ final class RewritePlanner {
                         .filter(manifest -> manifest.stage == CompactionStage.NEW)
                         .count()
                 > MAX_WAITING_NEW_MANIFESTS;
+        LargeFilePolicy largeFiles = LargeFilePolicy.create(deletes.data(), settings.interval(), nowNanos);
         for (Batch batch : planBatches(available, policy, needsPurge)) {
-            boolean keepsFiles = !settings.compactsFiles()
-                    || (hasManifestBacklog && batch.level() == CompactionStage.MERGED.getLevel());
+            boolean isMerge = batch.level() == CompactionStage.MERGED.getLevel();
+            boolean keepsFiles = !settings.compactsFiles() || (hasManifestBacklog && isMerge);
             tasks.add(RewriteTask.newBuilder()
                     .addAllInputs(Lists.transform(batch.inputs(), input -> input.info))
                     .setLevel(batch.level())
                     .setKeepsFiles(keepsFiles)
+                    .setMergesLargeFiles(
+                            isMerge && largeFiles.needsMerge(batch.inputs().get(0)))
                     .setPurgesDeletedRows(
                             settings.compactsFiles() && batch.inputs().stream().anyMatch(needsPurge))
                     .setTargetFileBytes(settings.targetFileBytes())

@@ -29,6 +29,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The scheduler keeps workers busy at the load of a fleet, in simulated time. A task takes a fixed time for each row. */
 class RewriteThroughputTest {
@@ -48,22 +50,67 @@ class RewriteThroughputTest {
     private long sequenceNumber;
     private long manifestCount;
     private long finalRowCount;
+    private boolean hasLargeFiles;
+    private long mergedRowCount;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void backlogOfTenMinutesIsGoneInTwelveWithTwiceTheNeededThreads(boolean hasLargeFiles) {
+        this.hasLargeFiles = hasLargeFiles;
+        IntStream.range(0, 600).forEach(second -> commitEpochs(ROWS_PER_SECOND));
+
+        runSeconds(createScheduler(2), 720);
+
+        assertThat(sequenceNumber - finalRowCount / ROWS_PER_SECOND)
+                .as("seconds of rows that are not final")
+                .isLessThan(75);
+    }
 
     @Test
-    void backlogOfTenMinutesIsGoneInTwelveWithTwiceTheNeededThreads() {
-        int threadCount = (int) (2 * ROWS_PER_SECOND * FINAL_NANOS_PER_ROW / 1_000_000_000);
+    void largeFilesAreMergedAsFarAsTheCountOfLiveFilesRequires() {
+        hasLargeFiles = true;
+        RewriteScheduler scheduler = createScheduler(2);
+
+        for (int second = 0; second < 300; second++) {
+            runSeconds(scheduler, 1);
+            assertThat(head.stream()
+                            .mapToLong(manifest -> ManifestCounts.countLiveFiles(manifest.info()))
+                            .sum())
+                    .isLessThan(20_000);
+        }
+
+        assertThat(mergedRowCount).isLessThan(270 * ROWS_PER_SECOND);
+    }
+
+    @Test
+    void largeFilesAreNotMergedWhileTheFinalEncodingIsBehind() {
+        hasLargeFiles = true;
+        RewriteScheduler scheduler = createScheduler(0.5);
+        runSeconds(scheduler, 200);
+        mergedRowCount = 0;
+
+        runSeconds(scheduler, 60);
+
+        assertThat(mergedRowCount).isZero();
+    }
+
+    /** The workers have {@code threadRatio} times the threads that the final encoding needs. */
+    private RewriteScheduler createScheduler(double threadRatio) {
+        int threadCount = (int) (threadRatio * ROWS_PER_SECOND * FINAL_NANOS_PER_ROW / 1_000_000_000);
         MaintenanceStore store =
                 Reflection.newProxy(MaintenanceStore.class, (proxy, method, arguments) -> switch (method.getName()) {
                     case "getRewriteCapacity" -> 2 * threadCount;
                     case "readManifests" -> CompletableFuture.completedFuture(List.copyOf(Lists.reverse(head)));
                     case "runRewrite" -> runTask((RewriteTask) arguments[1]);
+                    case "listRewrites" -> CompletableFuture.completedFuture(List.of());
                     default -> CompletableFuture.completedFuture(true);
                 });
-        RewriteScheduler scheduler = new RewriteScheduler(
+        return new RewriteScheduler(
                 new PlannerContext("db.table", loop, new Alarm(loop, () -> {}), store), new RewriteLeases(loop));
-        IntStream.range(0, 600).forEach(second -> commitEpochs(ROWS_PER_SECOND));
+    }
 
-        for (int second = 0; second < 720; second++) {
+    private void runSeconds(RewriteScheduler scheduler, int secondCount) {
+        for (int second = 0; second < secondCount; second++) {
             scheduler
                     .findIntent(SETTINGS)
                     .ifPresent(intent -> commitRewrites(((CommitIntent.Rewrites) intent).rewrites()));
@@ -74,10 +121,6 @@ class RewriteThroughputTest {
                 loop.advance(Duration.ofMillis(250));
             }
         }
-
-        assertThat(sequenceNumber - finalRowCount / ROWS_PER_SECOND)
-                .as("seconds of rows that are not final")
-                .isLessThan(75);
     }
 
     private TableView createView() {
@@ -143,12 +186,13 @@ class RewriteThroughputTest {
                 .sum();
         boolean isMerge = CompactionStage.isMerge(task);
         ManifestInfo.Builder output = createManifest().setSnapshotId(isMerge ? 0 : 1);
-        if (task.getInputs(0).getSnapshotId() == 1) {
+        if (task.getInputs(0).getSnapshotId() == 1 || (isMerge && hasLargeFiles && !task.getMergesLargeFiles())) {
             output.setExistingRowCount(rowCount).setExistingFileCount((int) task.getInputsList().stream()
                     .mapToLong(ManifestCounts::countLiveFiles)
                     .sum());
         } else {
             output.setAddedRowCount(rowCount).setAddedFileCount(1);
+            mergedRowCount += isMerge ? rowCount : 0;
         }
         CompletableFuture<RewriteResult> result = new CompletableFuture<>();
         loop.schedule(

@@ -49,6 +49,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [From a Kafka fetch to the uploaded bytes](writer-throughput.md)
 - [Process start and memory](process-start.md)
 - [The cost of a PUT](s3-client.md)
+- [Staging an epoch before its close](early-staging.md)
 - [Hedging uploads](upload-hedging.md)
 - [Storage settings from the catalog](catalog-storage-settings.md)
 

@@ -17,7 +17,7 @@ The roofline is the slowest PUT of the last files: 30 ms for one, and 93 ms for 
 | A copy of each record in a buffer of the group | Rejected. It needs another memory budget, and something must free it on every path. |
 | **Immutable marks of each log's end** | Chosen. A reader gets the records between two marks from the open frame and the page cache. It changes nothing, so there is nothing to undo. |
 
-The one encoder takes an epoch in parts, and an epoch without early parts is its last part alone. A part costs about 0.5 ms, so there are at
+The one encoder takes an epoch in parts, and an epoch without early parts is its last part alone. Each part visits every log and creates its decoders, so there are at
 most three: 60 ms before the expected close, also 200 ms before it from 1 MiB, and also 500 ms from 4 MiB. An epoch under 256 KiB has none.
 
 Early parts ignore the priority of slices. So they never decide what is omitted: any limit discards them, and the close stages from the log.
@@ -48,3 +48,18 @@ the one above. No run had a violation.
 
 The second machine was about a fifth slower in the first and last rows, as the simulator's CPU time shows. So the second row's gain is mostly
 noise. In the last row the coordinator's own uploads, which had no extra requests, took until 161 ms.
+
+## What remains
+
+Medians in ms for one process, from temporary timers, on a third and slower machine:
+
+| | The close arrives | The source's last records | Cut, with a write to each log | Submit and encode the last part | Draft and upload | Report |
+|---|---|---|---|---|---|---|
+| 50 writers | 3 | 1.5 | 6.5 | 9.7 | 44 | 1.5 |
+| 400 writers, on a pool | 2 | 9.8 | 12 | 17 | 62 | 6.3 |
+
+The writes to the logs could overlap the upload. That was not built, because the cut would have to fix a frame's end before the frame is written.
+Omitting them for an epoch that is saved soon was rejected: a process that is killed must still replay its closed epochs from its log.
+
+Most runs had one epoch of 0.5 to 2.3 s, also before this work. In one that was traced, a PUT and its duplicate both waited a second inside the simulator, which at that time
+copied a completed multipart upload under the lock that every large PUT needs.

@@ -64,11 +64,18 @@ The SDK costs more than those 0.05 cores. These runs alternate release 0.2.0 wit
 | `shared-table`, 80 s, two seeds | 1.93, 2.00 / 2.29, 2.36 | 299, 305 / 344, 353 | 181 / 194 |
 
 The SDK alone also lowers a writer's throughput. `bench-sources` for Avro gave 321, 298, 612 and 480 thousand events per CPU second with 0.2.0, on three
-machines, and 301, 208, 431 and 426 thousand with the commit that deletes the direct client. Where that time goes was not profiled.
+machines, and 301, 208, 431 and 426 thousand with the commit that deletes the direct client.
 
 A warm PUT takes 0.6 to 0.9 ms of CPU under C1 on a loaded machine, and its profile is flat: a third is the HTTP client, a sixth the signer. Two
 remedies were tried once each, and not adopted. C2 on the coordinators doubled their CPU time in the first 80 s of `shared-table`, and gave 1,177 / 2,027 ms against
 1,108 / 1,828. Compiling after 15 invocations instead of 200 saved 0.06 cores in `steady`, for 20 MB in each writer.
+
+## Large PUTs
+
+Both releases saved one Avro backlog side by side under a profiler, in 19 and 22 CPU seconds. The upload threads took about 1.0 s with the SDK, against 0.3 s, and the compilers 0.6 s more, some of it for other new code.
+Of the 0.5 s in `putObject`, writing to the socket took a seventh, and the CRC-32 and copies a tenth. The rest is the request pipeline, which stays interpreted for a backlog's hundred PUTs. So
+signing, checksums and chunking leave nothing to gain. Apache HttpClient writes 8 KiB at a time, and the SDK's builder has no setting for that. The other
+causes of the loss were [not in the client](writer-throughput.md#the-regression-of-030).
 
 ## Threads
 

@@ -36,6 +36,9 @@ records, on one thread under C1, three runs each:
 | Seal at 4 MiB | 104 MB | 232-264 ms | 332-385 ms |
 | Also seal at a cut from 128 KiB (chosen) | 3.7 MB | 30-32 ms | 37-48 ms |
 
+That cost follows the number of records. With records of 500 bytes, a log created and deleted a file every third epoch, for 5% of the process's CPU time. So
+a segment with fewer than 1,024 entries is now sealed at a cut only from 1 MiB.
+
 ## Throughput
 
 `ThroughputBenchmark` counts saved records per second of process CPU time, from the API through the log to Parquet files
@@ -63,8 +66,10 @@ Those runs had a warm-up of 6 s, after which C2 was still compiling on the same 
 docs/performance.md has the figures of an otherwise idle core.
 
 In a profile of the first row, the largest items were zstd, and encoding and decoding values. The log's writes, reads and
-deletes had about two thirds of zstd's samples. A cut reads an epoch once to count it, and the stager reads it again.
-Counts per frame in memory would save one read, but not for a frame in which a resume offset lies, so it was not built.
+deletes had about two thirds of zstd's samples. A cut of a backlog reads the epoch once to count it, and the stager reads it again.
+A cut that takes every record, after another that did, uses the appenders' counts instead.
+
+One physical log for all writers of a process was not built. Writing and deleting all logs now takes under 5% of the CPU time of a process with 25 writers.
 
 ## Do the tests detect faults?
 

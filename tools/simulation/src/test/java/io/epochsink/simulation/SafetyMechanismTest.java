@@ -41,7 +41,7 @@ class SafetyMechanismTest {
     private static URLClassLoader loader;
 
     static List<Mutation> listMutations() {
-        return Stream.of("protocol", "maintenance", "writer", "completeness")
+        return Stream.of("protocol", "maintenance", "writer", "completeness", "table")
                 .flatMap(area -> Mutation.readMutations(area + "-mutations.yaml").stream())
                 .toList();
     }

@@ -1,0 +1,55 @@
+# Mutation.java describes the fields.
+
+- mechanism: a stale load is discarded
+  file: TableLoader
+  guard: 'loaded.isOlderThan(view)'
+  replacement: 'false'
+  test: 'coordinator.table.TableLoaderTest'
+
+- mechanism: an overtaken load is discarded
+  file: TableLoader
+  guard: 'if (<<number > viewNumber>>)'
+  replacement: 'true'
+  test: 'coordinator.table.TableLoaderTest'
+
+- mechanism: a loss needs many loads
+  file: StaleViews
+  guard: 'loadCount > MIN_LOAD_COUNT'
+  replacement: 'true'
+  test: 'coordinator.table.TableLoaderTest'
+
+- mechanism: a loss needs a time above the replica lag
+  file: StaleViews
+  guard: 'lastLoadStartNanos - startNanos >= minDuration.toNanos()'
+  replacement: 'true'
+  test: 'coordinator.table.TableLoaderTest'
+
+- mechanism: a fence keeps an existing watermark
+  file: IntentEncoder
+  guard: '!hasWatermark(job)'
+  replacement: 'true'
+  violation: 'P[1-6]:'
+
+- mechanism: the ledger stays until its dead letters are compared
+  file: DeadLetterPlanner
+  guard: 'if (<<committed.deadLetterCount() == 0>>)'
+  replacement: 'true'
+  violation: 'unpublished dead letters need it'
+
+- mechanism: a sweep lists former directories
+  file: FilePrefixes
+  guard: 'recorded = all;'
+  replacement: ''
+  test: 'simulation.OrphanRemovalTest#filesInAFormerDataPathAreDeletedAfterAFailover'
+
+- mechanism: the outputs of an adopted rewrite are verified
+  file: RewriteScheduler
+  guard: 'MAX_UNVERIFIED_AGE.toNanos()'
+  replacement: '0L'
+  test: 'simulation.RewriteAdoptionTest#successorDoesNotCommitOutputsThatAnotherClientDeleted'
+
+- mechanism: adopted rewrites have disjoint inputs
+  file: RewriteScheduler
+  guard: 'Collections.disjoint(claimed, locations)'
+  replacement: 'true'
+  test: 'simulation.RewriteAdoptionTest#successorAdoptsOneOfTwoRewritesOfAnInput'

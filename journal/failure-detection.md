@@ -47,3 +47,9 @@ the overhead 192 ms p50 and 547 ms p99. The writers used 6.5 cores, and the larg
 The defaults stay. Half the session timeout gains 0.6 s, and only for a silent writer, because a killed process closes its
 connection. It caused no false timeout of a writer here, but five minutes of three processes say little about a thousand,
 and a coordinator did exceed it once. Halving the coordinators' timeouts failed within a minute.
+
+## The end of the session timeout
+
+A coordinator counted silent heartbeat intervals, so it noticed a timeout half an interval late on average. In the last interval it now sets a
+timer. A timer that is over 20 ms late leaves the decision to the next tick, because the node itself may have been paused with batches unread.
+`RecoveryTest` checks the bound. On real processes the gain is below the noise of one `pool-loss` run.

@@ -2,6 +2,7 @@ package io.epochsink.coordinator.node;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Comparators;
 import io.epochsink.coordinator.job.context.WriterStream;
 import io.epochsink.coordinator.pool.PoolStream;
 import io.epochsink.coordinator.state.VersionedFields;
@@ -17,6 +18,7 @@ import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.Welcome;
 import io.epochsink.protocol.v1.WriterBatch;
 import io.epochsink.protocol.v1.WriterMessage;
+import io.epochsink.runtime.EventLoop;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +32,7 @@ public final class NodeStream implements WriterStream, PoolStream {
     private static final Logger LOG = LoggerFactory.getLogger(NodeStream.class);
     private static final int MAX_DESCRIPTION_LENGTH = 200;
     private static final int MAX_BATCH_BYTES = Limits.MAX_MESSAGE_BYTES / 4;
+    private static final Duration MAX_TIMER_DELAY = Duration.ofMillis(20);
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
     private static final int PAUSE_TICK_COUNT = 20;
 
@@ -45,6 +48,7 @@ public final class NodeStream implements WriterStream, PoolStream {
     private boolean closed;
     private final SilenceDetector silence = new SilenceDetector();
     private boolean sentSinceTick;
+    private long lastBatchNanos;
     /** False for a process of a pool, whose loss the node that places writers must notice. */
     private boolean allowsPauses;
 
@@ -59,7 +63,7 @@ public final class NodeStream implements WriterStream, PoolStream {
 
     /** Takes the next batch from the writer process. */
     public void onBatch(WriterBatch batch) {
-        silence.recordBatch();
+        recordBatch();
         receivedSincePause = true;
         remainingPauseTickCount = 0;
         try {
@@ -143,16 +147,15 @@ public final class NodeStream implements WriterStream, PoolStream {
         if (remainingPauseTickCount > 0) {
             // An interval of a pause counts as one with a heartbeat.
             remainingPauseTickCount--;
-            silence.recordBatch();
+            recordBatch();
             return;
         }
         if (silence.hasTimedOut(isHandshakeComplete())) {
-            node.getTimedOutProcessIds().add(processId);
-            LOG.info("Process {} has been silent for the session timeout", description);
-            environment.observer().onSessionTimeout();
-            close("Nothing arrived within the session timeout of "
-                    + environment.settings().sessionTimeout().toMillis() + " ms");
+            closeAsSilent();
             return;
+        }
+        if (isHandshakeComplete() && silence.isInLastInterval()) {
+            scheduleTimeout();
         }
         if (!sentSinceTick) {
             sendHeartbeat();
@@ -190,12 +193,37 @@ public final class NodeStream implements WriterStream, PoolStream {
         CoordinatorBatch.Builder heartbeat = CoordinatorBatch.newBuilder();
         if (allowsPauses && receivedSincePause && watchedJobs.stream().noneMatch(node::ownsJob)) {
             receivedSincePause = false;
-            silence.recordBatch();
+            recordBatch();
             remainingPauseTickCount = PAUSE_TICK_COUNT;
             heartbeat.setPauseMs(PAUSE_TICK_COUNT
                     * (int) environment.settings().getHeartbeatInterval().toMillis());
         }
         connection.send(heartbeat.build());
+    }
+
+    private void recordBatch() {
+        silence.recordBatch();
+        lastBatchNanos = environment.loop().getNanoTime();
+    }
+
+    /** The next tick would be half an interval late on average. A late timer leaves it to that tick, because batches may be unread. */
+    private void scheduleTimeout() {
+        EventLoop loop = environment.loop();
+        Duration timeout = environment.settings().sessionTimeout();
+        loop.schedule(Comparators.max(Duration.ZERO, timeout.minus(loop.getElapsed(lastBatchNanos))), () -> {
+            Duration delay = loop.getElapsed(lastBatchNanos).minus(timeout);
+            if (!closed && !delay.isNegative() && delay.compareTo(MAX_TIMER_DELAY) <= 0) {
+                closeAsSilent();
+            }
+        });
+    }
+
+    private void closeAsSilent() {
+        node.getTimedOutProcessIds().add(processId);
+        LOG.info("Process {} has been silent for the session timeout", description);
+        environment.observer().onSessionTimeout();
+        close("Nothing arrived within the session timeout of "
+                + environment.settings().sessionTimeout().toMillis() + " ms");
     }
 
     private void onMessage(WriterMessage message) {

@@ -41,4 +41,9 @@ final class SilenceDetector {
         return silentTickCount
                 > NodeSettings.HEARTBEATS_PER_TIMEOUT * (isHandshakeComplete ? factor : HANDSHAKE_TIMEOUT_FACTOR);
     }
+
+    /** Returns whether an ordinary timeout ends before the next tick. */
+    boolean isInLastInterval() {
+        return remainingExtensionTickCount == 0 && silentTickCount == NodeSettings.HEARTBEATS_PER_TIMEOUT;
+    }
 }

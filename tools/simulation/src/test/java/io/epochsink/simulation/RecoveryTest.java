@@ -56,6 +56,21 @@ class RecoveryTest {
         });
     }
 
+    @Test
+    void silentProcessLosesItsSlicesWithinTheSessionTimeout() {
+        cluster.runEachStep(10, (scenario, step) -> {
+            scenario.runSeconds(step * 0.03);
+            RoundId round = scenario.getJob().getRound();
+            WriterMachine machine = scenario.world.writers.get(0);
+
+            machine.kill(false);
+            scenario.runSeconds(1.55);
+
+            assertThat(scenario.getJob().getRound()).isNotEqualTo(round);
+            machine.startIfStopped();
+        });
+    }
+
     private static void pauseProcess(Scenario scenario, WriterMachine machine, double seconds) {
         machine.getProcess().pause();
         scenario.runSeconds(seconds);

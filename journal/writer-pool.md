@@ -91,3 +91,22 @@ pool that error is now retried, and the job saved rows on another process after 
 The first epoch holds 70,000 to 80,000 rows, and a steady one of 33,000 is reported in 0.1 to 0.3 s. The longer warm-up had one run, under a
 varying load, and would cost CPU time at every start, so it was not adopted. The generic warm-up job exercises neither the source nor the
 job's column types, which may explain the rest.
+
+## A shorter takeover
+
+The measurement was repeated on idle 8-core machines, with one run of five faults for each row. The last row ran on another machine, and the
+machines differ in speed. No run had a violation.
+
+| Build; each row adds a change | Align to the last report | Stall median / worst |
+|---|---|---|
+| As above | 1.07 to 1.21 s | 3.60 / 4.13 s |
+| A timer for the [end of the session timeout](failure-detection.md#the-end-of-the-session-timeout) | | 3.68 / 4.19 s |
+| The warm-up has ten slices and encoded rows, and a pool's process runs it 20 times unless it is assigned first | | 3.15 / 3.77 s |
+| A process's first epoch of a running job has at most 1 MiB instead of 4 | 0.44 to 0.73 s | 2.81 / 3.31 s |
+
+In a profile, a takeover spent 0.4 s on announcing assignments, 0.2 s on creating log files, 0.4 s on encoding and 0.15 s on the upload.
+The repeated warm-up was adopted after all. In one comparison with an unassigned `--job` process, it cost 2.4 s of CPU time, 43 MB of RSS and 38 log
+lines. The smaller epoch is limited to pools, because `saturated-recovery` gained nothing from it.
+
+The floor is 1.9 to 2.7 s: 1.5 to 2.3 s from the last save to the timeout, 0.1 s to align and 0.3 s to commit. The median misses its target
+of 2.5 s.

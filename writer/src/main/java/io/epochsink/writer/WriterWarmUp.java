@@ -18,14 +18,18 @@ import io.epochsink.runtime.Futures;
 import io.epochsink.writer.log.FileLogDisk;
 import io.epochsink.writer.session.SessionContext;
 import io.epochsink.writer.session.Transport;
+import io.epochsink.writer.staging.RowEncoder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +43,8 @@ final class WriterWarmUp implements Transport.Stream, WriterListener {
     private static final Logger LOG = LoggerFactory.getLogger(WriterWarmUp.class);
     private static final String NAME = "warm-up";
     private static final int EPOCH_COUNT = 3;
-    private static final int RECORDS_PER_EPOCH = 1_000;
+    private static final int RECORDS_PER_SLICE = 100;
+    private static final int SLICE_COUNT = 10;
     private static final int TIMEOUT_MILLIS = 30_000;
     private static final RoundId ROUND = RoundId.newBuilder()
             .setClusterUuid(NAME)
@@ -52,8 +57,16 @@ final class WriterWarmUp implements Transport.Stream, WriterListener {
               {"id": 1, "name": "id", "required": false, "type": "long"},
               {"id": 2, "name": "text", "required": false, "type": "string"},
               {"id": 3, "name": "time", "required": false, "type": "timestamptz"},
-              {"id": 4, "name": "weight", "required": false, "type": "double"}]}""";
+              {"id": 4, "name": "weight", "required": false, "type": "double"},
+              {"id": 5, "name": "count", "required": false, "type": "int"}]}""";
 
+    private static final TableLayout LAYOUT = TableLayout.newBuilder()
+            .setFormatVersion(2)
+            .setSchemaJson(SCHEMA)
+            .setPartitionSpecJson("{\"spec-id\": 0, \"fields\": []}")
+            .build();
+
+    private final RowEncoder rowEncoder = RowEncoder.create(LAYOUT);
     private final EventLoop loop;
     private final Path directory;
     private final CompletableFuture<Void> done = new CompletableFuture<>();
@@ -91,11 +104,9 @@ final class WriterWarmUp implements Transport.Stream, WriterListener {
     @Override
     public void beforeEpochClose() {
         for (SliceWriter slice : slices) {
-            long end = Math.min(slice.getNextOffset() + RECORDS_PER_EPOCH, (long) EPOCH_COUNT * RECORDS_PER_EPOCH);
+            long end = Math.min(slice.getNextOffset() + RECORDS_PER_SLICE, (long) EPOCH_COUNT * RECORDS_PER_SLICE);
             for (long offset = slice.getNextOffset(); offset < end; offset++) {
-                String record = "{\"id\":" + offset + ",\"text\":\"record " + offset
-                        + "\",\"time\":\"2024-01-02T03:04:05.678Z\",\"weight\":1.5}";
-                var unused = slice.tryAppend(offset, Payload.ofJson(record));
+                var unused = slice.tryAppend(offset, createPayload(slice.getSlice(), offset));
             }
         }
     }
@@ -131,6 +142,16 @@ final class WriterWarmUp implements Transport.Stream, WriterListener {
     @Override
     public void abort() {}
 
+    private Payload createPayload(int slice, long offset) {
+        String text = "record " + offset + " of slice " + slice;
+        if (slice % 2 == 0) {
+            return Payload.ofJson("{\"id\":" + offset + ",\"text\":\"" + text
+                    + "\",\"time\":\"2024-01-02T03:04:05.678Z\",\"weight\":1.5,\"count\":7}");
+        }
+        byte[] row = rowEncoder.encodeValues(offset, text, Instant.ofEpochSecond(offset), 1.5, slice);
+        return Payload.ofRow(row, 0, row.length);
+    }
+
     private WriterEnvironment createEnvironment(WriterEnvironment shared) {
         Transport transport = (address, streamListener) -> {
             listener = streamListener;
@@ -156,17 +177,13 @@ final class WriterWarmUp implements Transport.Stream, WriterListener {
                 .setJobUuid(NAME)
                 .setResumeEpoch(1)
                 .setIsGroup(true)
-                .setSpec(JobSpec.newBuilder().setName(NAME).setFixedSliceCount(1))
-                .setLayout(TableLayout.newBuilder()
-                        .setFormatVersion(2)
-                        .setSchemaJson(SCHEMA)
-                        .setPartitionSpecJson("{\"spec-id\": 0, \"fields\": []}")
-                        .setDataLocation("file:" + directory))
+                .setSpec(JobSpec.newBuilder().setName(NAME).setFixedSliceCount(SLICE_COUNT))
+                .setLayout(LAYOUT.toBuilder().setDataLocation("file:" + directory))
                 .addAssignments(WriterAssignment.newBuilder()
                         .setWriterId(NAME)
                         .setJoinSequence(join.getSequence())
-                        .addSlices(0)
-                        .addResumeOffsets(0));
+                        .addAllSlices(IntStream.range(0, SLICE_COUNT).boxed().toList())
+                        .addAllResumeOffsets(Collections.nCopies(SLICE_COUNT, 0L)));
     }
 
     private static Progress.Builder createProgress(long savedEpoch) {

@@ -2,6 +2,7 @@ package io.epochsink.sources;
 
 import io.epochsink.protocol.v1.Refusal;
 import io.epochsink.protocol.v1.Report;
+import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.SourceSpec;
 import io.epochsink.sources.format.RecordFormats;
 import io.epochsink.sources.spi.JobFailures;
@@ -30,6 +31,7 @@ final class HostedJob implements AutoCloseable {
     private final Map<String, Listener> listenersByWriterId = new ConcurrentHashMap<>();
     private volatile @Nullable OpenSource openSource;
     private volatile boolean isClosed;
+    private RoundId checkedRound = RoundId.getDefaultInstance();
 
     HostedJob(String jobName, SourceFactory factory, @Nullable HistoryFile history) {
         this.jobName = jobName;
@@ -59,6 +61,10 @@ final class HostedJob implements AutoCloseable {
 
     /** A job that was deleted and submitted again gets a new source. */
     private synchronized Source getOrOpenSource(Assignment assignment) {
+        if (!assignment.round().equals(checkedRound)) {
+            RecordFormats.checkMappedColumns(assignment.spec(), assignment.layout());
+            checkedRound = assignment.round();
+        }
         OpenSource current = openSource;
         SourceSpec spec = assignment.spec().getSource();
         if (current == null || !current.jobUuid.equals(assignment.jobUuid()) || !current.spec.equals(spec)) {
@@ -102,7 +108,6 @@ final class HostedJob implements AutoCloseable {
             writerHistory.ifPresent(entries -> entries.recordAssignment(assignment));
             watchdog.setSlices(assignment.slices());
             try {
-                RecordFormats.checkMappedColumns(assignment.spec(), assignment.layout());
                 getOrOpenSource(assignment).onAssigned(writer.join(), assignment);
             } catch (RuntimeException e) {
                 JobFailures.failJob(writer.join(), e);

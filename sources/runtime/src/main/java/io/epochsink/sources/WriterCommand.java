@@ -47,6 +47,9 @@ public final class WriterCommand implements Callable<Integer> {
     /** Connecting and joining come first. */
     private static final Duration WARM_UP_DELAY = Duration.ofMillis(1_200);
 
+    /** One run loads the write path. A spare process starts with a backlog, so it needs that path compiled too. */
+    private static final int POOL_WARM_UP_COUNT = 20;
+
     @Option(
             names = "--coordinators",
             required = true,
@@ -158,7 +161,7 @@ public final class WriterCommand implements Callable<Integer> {
                 ? null
                 : MonitoringServer.start(httpAddress.get(), transportSecurity, new WriterMonitor(host))) {
             Thread.sleep(WARM_UP_DELAY.toMillis());
-            host.warmUpIfUnassigned();
+            host.warmUpWhileUnassigned(pool == null ? 1 : POOL_WARM_UP_COUNT);
             new CountDownLatch(1).await();
         }
         return 0;

@@ -39,8 +39,12 @@ final class WriterHost implements PoolHost {
     }
 
     /** Uses the time in which the process waits for coordinators, a round or a placement. */
-    void warmUpIfUnassigned() {
-        if (writers.stream().allMatch(writer -> writer.getStatistics().roundCount() == 0)) {
+    void warmUpWhileUnassigned(int maxRunCount) {
+        for (int count = 0;
+                count < maxRunCount
+                        && writers.stream()
+                                .allMatch(writer -> writer.getStatistics().roundCount() == 0);
+                count++) {
             client.warmUp();
         }
     }

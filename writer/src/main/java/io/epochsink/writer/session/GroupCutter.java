@@ -26,6 +26,8 @@ import java.util.stream.IntStream;
 final class GroupCutter {
     /** A round saves part of a large backlog within seconds, even on one core. */
     private static final long INITIAL_BYTES = 4 << 20;
+    /** The limit of the first epoch in a pool's process that takes over slices. The job is stalled until that epoch is saved. */
+    private static final long TAKEOVER_BYTES = 1 << 20;
     /** Each epoch has a file for every partition, so the limit reaches its maximum in few epochs. */
     private static final int GROWTH_FACTOR = 4;
 
@@ -33,7 +35,8 @@ final class GroupCutter {
 
     /** What the group of a process's next round starts with, so that frequent rounds neither slow nor starve a backlog. */
     record History(long maxBytes, boolean hasBacklog, Map<Integer, Integer> omittedEpochCounts) {
-        static final History NONE = new History(0, false, Map.of());
+        static final History NONE = new History(INITIAL_BYTES, false, Map.of());
+        static final History TAKEOVER = new History(TAKEOVER_BYTES, false, Map.of());
     }
 
     /** The log of one member is unreadable or corrupt. */
@@ -64,13 +67,15 @@ final class GroupCutter {
         this.cutters = cutters;
         this.idleTimeout = idleTimeout;
         inputOrder = new InputOrder(cutters.size(), history.hasBacklog(), history.omittedEpochCounts());
-        maxBytes = Longs.constrainToRange(history.maxBytes(), INITIAL_BYTES, MAX_BYTES);
+        maxBytes = history.maxBytes();
     }
 
     /** It may be called during a cut. An epoch that was abandoned may have been too large, so the limit starts again. */
     History getHistory(boolean isEpochAbandoned) {
         return new History(
-                isEpochAbandoned ? 0 : 2 * reportedBytes, inputOrder.hasBacklog(), inputOrder.getOmittedEpochCounts());
+                Longs.constrainToRange(isEpochAbandoned ? 0 : 2 * reportedBytes, INITIAL_BYTES, MAX_BYTES),
+                inputOrder.hasBacklog(),
+                inputOrder.getOmittedEpochCounts());
     }
 
     /** Returns what has limited the latest cut, if it left a backlog. */

@@ -175,8 +175,11 @@ final class JobRouter {
             return;
         }
         groups.stream().filter(group -> !group.isRunningIn(align.getRound())).forEach(StagingGroup::stop);
+        boolean isTakeover =
+                align.getResumeEpoch() > 1 && !align.getSpec().getPool().isEmpty();
+        GroupCutter.History initialHistory = isTakeover ? GroupCutter.History.TAKEOVER : GroupCutter.History.NONE;
         GroupCutter.History history =
-                groups.isEmpty() ? GroupCutter.History.NONE : groups.get(0).getHistory();
+                groups.isEmpty() ? initialHistory : groups.get(0).getHistory();
         groups.removeIf(group -> !group.isRunningIn(align.getRound()));
         CompletableFuture<Void> revocations = CompletableFuture.allOf(
                 removedSessionRevocations,

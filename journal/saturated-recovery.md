@@ -54,3 +54,17 @@ lost evenly over 6 s, and returned at once or over 6 s, with three seeds for eac
 An epoch needs every member, so nothing can be saved while one is silent and not yet timed out; the last timeout alone takes 1.5 s. The
 rounds add nothing to that stall, and with resets they keep the job saving. Waiting for the losses to end would add its quiet period to both
 cases, so it was not built. The simulation does not charge for the CPU time of a round.
+
+## What remains is the start of JVMs
+
+One run each, on one idle 8-core machine, with no violation. The second scenario kills all three coordinators of 60 jobs twice.
+
+| Build; each row adds a change | `saturated-recovery`: stall after the 15 s of faults | All coordinators: time to the first save |
+|---|---|---|
+| Before | 6.5 s | 6.0 and 6.1 s |
+| A valid class data archive; the catalog connection starts before Raft | 6.5 s | 5.8 and 4.7 s |
+| An earlier coordinator warm-up; a first epoch of 1 MiB | 7.4 s | 5.7 and 5.8 s |
+
+A `.pom` file on the class path had made the JVM reject the coordinators' archive without a message. That is fixed, and `LauncherIT` checks it. The other
+changes showed no gain, since the machine's cores are the limit, and were dropped. They were not measured with a machine for each node.
+Starting nine JVMs takes 2.5 to 3 s, and the cold writers' first epoch 1.8 to 2.3 s. The target of 5 s is missed.

@@ -15,6 +15,8 @@ import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The script bin/epochsink. */
 class LauncherIT {
@@ -122,6 +124,24 @@ class LauncherIT {
     void eachClassPathIsASubsetOfTheNext() throws Exception {
         assertThat(readClassPath("writer")).isSubsetOf(readClassPath("server")).noneMatch(jar -> jar.contains("ratis"));
         assertThat(readClassPath("server")).isSubsetOf(readClassPath("all"));
+    }
+
+    /** The launcher lets the JVM start without an archive that it rejects, which then only shows as a slow start. */
+    @ParameterizedTest
+    @ValueSource(strings = {"coordinator", "writer"})
+    void classDataArchiveOfTheClassPathIsAccepted(String command) throws Exception {
+        Files.write(directory.resolve("classes"), List.of("io/epochsink/cli/Main", "org/slf4j/Logger"));
+        String archiveOption = "-XX:SharedArchiveFile=test.jsa ";
+
+        Result dump = runLauncher(
+                LAUNCHER,
+                Map.of("EPOCHSINK_JAVA_OPTS", archiveOption + "-Xshare:dump -XX:SharedClassListFile=classes"),
+                command);
+        Result start =
+                runLauncher(LAUNCHER, Map.of("EPOCHSINK_JAVA_OPTS", archiveOption + "-Xshare:on"), command, "--help");
+
+        assertThat(dump.exitCode()).as(dump.output()).isZero();
+        assertThat(start.exitCode()).as(start.output()).isZero();
     }
 
     @Test

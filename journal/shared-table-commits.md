@@ -20,9 +20,9 @@ A throwaway event model compared the policies: 60 jobs, 2,500 epochs, the defaul
 | Alone: the first request is sent twice | 984 / 1,592 | 2.7 | 1,319 / 2,185 | 3.9 |
 | Start at 75% of the jobs or after 125 ms; late jobs follow at once | 1,013 / 1,724 | 3.0 | 1,281 / 2,110 | 5.1 |
 | And the hedge after 43 ms | 963 / 1,640 | 3.9 | 1,207 / 1,988 | 8.7 |
-| **And the duplicate** | 924 / 1,556 | 5.5 | 1,176 / 1,963 | 10.8 |
+| And the duplicate | 924 / 1,556 | 5.5 | 1,176 / 1,963 | 10.8 |
 | That, and a successor built during the call | 918 / 1,533 | 5.5 | 1,156 / 1,931 | 11.6 |
-| That, and twice the polls, overlapping | 906 / 1,529 | 5.4 | 1,156 / 1,935 | 10.7 |
+| **That, and twice the polls, overlapping** | 906 / 1,529 | 5.4 | 1,156 / 1,935 | 10.7 |
 
 - I expected the early start to give most of the gain. Alone it makes the p99 worse: the late jobs wait for a whole commit. It pays together with hedges that carry them.
   Starting with the first ready job was worse than waiting (1,068 / 1,775).
@@ -42,7 +42,9 @@ A throwaway event model compared the policies: 60 jobs, 2,500 epochs, the defaul
 | Before | 1,100 / 1,800 | 1,149 / 1,833 | 177 | 203 | 1,234 / 2,845 | 119 |
 | Eager | 1,027 / 1,699 | 1,057 / 1,792 | 433 | 207 | 1,260 / 2,882 | 119 |
 
-Repetitions of the eager runs gave medians of 1,019 to 1,027. The further manifest lists cost $2 a day, and the coordinators use 0.1 cores more.
+Repetitions of the eager runs gave medians of 1,019 to 1,036. The further manifest lists cost $2 a day, and the coordinators use 0.1 cores more.
+
+The doubled polls came after these runs and the two tables below. With seed 2 they cut the time from applied to seen from 68 to 43 ms, and freshness from 1,036 / 1,732 to 989 / 1,692.
 
 | Step of the median job | After the close | Its own time | Its bound on this store |
 |---|---|---|---|

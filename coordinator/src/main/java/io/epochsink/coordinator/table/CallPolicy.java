@@ -3,6 +3,7 @@ package io.epochsink.coordinator.table;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.EvictingQueue;
 import io.epochsink.runtime.EventLoop;
+import io.epochsink.runtime.ExponentialBackoff;
 import io.epochsink.table.api.CallOutcome;
 import java.time.Duration;
 import java.util.HashMap;
@@ -25,10 +26,14 @@ final class CallPolicy {
     private static final int EAGER_RESERVE = 16;
 
     /** Eager scheduling triples the calls, so it must not exhaust a catalog's rate limit again and again. */
-    private static final Duration EAGER_DELAY_AFTER_THROTTLING = Duration.ofMinutes(30);
+    private static final ExponentialBackoff EAGER_BACKOFF =
+            new ExponentialBackoff(Duration.ofMinutes(1), Duration.ofMinutes(30));
 
-    /** The first request on a base is sent twice at once if that shortens the wait of this many jobs. */
-    private static final int MIN_JOBS_PER_DUPLICATE = 8;
+    /** After this long without throttling, {@link #EAGER_BACKOFF} starts again. */
+    private static final Duration EAGER_BACKOFF_RESET_DELAY = Duration.ofMinutes(30);
+
+    /** Calls are doubled only if that shortens the wait of this many jobs. */
+    private static final int MIN_JOBS_FOR_DOUBLED_CALLS = 8;
 
     /** Each further hedge on one base needs this many more tokens, so that a wrong guess queues only one call. */
     private static final int RESERVE_PER_HEDGE = 8;
@@ -80,6 +85,7 @@ final class CallPolicy {
     private boolean isHedgeGainSufficient = true;
     private long callCount;
     private long eagerStartNanos;
+    private int eagerSuspensionCount;
 
     CallPolicy(EventLoop loop, CommitSettings settings) {
         this.loop = loop;
@@ -126,8 +132,9 @@ final class CallPolicy {
                 : findHedgeDelay(racingCallCount);
     }
 
-    boolean allowsDuplicate(int jobCount) {
-        return jobCount >= MIN_JOBS_PER_DUPLICATE && isEager();
+    /** Returns whether the first request on a base is sent twice at once, and polls are twice as frequent. */
+    boolean allowsDoubledCalls(int jobCount) {
+        return jobCount >= MIN_JOBS_FOR_DOUBLED_CALLS && isEager();
     }
 
     /** Returns the interval of reads while a call is in flight; empty if the table is read only after replies. */
@@ -168,7 +175,7 @@ final class CallPolicy {
         if (outcome instanceof CallOutcome.Throttled) {
             hedgeBudget.clearTokens();
             pollBudget.clearTokens();
-            eagerStartNanos = loop.getNanoTime() + EAGER_DELAY_AFTER_THROTTLING.toNanos();
+            suspendEagerScheduling();
         } else if (!(outcome instanceof CallOutcome.Failed)) {
             // Only against the predecessor: one call that was lost must not make every later one an overtaker.
             if (callsInFlight.containsKey(call.predecessorNumber())) {
@@ -194,6 +201,17 @@ final class CallPolicy {
                 || (settings.hedging() == HedgingMode.ADAPTIVE && isHedgeGainSufficient && !hedgeBudget.isExhausted());
         return (hedging ? "hedging after " + hedgeDelay.toMillis() + " ms" : "one call at a time")
                 + (settings.pollDuringCalls() && !pollBudget.isExhausted() ? ", polling during calls" : "");
+    }
+
+    private void suspendEagerScheduling() {
+        Duration allowedDuration = loop.getElapsed(eagerStartNanos);
+        if (allowedDuration.compareTo(EAGER_BACKOFF_RESET_DELAY) >= 0) {
+            eagerSuspensionCount = 0;
+        }
+        if (!allowedDuration.isNegative()) {
+            eagerStartNanos = loop.getNanoTime()
+                    + EAGER_BACKOFF.getDelay(eagerSuspensionCount++).toNanos();
+        }
     }
 
     private void recordLatency(Duration latency) {

@@ -131,8 +131,7 @@ final class CallScheduler {
             error = "";
         } else if (current.callsInFlight > 0) {
             policy.findPollInterval().ifPresent(interval -> {
-                if (context.alarm.checkOrArmTimeout(current.startNanos, interval)
-                        && context.loader.requestPeriodicLoad(interval)) {
+                if (context.alarm.checkOrArmTimeout(current.startNanos, interval) && requestPoll(current, interval)) {
                     policy.recordPoll();
                 }
             });
@@ -198,6 +197,12 @@ final class CallScheduler {
         attempt = null;
     }
 
+    private boolean requestPoll(Attempt current, Duration interval) {
+        return policy.allowsDoubledCalls(current.jobCount)
+                ? context.loader.requestOverlappingLoad(interval.dividedBy(2))
+                : context.loader.requestPeriodicLoad(interval);
+    }
+
     private boolean isCallDue(Attempt current, int jobCount) {
         return !current.building
                 && context.loader.hasLoaded(current.settlingLoadNumber)
@@ -250,7 +255,7 @@ final class CallScheduler {
                         sendRequest(current, current.lastRequest);
                         if (current.callsInFlight == 1
                                 && current.endedCount == 0
-                                && policy.allowsDuplicate(current.jobCount)) {
+                                && policy.allowsDoubledCalls(current.jobCount)) {
                             sendRequest(current, current.lastRequest);
                         }
                     }

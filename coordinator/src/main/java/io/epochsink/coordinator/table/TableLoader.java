@@ -88,6 +88,19 @@ final class TableLoader {
         return due;
     }
 
+    /** Like {@link #requestPeriodicLoad}, but the load may start beside one other, unless loads fail or are stale. */
+    boolean requestOverlappingLoad(Duration interval) {
+        if (error != null || staleViews != null || requestedNumber > startedNumber || !hasLoaded(startedNumber - 1)) {
+            return requestPeriodicLoad(interval);
+        }
+        boolean due = alarm.checkOrArmTimeout(lastStartNanos, interval);
+        if (due) {
+            requestLoad();
+            nextStartNanos = loop.getNanoTime();
+        }
+        return due;
+    }
+
     void startRequestedLoad() {
         if (hasLoaded(requestedNumber) || !alarm.checkOrArmDeadline(nextStartNanos)) {
             return;

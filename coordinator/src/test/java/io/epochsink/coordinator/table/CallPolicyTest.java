@@ -34,13 +34,17 @@ class CallPolicyTest {
         overtakeCall(Duration.ofMillis(200));
         assertThat(policy.isEager()).isTrue();
 
-        policy.endCall(policy.startCall(false), new CallOutcome.Throttled(Duration.ZERO));
-        for (int index = 0; index < 8; index++) {
-            overtakeCall(Duration.ofMillis(200));
+        for (int minutes : new int[] {1, 2, 4}) {
+            policy.endCall(policy.startCall(false), new CallOutcome.Throttled(Duration.ZERO));
+            policy.endCall(policy.startCall(false), new CallOutcome.Throttled(Duration.ZERO));
+            for (int index = 0; index < 8; index++) {
+                overtakeCall(Duration.ofMillis(200));
+            }
+            loop.advance(Duration.ofMinutes(minutes).minusSeconds(10));
+            assertThat(policy.isEager()).isFalse();
+            loop.advance(Duration.ofSeconds(10));
+            assertThat(policy.isEager()).isTrue();
         }
-        assertThat(policy.isEager()).isFalse();
-        loop.advance(Duration.ofMinutes(30));
-        assertThat(policy.isEager()).isTrue();
     }
 
     /** A catalog that serializes calls may receive them in either order. */

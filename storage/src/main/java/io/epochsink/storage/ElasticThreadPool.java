@@ -3,10 +3,10 @@ package io.epochsink.storage;
 import io.epochsink.runtime.FairShares;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.AbstractExecutorService;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class ElasticThreadPool extends AbstractExecutorService {
     private static final class OwnerQueue {
         final Object owner;
-        final Queue<Runnable> waitingTasks = new ArrayDeque<>();
+        final Deque<Runnable> waitingTasks = new ArrayDeque<>();
         int runningCount;
         long lastStartNumber;
 
@@ -89,8 +89,23 @@ public final class ElasticThreadPool extends AbstractExecutorService {
     private void startThreads() {
         for (Task task = takeNextTask(); task != null; task = takeNextTask()) {
             Task firstTask = task;
-            threads.execute(() -> runTasks(firstTask));
+            try {
+                threads.execute(() -> runTasks(firstTask));
+            } catch (OutOfMemoryError threadLimit) {
+                if (requeueTask(firstTask)) {
+                    return;
+                }
+                throw threadLimit;
+            }
         }
+    }
+
+    /** Queues a task for which the operating system has refused a thread. Returns whether a busy thread will take it. */
+    private synchronized boolean requeueTask(Task task) {
+        busyThreadCount--;
+        task.queue().runningCount--;
+        task.queue().waitingTasks.addFirst(task.action());
+        return busyThreadCount > 0;
     }
 
     private void runTasks(Task firstTask) {

@@ -69,6 +69,35 @@ core of a loaded machine and with the class archive, took 1.09 and 1.15 s with o
 | `--record-bytes 16384` | 16,369 | 6,470 | 106 |
 | `--record-bytes 264 --extra-columns 90` | 2,164 | 29,900 | 65 |
 
+## The regression of 0.3.0
+
+The target is 1.4 times the rate of 0.2.0. It is **missed**, and a cold process is still slower than that release. Three alternating runs of `bench-sources` on one
+machine gave 233, 233 and 282 thousand Avro events per CPU second against 284, 328 and 329, and 191, 191 and 187 thousand JSON events against 211, 198 and 210.
+
+Runs in sequence differ by more than any one change. So variants read one Avro topic at the same time, under a profiler. Release 0.2.0 took 19.3 CPU seconds.
+
+| Cause | Seconds more than 0.2.0 | Remedy |
+|---|---|---|
+| [The AWS SDK's requests](s3-client.md#large-puts) | 0.7 | None |
+| Compiling more code | 0.6 to 0.8 | None |
+| Loading classes that the archive lacks | 0.4 to 0.9 | None. The archive has what the first process loaded in 15 s, and that of 0.2.0 happened to be complete. |
+| Planning the change that stores the fields' identities | 0.3 | None; a job does it once. |
+| A lease computed its fair share for every 32 KiB | 0.3 | Reservation steps that grow |
+| Reusing the column buffers of eight threads | 0.6 | Only requests of up to 4 MiB return theirs |
+
+The last row was a **wrong guess** of this release: reuse [helps small epochs](writer-process-cost.md#a-process-of-the-fleet), but made the same code slower in a backlog. The probable cause is
+that the collector moves the buffers' headers of different threads into one cache line; aligning objects to 64 bytes recovered two thirds of the loss. Decoding now
+takes 5.4 s against 6.1, also through faster varints and an ASCII test of eight bytes at a time, which were not measured alone. Nor was the comparison of bounds by two words.
+So what remains is mostly a fixed cost per process, which this benchmark spreads over 20 s.
+
+| Tried without a gain beyond the noise of 5% | |
+|---|---|
+| C2 | Default inlining; thresholds a quarter as high |
+| Heap | A young generation of 32, 64 or 200 MB; huge pages; the parallel collector |
+
+Two encoder threads instead of eight gained 8% before the last remedy, and would lower the peak rate. Not built, with their estimated gains: a cut that skips whole segments of a backlog (2%), an archive
+that later processes extend (2%), and reused log files (6% for JSON).
+
 ## Decoding on arrival
 
 This trial with small records rejected it. [Large records](early-staging.md) later reversed that decision.

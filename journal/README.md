@@ -77,6 +77,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [One memory budget for compaction](compaction-memory.md)
 - [Why compactors fell behind on idle cores](compactor-utilization.md)
 - [Final files, and what queries pay](final-files.md)
+- [Final files, column by column](columnar-compaction.md)
 - [Queries of a table under ingestion](query-planning.md)
 
 ## Checks and measurements

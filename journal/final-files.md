@@ -6,6 +6,8 @@ Final files were plain-encoded and unsorted: up to 2.2 times the size of Spark's
 
 ## Design
 
+This is the design of 0.2.0, which [a columnar one](columnar-compaction.md) replaced.
+
 Iceberg's own writer produces them, so every `write.parquet.*` property means what it means elsewhere. The price is Hadoop's
 configuration classes on the servers' class path. Reading uses parquet-java's file reader directly, to verify page checksums.
 

@@ -412,3 +412,9 @@
   guard: 'rewrite.isValidOn(base.getVersion(), manifests)'
   replacement: 'true'
   violation: 'rewrites|twice|deleted file'
+
+- mechanism: a directory is recorded before a layout names it
+  file: EpochPlanner
+  guard: 'context.directories.isComplete() || !setsLayout(update)'
+  replacement: 'true'
+  test: 'simulation.OrphanRemovalTest#noFileIsStagedInADataPathUntilTheLedgerRecordsIt'

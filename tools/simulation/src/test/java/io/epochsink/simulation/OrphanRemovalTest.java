@@ -126,6 +126,22 @@ class OrphanRemovalTest {
         });
     }
 
+    /** A request stores its manifest list in the table's current directory. */
+    @Test
+    void noSnapshotIsAddedUntilTheLedgerRecordsTheDirectories() {
+        cluster.run(scenario -> {
+            scenario.world.objects.setRefusingPrefixRecords(true);
+            scenario.getTable().getExternalClient().changeDataPath();
+            scenario.runSeconds(10);
+            TableState state = scenario.getTable().getState();
+
+            scenario.runSeconds(5);
+
+            assertThat(scenario.getTable().getState()).isSameAs(state);
+            scenario.world.objects.setRefusingPrefixRecords(false);
+        });
+    }
+
     @Test
     void noFileIsStagedInADataPathUntilTheLedgerRecordsIt() {
         cluster.run(scenario -> {

@@ -418,3 +418,9 @@
   guard: 'context.directories.isComplete() || !setsLayout(update)'
   replacement: 'true'
   test: 'simulation.OrphanRemovalTest#noFileIsStagedInADataPathUntilTheLedgerRecordsIt'
+
+- mechanism: a directory is recorded before a request or a rewrite uses it
+  file: TableSequencer
+  guard: '!context.directories.isComplete()'
+  replacement: 'false'
+  test: 'simulation.OrphanRemovalTest#noSnapshotIsAddedUntilTheLedgerRecordsTheDirectories'

@@ -121,6 +121,8 @@ final class TableLoader {
                         view = loaded;
                         viewNumber = number;
                         viewStartNanos = startNanos;
+                        // With overlapping polls, a later load is always pending.
+                        waitingSinceNanos += Math.max(0, startNanos - waitingSinceNanos);
                         error = null;
                     }
                     finishLoad(number, Duration.ZERO);

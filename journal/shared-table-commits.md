@@ -45,6 +45,8 @@ A throwaway event model compared the policies: 60 jobs, 2,500 epochs, the defaul
 Repetitions of the eager runs gave medians of 1,019 to 1,036. The further manifest lists cost $2 a day, and the coordinators use 0.1 cores more.
 
 The doubled polls came after these runs and the two tables below. With seed 2 they cut the time from applied to seen from 68 to 43 ms, and freshness from 1,036 / 1,732 to 989 / 1,692.
+With seed 1 it went from 62 to 38 ms, and from 1,023 / 1,660 to 964 / 1,610. Those runs also prepared their epochs 14 and 38 ms earlier, which polls do not explain.
+Without hedging and polling, seed 1 had 1,407 / 3,121 before, and 1,393 / 2,873 afterwards.
 
 | Step of the median job | After the close | Its own time | Its bound on this store |
 |---|---|---|---|
@@ -82,6 +84,8 @@ Each snapshot had two summary keys for each of its jobs. With 600 jobs, the 54 s
 | Move the epochs to the manifest list's header | Constant, but the audit and the report of a rollback would read every list. |
 | Pack the epochs in every table | Saves about 1 KB a snapshot with 60 jobs, and breaks every query of those keys. |
 | **Omit the source times above 16 jobs, and pack the epochs above 100** | With every job in every snapshot and random names: 557 KB for 60 jobs in 164 snapshots, and 706 KB for 600 jobs in 69. |
+
+On real processes, 600 jobs had 581 KB after 80 s, without the hourly history. They saturated the 8 cores, and had a freshness of 4.7 / 12.5 s.
 
 One manifest for each node or commit would save 60 of 200 PUTs a second. It was not built: the ledger, the audit and orphan removal identify an epoch by its own manifest, and
 a job would again wait for others. The list stays short because the merge of a backlog skips the files. It still grows if the final encoding lags, by one manifest for each merge.

@@ -61,5 +61,14 @@ Medians in ms for one process, from temporary timers, on a third and slower mach
 The writes to the logs could overlap the upload. That was not built, because the cut would have to fix a frame's end before the frame is written.
 Omitting them for an epoch that is saved soon was rejected: a process that is killed must still replay its closed epochs from its log.
 
-Most runs had one epoch of 0.5 to 2.3 s, also before this work. In one that was traced, a PUT and its duplicate both waited a second inside the simulator, which at that time
-copied a completed multipart upload under the lock that every large PUT needs.
+## The simulator sets the p99
+
+Most runs had one epoch of 0.5 to 2.3 s, also before this work. The simulator completes a multipart upload by copying it under the one lock that every PUT of
+256 KiB needs, so each final file stops the staged files and their duplicates. The store's model has no such wait. The simulator was left as it is, because only this product would gain from the change.
+
+| 100 s on a pool, one run each | Close to call, p50 / maximum ms | Freshness p50 / p99 ms |
+|---|---|---|
+| With compaction | 128 / 1,975 | 858 / 2,951 |
+| Without | 130 / 256 | 858 / 1,494 |
+
+In a lock profile of the first run, PUTs waited 6.0 s in all for `SegmentLog.Appender`.

@@ -58,6 +58,9 @@ The simulated grace period is a few seconds, and the default is 24 hours.
 | 95731018, 95409839, 95123670, 95177737, 95612766, 95133300, 95268573 | An orphan under a former `write.data.path` stays | See [file ownership](file-ownership.md). |
 | 95212838, 95395770, 95919113 | P9: a slice is left out of 7 or 8 epochs | A wrong check. The first of those epochs held the record; they were in the table, but not yet recorded as committed. It now counts from the first record that the table lacks (`FairnessTest`). |
 
+In a later run, seed 96118424 left a job without writers. Restored coordinator state granted a term again that a late message had already
+announced, so the writer saw no change of owner and stayed in the round of the term before. A member now compares the term with that of its round.
+
 ## The restoration floor
 
 | Option | Result |

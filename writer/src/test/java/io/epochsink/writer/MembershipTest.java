@@ -211,6 +211,18 @@ class MembershipTest {
         assertThat(owner.getLastJoin().getSequence()).isEqualTo(3);
     }
 
+    /** Restored coordinator state grants a term again, so a late announcement can precede the term itself. */
+    @Test
+    void memberJoinsWhenTheOwnerRepeatsATermThatIsNewerThanItsRound() {
+        owner.sendOwner(2, owner);
+        fixture.completeRound(1, 1, Map.of(0, 0L));
+        long sequence = owner.getLastJoin().getSequence();
+
+        owner.sendOwner(2, owner);
+
+        assertThat(owner.getLastJoin().getSequence()).isGreaterThan(sequence);
+    }
+
     @Test
     void silentStreamIsReplacedAfterTheSessionTimeout() {
         owner.isSilent = true;

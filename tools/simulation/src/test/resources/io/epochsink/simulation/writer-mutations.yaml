@@ -209,3 +209,9 @@
   guard: 'earlyStaging.discardEpoch("the group has stopped");'
   replacement: ''
   test: 'writer.EarlyStagingTest'
+
+- mechanism: a member joins when its owner has a newer term
+  file: session/WriterSession
+  guard: 'Objects.requireNonNull(membership).round.getTerm() < term'
+  replacement: 'false'
+  test: 'writer.MembershipTest#memberJoinsWhenTheOwnerRepeatsATermThatIsNewerThanItsRound'

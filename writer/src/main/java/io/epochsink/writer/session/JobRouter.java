@@ -131,7 +131,7 @@ final class JobRouter {
             LOG.info("Job {} is not submitted or has no owner; waiting", jobName);
         }
         if (!updateRoute() && isRoutedTo(sender)) {
-            sessions.values().forEach(WriterSession::onOwnerConfirmed);
+            sessions.values().forEach(session -> session.onOwnerConfirmed(owner.getTerm()));
         }
     }
 

@@ -160,8 +160,12 @@ public final class WriterSession {
     }
 
     /** The owner has repeated its JobOwner, so it may now be ready for a writer that it refused as not the owner. */
-    void onOwnerConfirmed() {
-        if (state instanceof Waiting && lastRefusalCode == RefusalCode.REFUSAL_CODE_NOT_OWNER) {
+    void onOwnerConfirmed(long term) {
+        if (isMember() && Objects.requireNonNull(membership).round.getTerm() < term) {
+            // Restored coordinator state grants terms again, so the route had this term before the round's term ended.
+            invalidateJoinSequence();
+            startJoining(getOwner(), null);
+        } else if (state instanceof Waiting && lastRefusalCode == RefusalCode.REFUSAL_CODE_NOT_OWNER) {
             startJoining(getOwner(), null);
         }
     }

@@ -20,7 +20,7 @@ class UnexpectedExceptionTest {
     @ParameterizedTest
     @ValueSource(ints = {1, FormatVersions.LATEST})
     void jobContinuesAfterAnExceptionAtEachStepOfItsNode(int formatVersion) {
-        List<Simulation.Result> results = cluster.runEachStep(150, (scenario, step) -> {
+        List<Simulation.Result> results = cluster.runEachStep(300, (scenario, step) -> {
             scenario.world.replaceClusterState(scenario.world.getLog().getState().toBuilder()
                     .setFormatVersion(formatVersion)
                     .build());
@@ -28,7 +28,7 @@ class UnexpectedExceptionTest {
             if (step % 2 == 0) {
                 scenario.rescale(5);
             }
-            scenario.getOwner().getLoop().injectAfter(2 * step);
+            scenario.getOwner().getLoop().injectAfter(step);
             scenario.waitForSavedEpochs(6);
         });
 

@@ -35,6 +35,16 @@ Its clock starts at the first round, so it includes 2.5 s in which the Kafka cli
 100 columns: 14.1 s. Growing fourfold saves an epoch: three runs took just under 10, 10.2 and 10.3 s, the first and the last under a profiler. In those seconds the writers use 38 CPU seconds, of which
 compilation, class loading and page faults are 42%, and the broker, the producer and the store about 24.
 
+With the later changes of 0.3.0, seeds 1 and 2 passed, and seed 3 took 11.4 s. Its CPU-bound steps were up to twice as slow, for a reason that was not traced. So the scenario can still fail on 8 cores.
+
+## Many processes
+
+400 processes with 1,000 buckets take turns, about 14 in an epoch, and send all rows inline: 32,640 files, where a file for each process and bucket would be 380,000. That is only 25,000 rows/s,
+because inline rows count as files of 4 KB in the budget, and the node takes 1 s to store 1,000 files.
+
+With 100 columns their rows exceed the inline budget, and each process starts 64 upload threads. 100 processes on 8 cores reached a load average of 490 and lost their sessions; 400 reached the machine's
+limit on threads. `ElasticThreadPool` then lost the task whose thread was refused, by its code and a test; it now requeues it. A concurrency that grows from a few threads may keep the sessions, and was not tried for that.
+
 ## The first epoch of a burst
 
 With no known demand, 25 processes get about 640 files each. For 1,000 buckets those 16,000 files hold few rows. A smaller first guess would save most of them, but

@@ -94,3 +94,5 @@ Shares of the three nodes' samples in the first 70 s, on 8 cores:
 
 In `shared-table` a job needs 7.5 ms of CPU time from its last report to its three PUTs, and all 60 need it at once. That adds about 50 ms to the floor of 60, and
 only fewer objects per job can remove it.
+From the last report to PREPARED, the median job took 120 ms before these changes and 116 after them, in one run each. The slowest job
+was prepared 310 and 288 ms after the close.

@@ -16,7 +16,6 @@ import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.StoredFile;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -29,15 +28,7 @@ class MaintenanceTest {
     private final Scenario.Builder cluster = new Scenario.Builder();
 
     MaintenanceTest() {
-        cluster.tableProperties.putAll(Map.of(
-                TableSettings.GRACE_PERIOD,
-                "8000",
-                TableSettings.MAX_SNAPSHOTS,
-                "1",
-                TableSettings.HISTORY_RETENTION,
-                "0",
-                "epochsink.rewrite.interval-ms",
-                "1000"));
+        cluster.shortenMaintenanceIntervals();
     }
 
     @Test

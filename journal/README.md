@@ -85,9 +85,11 @@ Each entry records one design decision: the problem, the options with their figu
 - [The outside check](outside-check.md)
 - [Faults around the commit protocol](chaos-faults.md)
 - [Simulating maintenance](table-simulation.md)
+- [Checks without exemptions](simulation-checks.md)
 - [Specification review](specification-review.md)
 - [Kafka, S3 and Ratis against their sources](upstream-review.md)
 - [The simulator's object store](table-sim-store.md)
 - [The benchmark's store, and a fair Flink](benchmark-store.md)
 - [Flink as the peer](flink-comparison.md)
 - [Running the fleet](fleet.md)
+- [Where the fleet's time goes](fleet-runs.md)

@@ -118,6 +118,23 @@ class CatalogRestoreTest {
         });
     }
 
+    /** A replica that serves every load looks like a restored catalog. */
+    @Test
+    void earlierVersionStopsTheJobOnlyAfterTwentySeconds() {
+        cluster.run(scenario -> {
+            long backupNanos = scenario.world.scheduler.getNowNanos();
+            scenario.waitForSavedEpochs(3);
+            CatalogRestore restore = restoreTable(scenario, backupNanos);
+            restore.startMachines();
+
+            scenario.runSeconds(19);
+            assertThat(scenario.getJob().getFailure()).isEmpty();
+
+            restore.awaitStoppedJobs();
+            restore.resubmitAffectedJobs();
+        });
+    }
+
     /** Leaves all machines stopped. */
     private static CatalogRestore restoreTable(Scenario scenario, long backupNanos) {
         CatalogRestore restore = new CatalogRestore(scenario.world);

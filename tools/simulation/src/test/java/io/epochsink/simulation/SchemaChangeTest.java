@@ -7,11 +7,33 @@ import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.ReplaceSpec;
 import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.simulation.store.ObjectStore;
+import io.epochsink.simulation.store.SimulatedRequest;
+import io.epochsink.simulation.store.TableListener;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** {@link JobChecker} compares the schema under which each record is saved with the one at its arrival. */
 class SchemaChangeTest {
+    @Test
+    void heldChangeIsNotAppliedAfterAnotherClientHasChangedTheSchema() {
+        new Scenario.Builder().run(scenario -> {
+            scenario.getTable().addListener(new TableListener() {
+                @Override
+                public void onRequestBuilt(SimulatedRequest request) {
+                    scenario.getTable().setHolding(request.changesSchema());
+                }
+            });
+            new RequestClient(scenario.world).requestSchema(Scenario.JOB, /* isValid= */ true);
+            scenario.waitUntil(() -> scenario.getTable().getHeldCallCount() > 0);
+            scenario.getTable().getExternalClient().changeSchema();
+            int schemaId = scenario.getTable().getState().getSchemaId();
+
+            scenario.getTable().releaseHeldCalls();
+
+            assertThat(scenario.getTable().getState().getSchemaId()).isEqualTo(schemaId);
+        });
+    }
+
     @Test
     void recordsAfterAChangeAtAnyPointOfAnEpochAreSavedUnderTheNewSchema() {
         new Scenario.Builder().runEachStep(20, (scenario, step) -> {

@@ -53,3 +53,27 @@
   guard: 'Collections.disjoint(claimed, locations)'
   replacement: 'true'
   test: 'simulation.RewriteAdoptionTest#successorAdoptsOneOfTwoRewritesOfAnInput'
+
+- mechanism: a revocation spares running rewrites
+  file: RewriteLeases
+  guard: '+ 1, <<lowestUsedLease>>'
+  replacement: 'Long.MAX_VALUE'
+  test: 'coordinator.table.plan.RewriteLeasesTest'
+
+- mechanism: a new lease is not below the floor
+  file: RewriteLeases
+  guard: 'settings.leaseCommitCount(), <<Rewrite.getLeaseFloor(version)>>'
+  replacement: '0L'
+  test: 'coordinator.table.plan.RewriteLeasesTest'
+
+- mechanism: an earlier version gets the longer timeout
+  file: UnconfirmedRollback
+  guard: 'comparison.isEarlierVersion()'
+  replacement: 'false'
+  test: 'simulation.CatalogRestoreTest#earlierVersionStopsTheJobOnlyAfterTwentySeconds'
+
+- mechanism: a schema update asserts its base schema
+  file: IntentEncoder
+  guard: '<<chain.addAssertion(Assertion.SCHEMA_ID);>> format.appendFence'
+  replacement: ''
+  test: 'simulation.SchemaChangeTest#heldChangeIsNotAppliedAfterAnotherClientHasChangedTheSchema'

@@ -9,6 +9,7 @@ import io.epochsink.simulation.store.CatalogLimitation;
 import io.epochsink.simulation.store.SimulatedTable;
 import io.epochsink.simulation.store.Snapshot;
 import io.epochsink.simulation.store.TableState;
+import io.epochsink.table.api.TableVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -146,6 +147,43 @@ class DeadLetterRollbackTest {
             deadLetters.setDroppingAll(true);
             scenario.runSeconds(20);
             deadLetters.setDroppingAll(false);
+        });
+    }
+
+    /** The dead-letter table's watermark covers the numbers of the epochs that the job stages again. */
+    @Test
+    void unpublishedFilesAreKeptAfterARestoreOfTheMainTable() {
+        cluster.tableProperties.put(TableSettings.GRACE_PERIOD, "2000");
+        cluster.run(scenario -> {
+            SimulatedTable deadLetters = getDeadLetterTable(scenario);
+            long backupNanos = scenario.world.scheduler.getNowNanos();
+            scenario.waitForSavedEpochs(10);
+            CatalogRestore restore = new CatalogRestore(scenario.world);
+            restore.stopMachines(false);
+            restore.restoreTables(List.of(scenario.getTable()), backupNanos);
+            // Otherwise the wait for a commit would stop the deletions too.
+            deadLetters.getExternalClient().setProperty("epochsink.restoration-floor", "50000");
+            deadLetters.setDroppingAll(true);
+
+            restore.resubmitAffectedJobs();
+            restore.startMachines();
+            scenario.runSeconds(30);
+
+            assertThat(scenario.world.tableCheckers.get(0).findUnpublishedDeadLetters())
+                    .isPresent();
+            deadLetters.setDroppingAll(false);
+        });
+    }
+
+    @Test
+    void unlinkedTableIsValidatedAndLinked() {
+        cluster.run(scenario -> {
+            scenario.waitForSavedEpochs(10);
+
+            assertThat(scenario.getTable().getState().getVersion().properties())
+                    .containsEntry(
+                            TableVersion.DEAD_LETTER_PROPERTY,
+                            getDeadLetterTable(scenario).getName());
         });
     }
 

@@ -77,3 +77,15 @@
   guard: '<<chain.addAssertion(Assertion.SCHEMA_ID);>> format.appendFence'
   replacement: ''
   test: 'simulation.SchemaChangeTest#heldChangeIsNotAppliedAfterAnotherClientHasChangedTheSchema'
+
+- mechanism: diverged dead letters block deletion
+  file: DeadLetterPlanner
+  guard: 'job.getValue().mayHaveDiverged()'
+  replacement: 'false'
+  test: 'simulation.DeadLetterRollbackTest#unpublishedFilesAreKeptAfterARestoreOfTheMainTable'
+
+- mechanism: a dead-letter table is validated before its first commit
+  file: DeadLetterPlanner
+  guard: 'isLinked(version) || isValidated(version)'
+  replacement: 'true'
+  test: 'simulation.DeadLetterRollbackTest#unlinkedTableIsValidatedAndLinked'

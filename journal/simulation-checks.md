@@ -61,6 +61,13 @@ The simulated grace period is a few seconds, and the default is 24 hours.
 In a later run, seed 96118424 left a job without writers. Restored coordinator state granted a term again that a late message had already
 announced, so the writer saw no change of owner and stayed in the round of the term before. A member now compares the term with that of its round.
 
+The million seeds from 97,000,000, at commit 382f31cb, found these:
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 97324613 | Orphans stay | A defect of the simulated store. After a restore, an adopted rewrite lacked its manifest of removed files, which another client's expiry had deleted. The real store checks that manifest, and the simulated one now does. |
+| 97938832 | P9: a new slice is left out of 13 epochs | Not fixed. Restores of one backup of coordinator state, and resubmissions, kept removing the slice. Each time the job committed an epoch of its other slices, found the slice again, and was interrupted before the next close. Closing an epoch at once after new slices would probably avoid that, at the cost of more commits for a source that gains files continuously. |
+
 ## The restoration floor
 
 | Option | Result |

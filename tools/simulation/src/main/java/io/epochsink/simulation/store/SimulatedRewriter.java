@@ -47,6 +47,8 @@ record SimulatedRewriter(ObjectStore objects, SimulatedTable table) {
                 .map(ContentFile::deletesFrom)
                 .collect(Collectors.toSet());
         return streamLocations(rewrite.result().getLiveFilesList()).allMatch(objects::hasObject)
+                && (!rewrite.result().hasRemovedFiles()
+                        || objects.hasObject(rewrite.result().getRemovedFiles().getLocation()))
                 && streamLocations(rewrite.task().getInputsList()).noneMatch(deleteTargets::contains);
     }
 

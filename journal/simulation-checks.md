@@ -65,6 +65,7 @@ The million seeds from 97,000,000, at commit 382f31cb, found these:
 
 | Seed | Failure | Cause |
 |---|---|---|
+| 97027725 | P9: a new slice is left out of 8 epochs | Not fixed, and it needs no restore. In 16 s after the slice appeared, faults ended seven aligned rounds, each within 0.5 s. A round closes an epoch of the known slices at once, while the simulated source lists its slices every 400 ms, and the coordinator adds them only after that epoch is prepared. The first round that no fault ended added the slice after 0.3 s. |
 | 97324613 | Orphans stay | A defect of the simulated store. After a restore, an adopted rewrite lacked its manifest of removed files, which another client's expiry had deleted. The real store checks that manifest, and the simulated one now does. |
 | 97938832 | P9: a new slice is left out of 13 epochs | Not fixed. Restores of one backup of coordinator state, and resubmissions, kept removing the slice. Each time the job committed an epoch of its other slices, found the slice again, and was interrupted before the next close. Closing an epoch at once after new slices would probably avoid that, at the cost of more commits for a source that gains files continuously. |
 

@@ -61,7 +61,7 @@ Medians in ms for one process, from temporary timers, on a third and slower mach
 The writes to the logs could overlap the upload. That was not built, because the cut would have to fix a frame's end before the frame is written.
 Omitting them for an epoch that is saved soon was rejected: a process that is killed must still replay its closed epochs from its log.
 
-## The simulator sets the p99
+## The simulator can set the p99
 
 Most runs had one epoch of 0.5 to 2.3 s, also before this work. The simulator completes a multipart upload by copying it under the one lock that every PUT of
 256 KiB needs, so each final file stops the staged files and their duplicates. The store's model has no such wait. The simulator was left as it is, because only this product would gain from the change.
@@ -71,4 +71,4 @@ Most runs had one epoch of 0.5 to 2.3 s, also before this work. The simulator co
 | With compaction | 128 / 1,975 | 858 / 2,951 |
 | Without | 130 / 256 | 858 / 1,494 |
 
-In a lock profile of the first run, PUTs waited 6.0 s in all for `SegmentLog.Appender`.
+In a lock profile of the first run, PUTs waited 6.0 s in all for `SegmentLog.Appender`. On an idle machine of 32 cores, three runs with 8 processes had no such epoch.

@@ -73,6 +73,7 @@ core of a loaded machine and with the class archive, took 1.09 and 1.15 s with o
 
 The target is 1.4 times the rate of 0.2.0. It is **missed**, and a cold process is still slower than that release. Three alternating runs of `bench-sources` on one
 machine gave 233, 233 and 282 thousand Avro events per CPU second against 284, 328 and 329, and 191, 191 and 187 thousand JSON events against 211, 198 and 210.
+Run at the same time on an idle machine, it was 4 to 7% slower for Avro, 3 to 12% for JSON, and 8 to 16% for JSON of 500 bytes.
 
 Runs in sequence differ by more than any one change. So variants read one Avro topic at the same time, under a profiler. Release 0.2.0 took 19.3 CPU seconds.
 

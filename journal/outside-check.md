@@ -323,7 +323,7 @@ The tests of these fixes had not been seen to fail, or had run only in the simul
 Pausing the committer's process did not reproduce the fourth case; closing its Raft connections did. The same runs found that today's
 `job submit` did not refuse a new key if the coordinator had release 0.2.0.
 
-## The final check of release 0.3.0
+## An earlier check of release 0.3.0
 
 Each run had an 8-core machine, at the commit "Test the expiry of a member limit". `demo` passed too.
 
@@ -353,3 +353,48 @@ fails in some runs; of two earlier ones, one took 12.2 s and one passed.
 
 The stall of seed 52706 spans 45 faults. Three of the five coordinators were down twice, and there was no quorum for 15 s and
 10 s, until they had restarted and passed their vote gates. Between those periods the catalog, the storage and two writers failed.
+
+Two later runs of `chaos-completeness`, seeds 52801 and 52802, were at the commit "Count the event times of records whose epoch
+closes after the idle timeout". They lasted 90 s each, with 82 faults and 1.67 million events in all, and found no violation.
+
+## The final check of release 0.3.0
+
+Each run had an 8-core machine, at the commit "Verify a rewrite's manifest of removed files in the simulation too". **Three of the 20 runs
+failed, each on a limit of 10 s.** None lost, duplicated or misplaced a row. `demo` passed. The limit of P10 was 15 s in the earlier check.
+
+| Seed | Scenario | Faults | Longest stall | Violations |
+|---|---|---|---|---|
+| 63001 | `chaos` | 105 | 10 s | None |
+| 63002 | `chaos-maintenance` | 109 | 7 s | None |
+| 63003 | `chaos-jsonl` | 113 | 9 s | None |
+| 63004 | `chaos-kafka` | 112 | 57 s | None |
+| 63005 | `chaos-combined` | 119 | 36 s | None |
+| 63006 | `chaos-completeness` | 101 | 21 s | Seven of P10 |
+| 63007 | `chaos-completeness`, 20 jobs | 66 | 12 s | None |
+| 63008 | `chaos-pool` | 95 | 11 s | None |
+| 63009 | `chaos-backfill` | 110 | 17 s | None |
+| 63010 | `chaos-mixed-staging` | 114 | 9 s | None |
+| 63011 | `chaos-real` | 88 | 21 s | None |
+| 63012 | `chaos-real`, on a pool | 64 | 13 s | None |
+| 63013 | `noisy-neighbor`; the p99 ratio is 1.07 | 3 | 2 s | Two of P9 |
+| 63014 | `wide-bucketed` | 0 | 2 s | Two of P9 |
+| 63015 | `deletes` | 56 | 2 s | None |
+| 63016 | `restore-from-backup` | 9 | 13 s | None |
+| 63017 | `upgrade` | 3 | 17 s | None |
+| 63018 | `rolling-upgrade` | 6 | 3 s | None |
+| 63019 | `chaos-combined`, five coordinators | 90 | 12 s | None |
+
+The failures are not fixed, and no limit was raised.
+
+- **Seed 63006.** Three new Kafka jobs with a backlog showed a healthy status until 10.6 to 11.1 s after their first alignment. About 4 s later,
+  status said "12 s behind its source". The first job got its slices 2.3 s after that alignment, so status probably counts from then.
+  That cause is not confirmed. The rest of the run had no violation.
+- **Seed 63013.** Records of the noisy job waited up to 11.6 s during its own backfill over 2,160 partitions. Its one writer took 5.8, 1.7 and 3.2 s
+  to report three consecutive epochs. The other jobs had no violation.
+- **Seed 63014.** The job's backlog waited up to 13.1 s. Five more seeds, 63101 to 63105, were run to measure how often: three failed, with
+  13.0, 10.5 and 10.3 s. On the same machines, a build from before the [changes for backlogs](backlogs.md) failed four, with 21.3, 10.8, 10.7 and 12.9 s.
+
+The stall of seed 63004 spans 24 faults. In it, all coordinators were terminated twice, had full disks, and lost their disks.
+
+An hour earlier, at the commit "Join inline row groups without decoding them", 11 runs with the seeds 62001 to 62011 found no violation. They
+included `noisy-neighbor` and two runs of `wide-bucketed`, but not `chaos-completeness`.

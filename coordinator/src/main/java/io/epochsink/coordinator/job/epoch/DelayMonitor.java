@@ -23,6 +23,7 @@ public final class DelayMonitor {
     private static final Duration MAX_SAVE_TIME = Duration.ofSeconds(5);
 
     private final JobContext context;
+    private final long startNanos;
     private long caughtUpNanos;
     private EpochLimits savedLimits = new EpochLimits();
     private boolean isIdle;
@@ -34,7 +35,8 @@ public final class DelayMonitor {
 
     DelayMonitor(JobContext context) {
         this.context = context;
-        caughtUpNanos = context.loop.getNanoTime();
+        startNanos = context.loop.getNanoTime();
+        caughtUpNanos = startNanos;
         hasUnknownDelay = context.getJob().getRound().getNumber() > 0;
     }
 
@@ -94,8 +96,11 @@ public final class DelayMonitor {
         if (hasUnknownDelay && !status.hasSavedThroughUnixMs()) {
             return Optional.of("The job has not caught up since this node took it");
         }
+        // Without a saved-through time, the lag counts from the first close, which follows the discovery of slices.
+        boolean isSampleOverdue =
+                status.hasSourceLagMs() && context.loop.getElapsed(startNanos).compareTo(maxDelay) >= 0;
         // The age of the records that an input had when it was added is unknown.
-        return !status.hasSavedThroughUnixMs() && status.getSourceLagOffsets() > 0
+        return !status.hasSavedThroughUnixMs() && (status.getSourceLagOffsets() > 0 || isSampleOverdue)
                 ? Optional.of("The job has not caught up with its source yet")
                 : Optional.empty();
     }

@@ -11,6 +11,7 @@ import io.epochsink.coordinator.job.context.JobSettings;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobStatus;
 import io.epochsink.testing.ManualEventLoop;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -29,10 +30,31 @@ class DelayMonitorTest {
         DelayMonitor monitor = createMonitor(1);
         assertThat(getBlockedBy(monitor)).isEqualTo("The job has not caught up since this node took it");
 
-        monitor.recordSavedEpoch(
-                new PendingEpoch(loop, 1, loop.getNanoTime(), 1, new JobBudget(job.reportMemory, 0, 0).reserveEpoch()));
+        saveEpoch(monitor);
 
         assertThat(getBlockedBy(monitor)).isEmpty();
+    }
+
+    @Test
+    void newJobThatSavesEpochsNeedsASavedThroughTimeWithinTenSeconds() {
+        DelayMonitor monitor = createMonitor(0);
+        loop.advance(Duration.ofSeconds(9));
+        saveEpoch(monitor);
+        assertThat(getBlockedBy(monitor, JobStatus.newBuilder().setSourceLagMs(6_000)))
+                .isEmpty();
+
+        loop.advance(Duration.ofSeconds(1));
+
+        assertThat(getBlockedBy(monitor, JobStatus.newBuilder().setSourceLagMs(7_000)))
+                .isEqualTo("The job has not caught up with its source yet");
+        assertThat(getBlockedBy(
+                        monitor, JobStatus.newBuilder().setSourceLagMs(7_000).setSavedThroughUnixMs(1)))
+                .isEmpty();
+    }
+
+    private void saveEpoch(DelayMonitor monitor) {
+        monitor.recordSavedEpoch(
+                new PendingEpoch(loop, 1, loop.getNanoTime(), 1, new JobBudget(job.reportMemory, 0, 0).reserveEpoch()));
     }
 
     private DelayMonitor createMonitor(int previousRoundCount) {
@@ -49,7 +71,10 @@ class DelayMonitorTest {
     }
 
     private static String getBlockedBy(DelayMonitor monitor) {
-        JobStatus.Builder status = JobStatus.newBuilder();
+        return getBlockedBy(monitor, JobStatus.newBuilder());
+    }
+
+    private static String getBlockedBy(DelayMonitor monitor, JobStatus.Builder status) {
         monitor.populateStatus(status);
         return status.getBlockedBy();
     }

@@ -384,15 +384,19 @@ failed, each on a limit of 10 s.** None lost, duplicated or misplaced a row. `de
 | 63018 | `rolling-upgrade` | 6 | 3 s | None |
 | 63019 | `chaos-combined`, five coordinators | 90 | 12 s | None |
 
-The failures are not fixed, and no limit was raised.
+The two failures of P9 are not fixed, and no limit was raised.
 
 - **Seed 63006.** Three new Kafka jobs with a backlog showed a healthy status until 10.6 to 11.1 s after their first alignment. About 4 s later,
-  status said "12 s behind its source". The first job got its slices 2.3 s after that alignment, so status probably counts from then.
-  That cause is not confirmed. The rest of the run had no violation.
+  status said "12 s behind its source". The first job got its slices 2.3 s after that alignment, and the source lag counted from then.
+  Status now also names a delay if a term has no saved-through time after 10 s. The rest of the run had no violation.
 - **Seed 63013.** Records of the noisy job waited up to 11.6 s during its own backfill over 2,160 partitions. Its one writer took 5.8, 1.7 and 3.2 s
   to report three consecutive epochs. The other jobs had no violation.
 - **Seed 63014.** The job's backlog waited up to 13.1 s. Five more seeds, 63101 to 63105, were run to measure how often: three failed, with
   13.0, 10.5 and 10.3 s. On the same machines, a build from before the [changes for backlogs](backlogs.md) failed four, with 21.3, 10.8, 10.7 and 12.9 s.
+
+After that fix, ten runs with 1,168 faults and 12.4 million events found no violation: `chaos-completeness` with the seeds 63006 and 64001 to 64003,
+`demo`, and with 64005 to 64009 `chaos`, `chaos-kafka`, `chaos-jsonl`, `chaos-combined` and `rolling-upgrade`. Seed 63006 started faster that time, so only the unit
+test shows the fix. In seed 64008, a pause that the harness could not confirm left one job paused, for a stall of 112 s.
 
 The stall of seed 63004 spans 24 faults. In it, all coordinators were terminated twice, had full disks, and lost their disks.
 

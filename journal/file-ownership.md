@@ -16,6 +16,10 @@ It has the original's UUID, so it took the original's live files for its own orp
 A table of 0.2.0 has no such property. Before it claims its files, we load the table whose name its location has, and compare the UUIDs.
 A copy still stores markers, and the owner does not sweep while one is in its window.
 
+*Wrong guess:* that a copy which never sweeps deletes nothing. With `write.metadata.delete-after-commit.enabled`, the catalog deletes each
+metadata file that leaves a table's log, and a copy's log starts with the owner's files. `RelocationTest` lost the owner's current one
+intermittently, and in both of its cases with a log of 3 entries. A table that is not the owner now turns that property off, and on again once it becomes the owner.
+
 ## Former directories
 
 A table property would be lost in a restore of the catalog, and would lead a replica in another bucket to the original's

@@ -100,6 +100,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [An application lost its saved-through time in a new round](bug-application-loses-saved-through-time.md)
 - [`audit` failed on correct tables, and passed unreadable ones](bug-audit-fails-correct-tables.md)
 - [`audit` passed with saved rows missing](bug-audit-overlooks-missing-rows.md)
+- [A backup of a file that was repaired in its first four lines was saved again](bug-backup-of-a-short-file.md)
 - [The manual's billing SQL returned a short hour, and missed late rows](bug-billing-sql-returns-wrong-hours.md)
 - [A busy, intact topic stopped its job as corrupt](bug-busy-topic-reported-corrupt.md)
 - [A backup of the catalog was unusable 100 commits later](bug-catalog-backup-without-metadata.md)
@@ -116,6 +117,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [A drain during a role change removed the node](bug-drain-during-role-change.md)
 - [Beside one coordinator of 0.3.0, a dropped table never stopped its job](bug-drop-unconfirmed-beside-previous-release.md)
 - [A job that started on a table with rows doubted columns that were added later](bug-earlier-rows-in-later-column.md)
+- [An edit in the middle of a source file went unnoticed](bug-edit-in-the-middle-of-a-file.md)
 - [A slice was idle during a transaction or an outage](bug-false-idleness.md)
 - [A writer's fast clock carried the saved-through time past unsaved records](bug-fast-writer-clock.md)
 - [Files of a writer in another language were never merged](bug-foreign-staged-files-never-merged.md)

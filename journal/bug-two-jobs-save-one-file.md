@@ -25,15 +25,22 @@ A directory of 20,000 files of over 4 KiB takes about 20 rounds to add, instead 
 (one run, on a loaded machine). Two jobs whose files have the same first four lines or 4 KiB stop, and
 need `repeats_input_of`. `coordinator.state` now depends on `sources.options`.
 
+## Short files, incomplete copies and gzip forms
+
+Model testers of these fixes still got both jobs to save a file that the first had found with under four lines, a copy that was shorter than the first job's identity, and a gzip form in
+another directory. An identity is fixed when the file is found, and is a hash of stored bytes.
+
+From state version 4, the state also has a hash of each file's first four lines after decompression (`JobState.first_lines_hashes`). The writer that lists the directory reports it in each round, and
+when a short file has grown. Recording it does not end the round, as a change of the identity would. A new file is compared with the other jobs' hashes, and so is a short file once it has four lines.
+A file that an earlier release found gets its hash without a comparison, so that an upgrade stops no job.
+
+`RepeatedFileTest.newFileIsComparedByTheHashOfItsFirstLines`, `shortFileIsComparedOnceItHasFourLines` and `FirstLinesReportTest` cover it. The three cases failed on real processes before, and pass now.
+It costs about 14 bytes of state for each file, and one message with all names in each round.
+
 ## Still open
 
-Telling these from a common header needs the other job's saved fingerprint at the writer, which the protocol does not carry:
-
-- A file that the other job found with fewer than four lines, if this job reaches it by a hard link, a second mount or a copy, if the other job's path has the link, if
-  both jobs add it at the same moment through a link, or if it was renamed and the other job is deleted.
-- The gzip form of another job's file, in another directory or after that job's deletion.
-- A copy that this job finds while it is shorter than the other job's identity, such as 10 lines of a file that was found with over 4 KiB (found by a model tester of these fixes).
-  A hash of 4 KiB says nothing about a shorter prefix. No fix was tried: it needs a second stored hash, or a second comparison once the copy has grown.
+- While either file has under four lines, it cannot be told from another file with the same header. Lines that are saved before the comparison stay doubled.
+- The table does not store these hashes, so a deleted job's files are compared only by their identities.
 
 A file that the other job found inside a line, at no multiple of 512 bytes, is missed once the 64 MiB are used, which takes 16,384 pairs of a new file and such a length, or more.
 

@@ -2,17 +2,14 @@
 
 import gzip
 import os
-import shutil
 import time
 
-from harness.conditions import PRECONDITION_TIMEOUT_SECONDS, known_issue, wait_until
+from harness.conditions import known_issue, wait_until
 from harness.records import (
     append_sequences,
     format_lines,
     format_time,
-    get_source_file,
     publish_file,
-    save_sequences,
     start_job,
 )
 from harness.tables import count_rows, get_table_time
@@ -20,21 +17,6 @@ from harness.tables import count_rows, get_table_time
 
 def create_gzip_source(cluster):
     return {"type": "jsonl", "path": str(cluster.get_source_directory("a")), "pattern": "*.jsonl{,.gz}"}
-
-
-@known_issue(seconds=15, strict=True)
-def test_edit_in_middle_of_file_is_noticed(cluster):
-    path, lines = (
-        get_source_file(cluster),
-        [format_lines("a", [sequence], payload="x" * 300) for sequence in range(3000)],
-    )
-    publish_file(path, b"".join(lines))
-    start_job(cluster, record_count=0)
-    cluster.require_records("a", 3000)
-    lines[500] = format_lines("edit", range(2)).rstrip().ljust(len(lines[500]) - 1) + b"\n"
-    publish_file(path, b"".join(lines) + format_lines("a", range(3000, 3010)))
-    status = cluster.wait_for_records("a", 3010, PRECONDITION_TIMEOUT_SECONDS)
-    assert status["phase"] == "failed" or count_rows(cluster, row_filter="source = 'edit'") == 2
 
 
 @known_issue(seconds=25, strict=False)
@@ -120,50 +102,3 @@ def test_new_gzip_versions_do_not_stop_source_time(cluster):
         time.sleep(5)
     cluster.require_records("a", 90)
     assert get_table_time(cluster.load_table(), "source-time") >= start_time
-
-
-@known_issue(seconds=20, strict=False)
-def test_backup_of_file_repaired_in_its_first_lines_is_not_saved_again(cluster):
-    start_job(cluster, record_count=2)
-    cluster.run_command("job", "pause", "a")
-    path = get_source_file(cluster)
-    content = path.read_bytes()
-    publish_file(path.with_name("a - Copy.jsonl"), content + b"502 Bad Gateway\n")
-    publish_file(path, content + format_lines("a", [2]))
-    cluster.run_command("job", "resume", "a")
-    cluster.wait_for_records("a", 6, 30)
-    assert count_rows(cluster, row_filter="sequence = 0") == 1
-
-
-@known_issue(seconds=20, strict=False)
-def test_second_job_does_not_save_copy_of_file_that_started_short(cluster):
-    start_job(cluster, record_count=1)
-    save_sequences(cluster, "a", range(1, 100))
-    shutil.copy(get_source_file(cluster), cluster.get_source_directory("b") / "copy.jsonl")
-    cluster.start_writer("wb", {"b": 1})
-    if cluster.try_submission("b").returncode == 0:
-        cluster.wait_for_records("b", 100, 30)
-        assert count_rows(cluster) == 100
-
-
-@known_issue(seconds=20, strict=False)
-def test_second_job_does_not_save_incomplete_copy(cluster):
-    start_job(cluster, record_count=100)
-    first_lines = get_source_file(cluster).read_bytes().splitlines(keepends=True)[:10]
-    publish_file(cluster.get_source_directory("b") / "copy.jsonl", b"".join(first_lines))
-    cluster.start_writer("wb", {"b": 1})
-    if cluster.try_submission("b").returncode == 0:
-        cluster.wait_for_records("b", 10, 30)
-        assert count_rows(cluster) == 100
-
-
-@known_issue(seconds=20, strict=False)
-def test_second_job_does_not_save_gzip_form_from_other_directory(cluster):
-    start_job(cluster, "b", record_count=100)
-    publish_file(
-        cluster.get_source_directory("a") / "b.jsonl.gz", gzip.compress(get_source_file(cluster, "b").read_bytes())
-    )
-    cluster.start_writer("wa", {"a": 1})
-    if cluster.try_submission("a", source=create_gzip_source(cluster)).returncode == 0:
-        cluster.wait_for_records("a", 100, 30)
-        assert count_rows(cluster) == 100

@@ -11,21 +11,33 @@ import com.google.protobuf.ByteString;
 public final class FileIdentities {
     public static final int MAX_PREFIX_BYTES = 4 << 10;
     /** Files with fewer common first lines may only have the same header. With this many, one is a copy of the other. */
-    private static final int DISTINCTIVE_LINE_COUNT = 4;
+    public static final int DISTINCTIVE_LINE_COUNT = 4;
+
+    /** Stands for the hash of a file's first four lines while it has fewer. */
+    public static final long SHORT_FILE_HASH = 1;
 
     private FileIdentities() {}
 
     /** Finds where a file's content becomes more than a header that other files may have too. */
     public static final class LineCounter {
+        private final int expectedLineCount;
         private int lineCount;
         private boolean hasLineContent;
+
+        public LineCounter() {
+            this(DISTINCTIVE_LINE_COUNT);
+        }
+
+        public LineCounter(int expectedLineCount) {
+            this.expectedLineCount = expectedLineCount;
+        }
 
         /** Takes the next byte, and returns whether it ends the last distinctive line. Blank lines do not count. */
         public boolean addByte(byte value) {
             boolean isTerminator = value == '\n' || value == '\r';
             boolean isLineEnd = isTerminator && hasLineContent;
             hasLineContent = !isTerminator && (hasLineContent || (value != ' ' && value != '\t'));
-            return isLineEnd && ++lineCount == DISTINCTIVE_LINE_COUNT;
+            return isLineEnd && ++lineCount == expectedLineCount;
         }
     }
 

@@ -21,6 +21,7 @@ import java.util.List;
  * @param resumeOffsets for each of {@code slices}, the offset at which {@code resumeEpoch} starts
  * @param newSlices those of {@code slices} that no earlier assignment held. The application starts to read each at its
  *     {@link SliceWriter#getNextOffset}, and continues to read the others.
+ * @param stateVersion the version of the coordinators' replicated state; 0 if they run release 0.3.0 or earlier
  */
 public record Assignment(
         String jobUuid,
@@ -33,7 +34,8 @@ public record Assignment(
         int memberIndex,
         List<SliceWriter> slices,
         List<Long> resumeOffsets,
-        List<SliceWriter> newSlices) {
+        List<SliceWriter> newSlices,
+        int stateVersion) {
 
     /** Returns the number of slices in the whole job. */
     public int getJobSliceCount() {

@@ -74,7 +74,8 @@ final class ListenerAdapter implements SessionListener {
                 assignment.getMemberIndex(),
                 getSliceWriters(rewind.appenders()),
                 assignment.getResumeOffsetsList(),
-                getSliceWriters(unannounced));
+                getSliceWriters(unannounced),
+                align.getStateVersion());
         callListener(() -> listener.onAssigned(event));
     }
 

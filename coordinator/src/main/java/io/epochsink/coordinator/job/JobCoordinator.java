@@ -7,6 +7,7 @@ import io.epochsink.coordinator.job.context.JobEnvironment;
 import io.epochsink.coordinator.job.context.WriterStream;
 import io.epochsink.coordinator.job.epoch.EpochContext;
 import io.epochsink.coordinator.job.epoch.EpochPipeline;
+import io.epochsink.coordinator.job.membership.FirstLinesHashes;
 import io.epochsink.coordinator.job.membership.JobMembership;
 import io.epochsink.coordinator.job.membership.RegisteredWriter;
 import io.epochsink.coordinator.job.membership.RegisteredWriter.Role;
@@ -54,6 +55,7 @@ public final class JobCoordinator {
     private final JobMembership membership;
     private final EpochContext epochs;
     private final IdentityChanges identityChanges;
+    private final FirstLinesHashes firstLinesHashes;
 
     private Phase phase;
     /** The latest round that this coordinator has opened; its number is 0 before the first. */
@@ -70,6 +72,7 @@ public final class JobCoordinator {
         context = new JobContext(environment, job, this::advanceState);
         membership = new JobMembership(context);
         identityChanges = new IdentityChanges(context);
+        firstLinesHashes = new FirstLinesHashes(context, membership.discoveredSlices.siblingJobs);
         epochs = new EpochContext(context);
 
         round = RoundId.newBuilder()
@@ -94,6 +97,10 @@ public final class JobCoordinator {
             membership.sliceLoads.recordCheckpoint(job.getCommitted());
             context.alarm.wakeNow();
         }
+    }
+
+    public void setStateVersion(int stateVersion) {
+        context.setStateVersion(stateVersion);
     }
 
     /** {@code jobs} are all jobs of this job's table, in the order of their names. */
@@ -198,6 +205,7 @@ public final class JobCoordinator {
                 .ifPresentOrElse(error -> refuseMessage(stream, error), () -> {
                     membership.discoveredSlices.addSlices(message);
                     identityChanges.onRequests(round, message.getIdentityChangesList());
+                    firstLinesHashes.recordHashes(round, message.getFirstLinesHashesMap());
                 });
     }
 

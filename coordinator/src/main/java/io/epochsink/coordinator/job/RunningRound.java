@@ -227,6 +227,7 @@ public final class RunningRound implements Phase {
         Align.Builder align = Align.newBuilder()
                 .setRound(round)
                 .setIsGroup(isGroup)
+                .setStateVersion(context.getStateVersion())
                 .setJobUuid(alignedJob.getUuid())
                 .setResumeEpoch(alignedJob.getCommitted().getEpoch() + 1)
                 .setSpec(alignedJob.getSpec())

@@ -249,6 +249,7 @@ public final class CoordinatorNode {
                         FormatVersions.hasVersion(state, 2),
                         loop -> createCoordinator(loop, state, job),
                         coordinator -> {
+                            coordinator.setStateVersion(state.getFormatVersion());
                             coordinator.onTableJobs(tableJobs);
                             coordinator.onJobState(job, tableJobs.size() > 1);
                         }));

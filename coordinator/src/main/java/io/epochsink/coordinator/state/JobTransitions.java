@@ -61,7 +61,9 @@ final class JobTransitions {
             case PREPARE_EPOCH -> prepareEpoch(job, record.getRound(), record.getPrepareEpoch());
             case APPEND_SLICES ->
                 appendSlices(
-                        changeIdentities(job, record.getAppendSlices().getIdentityChangesList()),
+                        changeIdentities(job, record.getAppendSlices().getIdentityChangesList()).toBuilder()
+                                .putAllFirstLinesHashes(record.getAppendSlices().getFirstLinesHashesMap())
+                                .build(),
                         record.getAppendSlices().getSlicesList());
             case REQUEST_SCHEMA -> requestSchema(job, record.getRequestSchema());
             case FAIL_JOB -> {
@@ -232,7 +234,7 @@ final class JobTransitions {
         int sliceCount = adoption.getSlicesCount();
         if (sliceCount > job.getSlicesCount()
                 || !job.getSlicesList().subList(0, sliceCount).equals(adoption.getSlicesList())) {
-            next.clearSlices().addAllSlices(adoption.getSlicesList());
+            next.clearFirstLinesHashes().clearSlices().addAllSlices(adoption.getSlicesList());
         }
         return next.build();
     }

@@ -113,6 +113,11 @@ public final class RepeatedInput {
     }
 
     public Optional<String> findErrorOfExistingJobs(List<JobState> jobs) {
+        return findErrorOfExistingJobs(jobs, Set.of());
+    }
+
+    /** {@code firstLinesHashes} are those of the job's files that were not compared before. */
+    public Optional<String> findErrorOfExistingJobs(List<JobState> jobs, Set<Long> firstLinesHashes) {
         for (JobState other : jobs) {
             if (!needDistinctInput(job.getSpec(), other.getSpec())) {
                 continue;
@@ -122,7 +127,8 @@ public final class RepeatedInput {
             Optional<Slice> repeated = other.getSlicesList().stream()
                     .filter(slice -> (findNewSlice(slice).isPresent() && !mayBeCommonHeader(slice))
                             || findNewFile(directory, slice).isPresent())
-                    .findFirst();
+                    .findFirst()
+                    .or(() -> findByFirstLines(other, firstLinesHashes));
             if (repeated.isPresent() && !sharesSlice(other.getSlicesList(), index -> Long.MAX_VALUE)) {
                 return Optional.of(
                         "Job %1$s already writes %2$s to table %3$s, so each record would be saved twice. Delete this job with --retire, and change that one with job update. If both should save a row for each record, set repeats_input_of: [%1$s], and resume this job"
@@ -161,6 +167,16 @@ public final class RepeatedInput {
                                 job.getSpec().getTable(),
                                 String.join(", ", Iterables.limit(endOffsets, MAX_LISTED_OFFSET_COUNT)),
                                 endOffsets.size() > MAX_LISTED_OFFSET_COUNT ? ", ..." : ""));
+    }
+
+    private static Optional<Slice> findByFirstLines(JobState other, Set<Long> hashes) {
+        return IntStream.range(0, other.getSlicesCount())
+                .filter(index -> {
+                    long hash = other.getFirstLinesHashesOrDefault(index, FileIdentities.SHORT_FILE_HASH);
+                    return hash != FileIdentities.SHORT_FILE_HASH && hashes.contains(hash);
+                })
+                .mapToObj(other::getSlices)
+                .findFirst();
     }
 
     private Optional<Slice> findNewSlice(Slice other) {

@@ -136,6 +136,47 @@ class RepeatedFileTest {
         assertThat(result.getSlicesCount()).isEqualTo(isRepeated ? 1 : 2);
     }
 
+    @ParameterizedTest
+    @CsvSource({"77, true", "78, false"})
+    void newFileIsComparedByTheHashOfItsFirstLines(long hash, boolean isRepeated) {
+        addOtherJobWithHash(77);
+
+        sendHashes(
+                AddSlices.newBuilder().addSlices(createSlice("new.jsonl", 10)).putFirstLinesHashes("new.jsonl", hash));
+
+        assertThat(Jobs.isFailed(job.getJob())).isEqualTo(isRepeated);
+    }
+
+    /** A file without a recorded hash is of an earlier release, which may have let both jobs read it. */
+    @ParameterizedTest
+    @CsvSource({"true, 77, true", "true, 78, false", "false, 77, false"})
+    void shortFileIsComparedOnceItHasFourLines(boolean wasShort, long hash, boolean isRepeated) {
+        addOtherJobWithHash(77);
+        if (wasShort) {
+            sendHashes(AddSlices.newBuilder().putFirstLinesHashes("today.jsonl", FileIdentities.SHORT_FILE_HASH));
+        }
+
+        sendHashes(AddSlices.newBuilder().putFirstLinesHashes("today.jsonl", hash));
+
+        assertThat(Jobs.isFailed(job.getJob())).isEqualTo(isRepeated);
+        assertThat(job.getJob().getFirstLinesHashesOrThrow(0))
+                .isEqualTo(isRepeated ? FileIdentities.SHORT_FILE_HASH : hash);
+    }
+
+    private void addOtherJobWithHash(long hash) {
+        JobState other = createOtherJob("/other", createSlice("other.jsonl", 1)).toBuilder()
+                .putFirstLinesHashes(0, hash)
+                .build();
+        job.addOtherJob(other);
+        job.coordinator.onTableJobs(List.of(job.getJob(), other));
+    }
+
+    private void sendHashes(AddSlices.Builder message) {
+        job.first.sendMessage(WriterMessage.newBuilder()
+                .setAddSlices(message.setJobUuid(job.getJob().getUuid()))
+                .build());
+    }
+
     private void addFile(Map<String, String> linkTargets) {
         job.first.sendMessage(WriterMessage.newBuilder()
                 .setAddSlices(AddSlices.newBuilder()

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -40,11 +41,18 @@ class LegacyFingerprintsTest implements WriterConnection {
     }
 
     @ParameterizedTest
-    @CsvSource({"4, kafka", "3, jsonl", "0, application"})
+    @CsvSource({"4, kafka", "4, jsonl", "0, application"})
     void otherWritersGetTheSavedFingerprints(int featureVersion, String sourceType) {
         sendAlign(featureVersion, sourceType, "{\"topic\": \"t\"}");
 
         assertThat(received).isEqualTo(SAVED);
+    }
+
+    @Test
+    void earlierReleaseGetsAFileFingerprintWithoutItsBlockSum() {
+        sendAlign(3, "jsonl", "{}");
+
+        assertThat(received).containsExactly(EPOCH_ONLY | 12_345, EPOCH_ONLY, EPOCH_ONLY, OF_EARLIER_GROUP, 0L);
     }
 
     private void sendAlign(int featureVersion, String sourceType, String optionsJson) {

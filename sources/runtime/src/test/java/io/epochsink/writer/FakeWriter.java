@@ -13,8 +13,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 
@@ -23,8 +25,10 @@ public final class FakeWriter implements Writer {
     private final CopyOnWriteArrayList<Slice> addedSlices = new CopyOnWriteArrayList<>();
     private final List<String> failures = new CopyOnWriteArrayList<>();
     private final List<AddSlices> listings = new ArrayList<>();
+    private final Map<String, Long> firstLinesHashes = new ConcurrentHashMap<>();
     private volatile Instant listedTime = Instant.MIN;
     private volatile boolean hasDiscardedRecords;
+    private int stateVersion = 4;
 
     public static void waitUntil(Callable<Boolean> condition) {
         await().atMost(Duration.ofMinutes(2)).pollInterval(Duration.ofMillis(5)).until(condition);
@@ -32,7 +36,7 @@ public final class FakeWriter implements Writer {
 
     public static Assignment createAssignment(
             JobSpec spec, TableLayout layout, List<Slice> jobSlices, List<? extends SliceWriter> slices) {
-        return createAssignment(spec, layout, jobSlices, slices, 3);
+        return createAssignment(spec, layout, jobSlices, slices, 3, 4);
     }
 
     private static Assignment createAssignment(
@@ -40,7 +44,8 @@ public final class FakeWriter implements Writer {
             TableLayout layout,
             List<Slice> jobSlices,
             List<? extends SliceWriter> slices,
-            long roundNumber) {
+            long roundNumber,
+            int stateVersion) {
         List<SliceWriter> writers = List.copyOf(slices);
         List<Long> offsets = writers.stream().map(SliceWriter::getNextOffset).toList();
         RoundId round = RoundId.newBuilder()
@@ -49,7 +54,8 @@ public final class FakeWriter implements Writer {
                 .setNumber(roundNumber)
                 .setIncarnation("a")
                 .build();
-        return new Assignment("job-uuid", round, 4, spec, layout, jobSlices, 5, 0, writers, offsets, writers);
+        return new Assignment(
+                "job-uuid", round, 4, spec, layout, jobSlices, 5, 0, writers, offsets, writers, stateVersion);
     }
 
     /** Runs a round without slices, waits until the source has added {@code sliceCount}, and assigns none of them. */
@@ -94,7 +100,12 @@ public final class FakeWriter implements Writer {
                         TableLayout.getDefaultInstance(),
                         getAddedSlices(),
                         slices,
-                        roundNumber));
+                        roundNumber,
+                        stateVersion));
+    }
+
+    public void setStateVersion(int stateVersion) {
+        this.stateVersion = stateVersion;
     }
 
     public List<Slice> getAddedSlices() {
@@ -105,6 +116,11 @@ public final class FakeWriter implements Writer {
         synchronized (listings) {
             return List.copyOf(listings);
         }
+    }
+
+    /** Returns 0 if the source has reported none. */
+    public long getFirstLinesHash(String sliceName) {
+        return firstLinesHashes.getOrDefault(sliceName, 0L);
     }
 
     public Instant getListedTime() {
@@ -150,7 +166,10 @@ public final class FakeWriter implements Writer {
     public void addListedSlices(AddSlices listing) {
         synchronized (listings) {
             addSlices(listing.getSlicesList());
-            listings.add(listing);
+            firstLinesHashes.putAll(listing.getFirstLinesHashesMap());
+            if (listing.getSlicesCount() > 0) {
+                listings.add(listing);
+            }
         }
     }
 

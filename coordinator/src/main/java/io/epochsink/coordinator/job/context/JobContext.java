@@ -22,6 +22,7 @@ public final class JobContext {
     public final JobHistory history;
     private final Proposer proposer;
     private JobState job;
+    private int stateVersion;
 
     public JobContext(JobEnvironment environment, JobState job, Runnable advanceState) {
         this.environment = environment;
@@ -35,6 +36,14 @@ public final class JobContext {
     }
 
     /** Returns the latest replicated state. */
+    public int getStateVersion() {
+        return stateVersion;
+    }
+
+    public void setStateVersion(int stateVersion) {
+        this.stateVersion = stateVersion;
+    }
+
     public JobState getJob() {
         return job;
     }

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.SortedMap;
 
 /** The slices that writers have named and that the replicated state lacks. Recording them ends the round. */
@@ -32,6 +33,7 @@ public final class DiscoveredSlices {
     private final Map<String, ByteString> filePrefixes = new HashMap<>();
     private final Map<String, Slice> slicesByName = new LinkedHashMap<>();
     private final Map<String, String> linkTargets = new HashMap<>();
+    private final Map<String, Long> firstLinesHashes = new HashMap<>();
     /** The number of the job's slices with which the writer has compared the pending ones, if it has named it. */
     private OptionalInt knownSliceCount = OptionalInt.empty();
 
@@ -72,6 +74,11 @@ public final class DiscoveredSlices {
                 linkTargets.put(name, target);
             }
         });
+        message.getFirstLinesHashesMap().forEach((name, hash) -> {
+            if (slicesByName.containsKey(name)) {
+                firstLinesHashes.put(name, hash);
+            }
+        });
         context.alarm.wakeNow();
     }
 
@@ -85,6 +92,7 @@ public final class DiscoveredSlices {
             context.getJob().getSlicesList().forEach(slice -> slicesByName.remove(slice.getName()));
             filePrefixes.keySet().retainAll(slicesByName.keySet());
             linkTargets.keySet().retainAll(slicesByName.keySet());
+            firstLinesHashes.keySet().retainAll(slicesByName.keySet());
         }
         if (slicesByName.isEmpty()) {
             return false;
@@ -121,12 +129,13 @@ public final class DiscoveredSlices {
         slicesByName.clear();
         filePrefixes.clear();
         linkTargets.clear();
+        firstLinesHashes.clear();
         knownSliceCount = OptionalInt.empty();
     }
 
     private Optional<String> findRepeatedInput(SortedMap<String, JobPosition> deletedJobs) {
         RepeatedInput input = new RepeatedInput(context.getJob(), slicesByName.values(), filePrefixes, linkTargets);
-        return input.findErrorOfExistingJobs(siblingJobs.getExistingJobs())
+        return input.findErrorOfExistingJobs(siblingJobs.getExistingJobs(), Set.copyOf(firstLinesHashes.values()))
                 .or(() -> deletedJobs.entrySet().stream()
                         .flatMap(job -> input
                                 .findErrorOfDeletedJob(

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.zip.ZipException;
 
 /**
@@ -32,6 +33,10 @@ final class ContentIndex {
     private static final int HEAD_BYTES = 256;
     private static final int CHUNK_BYTES = 64 << 10;
     private static final int MAX_FIRST_LINES_BYTES = 1 << 20;
+    /** What file managers and operators add to the name of a copy. */
+    private static final Pattern BACKUP_MARK = Pattern.compile("(?i)^(copy of |(copy|bak|backup|old|orig)[._-])"
+            + "|[ ._-]+(copy|bak|backup|old|orig|original)([ ._-]*[0-9][0-9_-]*| \\([0-9]+\\))?(?=\\.|$)"
+            + "| ?\\((copy|[0-9]+)\\)|~$");
 
     private static final class Entry {
         final Path path;
@@ -107,11 +112,28 @@ final class ContentIndex {
         }
     }
 
+    Optional<HashCode> findFirstLinesHash(Path indexedPath) {
+        return Optional.ofNullable(firstLinesByPath.get(indexedPath));
+    }
+
     /** Returns an earlier indexed file with the first lines of the indexed {@code path}, which differs from it later. */
     Optional<Path> findSameStart(Path path) {
         return Optional.ofNullable(firstLinesByPath.get(path))
                 .map(hash -> pathsByFirstLines.get(hash).iterator().next())
                 .filter(first -> !first.equals(path));
+    }
+
+    /** Returns the file of which {@code path} has the first record, and the name with a mark such as {@code - Copy}. */
+    Optional<Path> findBackupOriginal(Path path) throws IOException {
+        for (Path original : listNamedOriginals(path)) {
+            if (indexedPaths.contains(original)) {
+                Optional<HashCode> firstLine = hashFirstLines(path, 1);
+                if (firstLine.isPresent() && firstLine.equals(hashFirstLines(original, 1))) {
+                    return Optional.of(original);
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     /** Returns whether {@code original} starts with all the content of {@code path}. */
@@ -178,9 +200,22 @@ final class ContentIndex {
     }
 
     /** Returns nothing while the file has no more lines than a header may have. */
-    private static Optional<HashCode> hashFirstLines(Path path) throws IOException {
+    static Optional<HashCode> hashFirstLines(Path path) throws IOException {
+        return hashFirstLines(path, FileIdentities.DISTINCTIVE_LINE_COUNT);
+    }
+
+    private static List<Path> listNamedOriginals(Path path) {
+        String name = String.valueOf(path.getFileName());
+        return BACKUP_MARK
+                .matcher(name)
+                .results()
+                .map(mark -> path.resolveSibling(name.substring(0, mark.start()) + name.substring(mark.end())))
+                .toList();
+    }
+
+    private static Optional<HashCode> hashFirstLines(Path path, int lineCount) throws IOException {
         Hasher hasher = Hashing.murmur3_128().newHasher();
-        var counter = new FileIdentities.LineCounter();
+        var counter = new FileIdentities.LineCounter(lineCount);
         try (InputStream content = FileBytes.openContent(path)) {
             for (int length = 0; length < MAX_FIRST_LINES_BYTES; length += FileIdentities.MAX_PREFIX_BYTES) {
                 byte[] bytes = readChunk(content, 0, FileIdentities.MAX_PREFIX_BYTES);

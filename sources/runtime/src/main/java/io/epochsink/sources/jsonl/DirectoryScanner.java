@@ -7,6 +7,8 @@ import io.epochsink.sources.spi.GracePeriod;
 import io.epochsink.sources.spi.SliceDiscovery;
 import io.epochsink.sources.spi.SliceDiscovery.Scan;
 import io.epochsink.sources.spi.SourceException;
+import io.epochsink.writer.Assignment;
+import io.epochsink.writer.Writer;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
@@ -53,6 +55,7 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
     private final Predicate<String> isSelected;
     private volatile Optional<String> unselectedFiles = Optional.empty();
     private final GracePeriod unreadablePeriod;
+    private final FirstLinesReporter firstLinesReporter;
     private ContentIndex contentIndex = new ContentIndex();
     private List<Slice> previousSlices = List.of();
     private volatile Optional<String> lastError = Optional.empty();
@@ -64,6 +67,7 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
     DirectoryScanner(JsonlOptions options, Duration gracePeriod, SourceFiles files) {
         this.sourceFiles = files;
         this.directory = options.directory();
+        this.firstLinesReporter = new FirstLinesReporter(directory, files);
         this.pattern = options.pattern();
         this.isSelected = options.createSliceFilter();
         this.unreadablePeriod = new GracePeriod(gracePeriod);
@@ -72,6 +76,11 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
     /** Returns why the latest scan left out a file, or failed. */
     Optional<String> findError() {
         return lastError.or(() -> unselectedFiles);
+    }
+
+    @Override
+    public void reportKnownSlices(Writer writer, Assignment assignment) {
+        firstLinesReporter.reportHashes(writer, assignment);
     }
 
     @Override
@@ -113,6 +122,7 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
         List<Slice> newSlices = new ArrayList<>();
         Map<String, ByteString> filePrefixes = new HashMap<>();
         Map<String, String> linkTargets = new HashMap<>();
+        Map<String, Long> firstLinesHashes = new HashMap<>();
         Optional<String> error = skippedPaths.stream()
                 .flatMap(path -> describeSkippedPath(path).stream())
                 .findFirst();
@@ -141,6 +151,9 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
             Optional<Path> original = counterpart.isPresent()
                     ? counterpart
                     : contentIndex.addIfDistinct(path).or(() -> contentIndex.findSameStart(path));
+            if (original.isEmpty()) {
+                original = contentIndex.findBackupOriginal(path);
+            }
             if (original.isPresent()) {
                 hasOmittedLines |= !contentIndex.isPrefixOf(path, original.get());
                 error = Optional.of("File " + path + " is not read while it is a copy of "
@@ -155,6 +168,7 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
                         .setIdentity(identity.get())
                         .build());
                 filePrefixes.put(name, prefix);
+                contentIndex.findFirstLinesHash(path).ifPresent(hash -> firstLinesHashes.put(name, hash.asLong()));
                 Path realPath = path.toRealPath();
                 if (!realPath.equals(path)) {
                     linkTargets.put(name, realPath.toString());
@@ -166,7 +180,7 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
             contentIndex = new ContentIndex();
             return Scan.FAILED;
         }
-        return new Scan(newSlices, filePrefixes, linkTargets, !hasOmittedLines);
+        return new Scan(newSlices, filePrefixes, linkTargets, firstLinesHashes, !hasOmittedLines);
     }
 
     /** Returns why {@code path} is not read, unless it cannot stand for records: it is deleted, or an ordinary subdirectory. */

@@ -1,5 +1,6 @@
 package io.epochsink.sources.jsonl;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.sources.spi.GracePeriod;
 import io.epochsink.sources.spi.PolledSlices;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,7 +38,9 @@ final class FileFollower implements PolledSlices.SliceReader {
             Semaphore gzipPermits,
             Supplier<List<Slice>> jobSlices,
             CopiedSlices copies,
-            SourceFiles files) {}
+            SourceFiles files,
+            RateLimiter verificationLimiter,
+            BooleanSupplier savesBlockSums) {}
 
     private static final Logger LOG = LoggerFactory.getLogger(FileFollower.class);
 
@@ -47,6 +51,8 @@ final class FileFollower implements PolledSlices.SliceReader {
     private final LinePayloads payloads;
     private final IdentityUpdater identityUpdater;
     private final CopyCheck copyCheck;
+    private final ContentVerifier verifier;
+    private final BooleanSupplier savesBlockSums;
     private final @Nullable GzipReader gzip;
     /** Verifying a gzip file takes many batches, during which an epoch would save the logged lines unverified. */
     private final boolean hasUnverifiableLines;
@@ -64,6 +70,10 @@ final class FileFollower implements PolledSlices.SliceReader {
     private @Nullable IOException finishedError;
 
     private @Nullable Object fileKey;
+    /** Whether the file is another inode or has stopped the job, so that all of it is compared before a line is appended. */
+    private boolean needsFullComparison;
+
+    private boolean isPositionVerified;
     private long warnedOffset = -1;
     private volatile Optional<String> lastError = Optional.empty();
     private volatile Optional<String> copyError = Optional.empty();
@@ -74,6 +84,8 @@ final class FileFollower implements PolledSlices.SliceReader {
         this.payloads = context.payloads;
         this.identityUpdater = new IdentityUpdater(path, writer, slice, context.jobSlices);
         this.copyCheck = new CopyCheck(path, slice, context.copies);
+        this.verifier = new ContentVerifier(path, context.verificationLimiter, context.gracePeriod);
+        this.savesBlockSums = context.savesBlockSums;
         this.gzip = GzipReader.isCompressed(slice.getName())
                 ? new GzipReader(path, slice, payloads, context.gzipPermits, identityUpdater)
                 : null;
@@ -158,6 +170,9 @@ final class FileFollower implements PolledSlices.SliceReader {
             throw finishedError;
         }
         if (gzip == null) {
+            if (appender != null) {
+                verifier.verifyBatchIfDue(appender.getPosition(), version);
+            }
             warnOfUnfinishedLine(version.size());
         } else if (gzip.getContentLength() > slice.getNextOffset()) {
             if (unfinishedLinePeriod.recordFault()) {
@@ -206,9 +221,22 @@ final class FileFollower implements PolledSlices.SliceReader {
     private ReadResult appendPlainBatch(FileVersion version, Instant time) throws IOException {
         try (FileChannel file = FileChannel.open(path)) {
             if (appender == null || !Objects.equals(version.key(), fileKey)) {
-                appender = new LineAppender(slice, FilePosition.loadPosition(path, file, slice), payloads);
+                if (!Objects.equals(version.key(), fileKey)) {
+                    needsFullComparison = fileKey != null || files.hasFailed(path);
+                    verifier.cancelPass();
+                }
+                appender = new LineAppender(
+                        slice, FilePosition.loadPosition(path, file, slice, savesBlockSums.getAsBoolean()), payloads);
                 fileKey = version.key();
+                isPositionVerified = false;
+            }
+            if (needsFullComparison && !verifier.verifyBatch(file, appender.getPosition(), version)) {
+                return ReadResult.MORE_AVAILABLE;
+            }
+            needsFullComparison = false;
+            if (!isPositionVerified) {
                 identityUpdater.onPositionVerified(file);
+                isPositionVerified = true;
             }
             if (version.size() > slice.getNextOffset()) {
                 slice.markEndOffset(time, version.size());

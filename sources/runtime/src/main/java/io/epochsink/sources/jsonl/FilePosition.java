@@ -1,15 +1,20 @@
 package io.epochsink.sources.jsonl;
 
+import io.epochsink.sources.options.FileFingerprintLayout;
 import io.epochsink.sources.spi.SourceException;
 import io.epochsink.writer.SliceWriter;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 
 /** How far a file was read, with checksums that prove that it still has the same content before that offset. */
 final class FilePosition {
     /** Part of the format of saved fingerprints. */
-    private static final int SAVED_BLOCK_BYTES = 256 << 10;
+    static final int SAVED_BLOCK_BYTES = 256 << 10;
+
+    /** Below this offset, the checksum of the last two blocks covers the whole content. */
+    static final int MIN_SUMMED_OFFSET = 2 * SAVED_BLOCK_BYTES;
 
     private static final int RECENT_BLOCK_BYTES = 4 << 10;
 
@@ -18,11 +23,18 @@ final class FilePosition {
     /** Compared when a reader starts, and when the name belongs to another inode. */
     private final SuffixChecksum savedChecksum;
     /** Compared for each batch. */
-    private final SuffixChecksum recentChecksum;
+    private SuffixChecksum recentChecksum;
+
+    private final boolean savesBlockSum;
+    /** Of the blocks before those that {@link #savedChecksum} has read; empty if the slice's fingerprint had no sum. */
+    private OptionalLong earlierBlockSum;
 
     private long offset;
 
-    private FilePosition(Path path, String identity, FileChannel file, long offset) throws IOException {
+    private FilePosition(Path path, String identity, FileChannel file, long offset, boolean savesBlockSum)
+            throws IOException {
+        this.savesBlockSum = savesBlockSum;
+        earlierBlockSum = offset < MIN_SUMMED_OFFSET ? OptionalLong.of(0) : OptionalLong.empty();
         this.path = path;
         this.identity = identity;
         this.offset = offset;
@@ -31,19 +43,25 @@ final class FilePosition {
     }
 
     /** Returns the position of {@code slice}, or throws {@link SourceException} if {@code file} has other content. */
-    static FilePosition loadPosition(Path path, FileChannel file, SliceWriter slice) throws IOException {
+    static FilePosition loadPosition(Path path, FileChannel file, SliceWriter slice, boolean savesBlockSum)
+            throws IOException {
         long offset = slice.getNextOffset();
-        long fingerprint = slice.getFingerprint();
+        long fingerprint = FileFingerprintLayout.removeBlockSum(slice.getFingerprint());
         String identity = slice.getIdentity();
         boolean isWholePrefixChecked = offset == 0 || (fingerprint != 0 && offset < SAVED_BLOCK_BYTES);
         if (isWholePrefixChecked && !FileIdentity.hasIdentity(file, identity)) {
             identity = FileIdentity.computeIdentity(file).orElse(identity);
         }
-        FilePosition position = new FilePosition(path, identity, file, offset);
+        FilePosition position = new FilePosition(path, identity, file, offset, savesBlockSum);
         position.checkUnchanged(file);
-        if (fingerprint == 0 ? !position.isAtRecordBoundary(file) : fingerprint != position.getFingerprint()) {
+        if (fingerprint == 0
+                ? !position.isAtRecordBoundary(file)
+                : fingerprint != position.savedChecksum.getFingerprint()) {
             throw createReplacementError(path, position.offset);
         }
+        FileFingerprintLayout.findBlockSum(slice.getFingerprint())
+                .ifPresent(
+                        sum -> position.earlierBlockSum = OptionalLong.of(sum - position.savedChecksum.getBlockSum()));
         return position;
     }
 
@@ -52,7 +70,23 @@ final class FilePosition {
     }
 
     long getFingerprint() {
-        return savedChecksum.getFingerprint();
+        return savesBlockSum && offset >= MIN_SUMMED_OFFSET && earlierBlockSum.isPresent()
+                ? getFullFingerprint()
+                : savedChecksum.getFingerprint();
+    }
+
+    boolean hasBlockSum() {
+        return earlierBlockSum.isPresent();
+    }
+
+    /** Without {@link #hasBlockSum}, its sum lacks the earlier blocks. */
+    long getFullFingerprint() {
+        return FileFingerprintLayout.addBlockSum(
+                savedChecksum.getFingerprint(), earlierBlockSum.orElse(0) + savedChecksum.getBlockSum());
+    }
+
+    void setEarlierBlockSum(long sum) {
+        earlierBlockSum = OptionalLong.of(sum);
     }
 
     void addBytes(byte[] bytes, int start, int end) {
@@ -61,11 +95,15 @@ final class FilePosition {
         offset += end - start;
     }
 
-    /** Returns the position at {@code nextOffset}, without reading everything before it. */
-    FilePosition skipTo(FileChannel file, long nextOffset) throws IOException {
-        FilePosition next = new FilePosition(path, identity, file, nextOffset);
+    /** Moves to {@code nextOffset}, without holding the bytes before it. */
+    void skipTo(FileChannel file, long nextOffset) throws IOException {
+        if (!savedChecksum.addRange(file, nextOffset)) {
+            throw new IOException("it was truncated during a read");
+        }
+        SuffixChecksum nextChecksum = SuffixChecksum.readChecksum(file, nextOffset, RECENT_BLOCK_BYTES);
         checkUnchanged(file);
-        return next;
+        recentChecksum = nextChecksum;
+        offset = nextOffset;
     }
 
     /** Call it after a read and before its bytes are used, so that a rewrite between the two is seen. */

@@ -1,5 +1,6 @@
 package io.epochsink.sources.jsonl;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.sources.options.JsonlOptions;
 import io.epochsink.sources.spi.PollLoop;
@@ -40,6 +41,7 @@ public final class JsonlSource implements Source {
     private final Set<Writer> unverifiedWriters = ConcurrentHashMap.newKeySet();
     private volatile List<Slice> jobSlices = List.of();
     private volatile long nextScanNanos = System.nanoTime();
+    private volatile boolean savesBlockSums;
     private volatile boolean isClosed;
 
     JsonlSource(JsonlOptions options, PollLoop loop, Duration gracePeriod) {
@@ -58,13 +60,16 @@ public final class JsonlSource implements Source {
                 new Semaphore(MAX_OPEN_GZIP_COUNT),
                 () -> jobSlices,
                 new CopiedSlices(directory),
-                files);
+                files,
+                RateLimiter.create(ContentVerifier.MAX_BYTES_PER_SECOND),
+                () -> savesBlockSums);
         loop.addTask(this::scanIfDue);
     }
 
     @Override
     public void onAssigned(Writer writer, Assignment assignment) {
         jobSlices = assignment.jobSlices();
+        savesBlockSums = assignment.stateVersion() >= 4;
         followerContext.copies().setSlices(jobSlices);
         slices.startReaders(
                 writer,

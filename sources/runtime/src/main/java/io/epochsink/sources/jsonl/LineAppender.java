@@ -16,7 +16,7 @@ final class LineAppender {
     private final SliceWriter slice;
     private final LinePayloads payloads;
     /** The start of the first line that was not appended. */
-    private FilePosition position;
+    private final FilePosition position;
     /** If higher than the position's offset, the file has no terminator between the two. */
     private long scannedOffset;
 
@@ -24,6 +24,10 @@ final class LineAppender {
         this.payloads = payloads;
         this.slice = slice;
         this.position = position;
+    }
+
+    FilePosition getPosition() {
+        return position;
     }
 
     /** Appends the lines of up to one buffer. After a refusal or an exception, this appender must not be used again. */
@@ -86,7 +90,7 @@ final class LineAppender {
 
         Payload payload = LinePayloads.rejectLongLine(
                 lineLength, buffer, FileBytes.readInto(file, offset, buffer, buffer.length));
-        position = position.skipTo(file, nextOffset);
+        position.skipTo(file, nextOffset);
         boolean isAppended =
                 slice.tryAppend(offset, nextOffset, position.getFingerprint(), payload) == AppendResult.APPENDED;
         return isAppended ? ReadResult.MORE_AVAILABLE : ReadResult.REFUSED;

@@ -1,5 +1,6 @@
 package io.epochsink.sources.jsonl;
 
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.util.zip.CRC32C;
@@ -13,6 +14,7 @@ final class SuffixChecksum {
     private CRC32C sincePreviousBlock = new CRC32C();
     private CRC32C sinceCurrentBlock = new CRC32C();
     private long offset;
+    private long blockSum;
 
     private SuffixChecksum(int blockBytes, long offset) {
         this.blockBytes = blockBytes;
@@ -36,10 +38,34 @@ final class SuffixChecksum {
             index += length;
             offset += length;
             if (length == blockRemainder) {
+                blockSum += Hashing.murmur3_32_fixed()
+                        .hashLong((offset / blockBytes) << Integer.SIZE | sinceCurrentBlock.getValue())
+                        .asInt();
                 sincePreviousBlock = sinceCurrentBlock;
                 sinceCurrentBlock = new CRC32C();
             }
         }
+    }
+
+    /** Adds the bytes up to {@code endOffset}. Returns false if {@code file} ends before it. */
+    boolean addRange(FileChannel file, long endOffset) throws IOException {
+        while (offset < endOffset) {
+            byte[] bytes = FileBytes.readRange(file, offset, (int) Math.min(blockBytes, endOffset - offset));
+            if (bytes.length == 0) {
+                return false;
+            }
+            addBytes(bytes, 0, bytes.length);
+        }
+        return true;
+    }
+
+    long getOffset() {
+        return offset;
+    }
+
+    /** Returns the sum of the hashes of the complete blocks that this has read, each with its index. */
+    long getBlockSum() {
+        return blockSum;
     }
 
     /** Never returns 0, which stands for an unknown fingerprint. */

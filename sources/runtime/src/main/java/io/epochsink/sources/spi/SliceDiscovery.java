@@ -25,6 +25,9 @@ public final class SliceDiscovery {
     public interface Scanner {
         /** Looks for the slices that {@code jobSlices} lack. An exception stops the job. */
         Scan scanSlices(List<Slice> jobSlices);
+
+        /** Is called before each scan, and may send facts about the job's known slices through {@code writer}. */
+        default void reportKnownSlices(Writer writer, Assignment assignment) {}
     }
 
     /**
@@ -32,17 +35,19 @@ public final class SliceDiscovery {
      *
      * @param filePrefixes by slice name; see {@link AddSlices}
      * @param linkTargets likewise
+     * @param firstLinesHashes likewise
      * @param isComplete false if the scan failed, or left out input that may become a slice
      */
     public record Scan(
             List<Slice> newSlices,
             Map<String, ByteString> filePrefixes,
             Map<String, String> linkTargets,
+            Map<String, Long> firstLinesHashes,
             boolean isComplete) {
         public static final Scan FAILED = new Scan(List.of(), Map.of(), false);
 
         public Scan(List<Slice> newSlices, Map<String, ByteString> filePrefixes, boolean isComplete) {
-            this(newSlices, filePrefixes, Map.of(), isComplete);
+            this(newSlices, filePrefixes, Map.of(), Map.of(), isComplete);
         }
     }
 
@@ -100,6 +105,7 @@ public final class SliceDiscovery {
     }
 
     private void scanSource(Member member) {
+        scanners.forEach(scanner -> scanner.reportKnownSlices(member.writer, member.assignment));
         Instant time = Instant.now();
         List<Slice> jobSlices = member.assignment.jobSlices();
         List<Scan> scans =
@@ -138,7 +144,7 @@ public final class SliceDiscovery {
                 if (prefix != null) {
                     fileDataBytes += prefix.size()
                             + Utf8.encodedLength(target)
-                            + 2L * slice.getNameBytes().size();
+                            + 3L * slice.getNameBytes().size();
                     if (fileDataBytes > MAX_FILE_DATA_BYTES) {
                         return message.build();
                     }
@@ -146,6 +152,10 @@ public final class SliceDiscovery {
                 }
                 if (!target.isEmpty()) {
                     message.putLinkTargets(slice.getName(), target);
+                }
+                Long hash = scan.firstLinesHashes.get(slice.getName());
+                if (hash != null) {
+                    message.putFirstLinesHashes(slice.getName(), hash);
                 }
                 message.addSlices(slice);
             }

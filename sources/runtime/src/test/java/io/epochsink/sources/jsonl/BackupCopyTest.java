@@ -1,0 +1,37 @@
+package io.epochsink.sources.jsonl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.protocol.v1.Slice;
+import io.epochsink.sources.options.JsonlOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The second line of a.jsonl is repaired, and another file has its earlier content. */
+class BackupCopyTest extends SourceDirectoryTest {
+    @ParameterizedTest
+    @CsvSource({
+        "a - Copy.jsonl, 1, false",
+        "a.bak.jsonl, 1, false",
+        "a (2).jsonl, 1, false",
+        "Copy of a.jsonl, 1, false",
+        "a_backup_2027-01-08.jsonl, 1, false",
+        "a - Copy.jsonl, 9, true",
+        "a-2.jsonl, 1, true",
+        "b-old.jsonl, 1, true"
+    })
+    void fileIsNotReadIfItsNameAndFirstLineShowABackup(String name, int firstId, boolean isRead) throws IOException {
+        DirectoryScanner scanner = new DirectoryScanner(new JsonlOptions(directory), Duration.ZERO);
+        Files.writeString(file, "{\"id\":1}\n");
+        List<Slice> slices = scanner.scanSlices(List.of()).newSlices();
+        Files.writeString(directory.resolve(name), "{\"id\":" + firstId + "}\n502 Bad Gateway\n");
+        Files.writeString(file, "{\"id\":1}\n{\"id\":2}\n");
+
+        assertThat(scanner.scanSlices(slices).newSlices()).hasSize(isRead ? 1 : 0);
+        assertThat(scanner.findError().isEmpty()).isEqualTo(isRead);
+    }
+}

@@ -156,7 +156,9 @@ Each entry records one design decision: the problem, the options with their figu
 - [An epoch was committed in a removed partition spec](bug-removed-partition-spec.md)
 - [A removed watermark counted as a restore of the catalog](bug-removed-watermark-counts-as-restore.md)
 - [The logged lines of a repaired gzip file were saved](bug-repaired-gzip-saves-old-lines.md)
+- [A replay ran out of memory on compacted dead letters](bug-replay-downloads-whole-files.md)
 - [A replay ignored a changed unit in the schema file](bug-replay-ignores-unit-change.md)
+- [A replay saved an old dead letter twice, and trusted a replaced `main`](bug-replay-trusts-row-counts.md)
 - [The least privileged certificates could exhaust a coordinator's heap](bug-requests-exhaust-the-heap.md)
 - [The procedure for a restored catalog omitted deleted jobs](bug-restore-omits-deleted-job.md)
 - [After a restore of the catalog, a resubmitted job skipped saved records](bug-restore-skips-saved-records.md)
@@ -164,7 +166,10 @@ Each entry records one design decision: the problem, the options with their figu
 - [A rewrite that was written below the mount point was committed when the mount returned](bug-rewrite-below-mount-point.md)
 - [A rewrite was committed after another engine had deleted its output](bug-rewrite-commits-deleted-output.md)
 - [A rollback named epochs that the table had](bug-rollback-names-too-many-epochs.md)
+- [Rolled-back dead letters did not return](bug-rolled-back-dead-letters.md)
+- [`audit` missed rolled-back rows of a removed watermark](bug-rolled-back-rows-of-removed-watermark.md)
 - [A repair after a rotation or a rename doubled a file's lines](bug-rotation-repair-doubles-lines.md)
+- [Other clients' rows hid a restore of the catalog](bug-row-count-hides-restore.md)
 - [The saved-through time passed a link without a target, and a directory](bug-skipped-directory-entries.md)
 - [With commit calls of over 5 s, finished rewrites missed request after request](bug-slow-catalog-starves-compaction.md)
 - [Hours counted as complete after a restore or a rollback](bug-source-time-after-lost-epochs.md)

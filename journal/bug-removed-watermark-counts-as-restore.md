@@ -7,7 +7,7 @@ with `lacks epochs that this job has read`. The `start_from` of that message sav
 
 **Cause.** Only a retained snapshot proved that the table has the epochs of a ledger without a watermark. Ledgers outlive snapshots.
 
-**Fix.** The removal of a watermark adds its rows to the lineage's count of external rows, and a restore does not. If that count equals the rows of
+**First fix**, [since replaced](bug-row-count-hides-restore.md). The removal of a watermark adds its rows to the lineage's count of external rows, and a restore does not. If that count equals the rows of
 one such ledger, or of all together, the table has them. The last 8 epochs of a ledger may be uncommitted. The message now names both possible causes.
 
 | Option | Result |

@@ -2,20 +2,17 @@
 
 import base64
 import random
-import time
 
+import pytest
 from pyiceberg.types import BinaryType, StringType
 
-from harness.conditions import check_precondition, known_issue, wait_until
-from harness.records import Producer, append_records, append_sequences, start_job
+from harness.conditions import known_issue, wait_until
+from harness.records import Producer, append_records, start_job
 from harness.spark import open_spark, run_sql
 from harness.tables import (
     SHORT_RETENTION,
     add_column,
-    commit_with_retries,
-    count_rows,
     list_data_files,
-    pause_and_settle,
     require_rows,
 )
 
@@ -27,57 +24,7 @@ FASTEST_EXPIRY = SHORT_RETENTION | {
 }
 
 
-def publish_dead_letters(cluster, batch_count, first_sequence=10):
-    """Publish `batch_count` batches of 10 dead letters for a job that has saved 10 rows."""
-    for sequence in range(first_sequence, first_sequence + 10 * batch_count, 10):
-        append_sequences(cluster, "a", range(sequence, sequence + 10), extra="x")
-        require_rows(cluster, f"db.{DEAD_LETTERS}", sequence)
-
-
-def publish_and_compact_dead_letters(cluster):
-    """Publish 90 dead letters, and wait for two grace periods. Return the id of the snapshot that has the first 10."""
-    start_job(cluster)
-    publish_dead_letters(cluster, 1)
-    snapshot_id = cluster.simulator.get_head_id(DEAD_LETTERS)
-    cluster.simulator.set_reference("target", snapshot_id, DEAD_LETTERS)
-    cluster.simulator.set_properties(FASTEST_EXPIRY, DEAD_LETTERS)
-    for sequence in range(20, 100, 10):
-        publish_dead_letters(cluster, 1, sequence)
-        time.sleep(2)
-    time.sleep(35)
-    return snapshot_id
-
-
-@known_issue(seconds=105, strict=False)
-def test_rolled_back_dead_letters_return_or_are_reported(cluster):
-    cluster.simulator.set_reference("main", publish_and_compact_dead_letters(cluster), DEAD_LETTERS)
-    has_returned = wait_until(lambda: count_rows(cluster, f"db.{DEAD_LETTERS}") == 90, 20)
-    assert has_returned or "rolled back" in cluster.run_command("table", "status", "db.events")
-
-
-@known_issue(seconds=130, strict=False)
-def test_rollback_of_idle_dead_letter_table_can_be_undone(cluster):
-    snapshot_id = publish_and_compact_dead_letters(cluster)
-    cluster.simulator.set_properties(
-        {
-            "epochsink.expiry.history-retention-ms": "30000",
-            "epochsink.expiry.max-snapshots": "150",
-            "epochsink.orphan-removal.grace-period-ms": "86400000",
-        },
-        DEAD_LETTERS,
-    )
-    time.sleep(35)
-    head_id = cluster.simulator.get_head_id(DEAD_LETTERS)
-    cluster.simulator.set_reference("main", snapshot_id, DEAD_LETTERS)
-    time.sleep(5)
-    append_sequences(cluster, "a", range(100, 110), extra="x")
-    time.sleep(10)
-    assert count_rows(cluster, f"db.{DEAD_LETTERS}") == 100 or cluster.load_table(f"db.{DEAD_LETTERS}").snapshot_by_id(
-        head_id
-    )
-
-
-@known_issue(seconds=80, strict=False)
+@pytest.mark.duration(80)
 def test_replay_saves_no_dead_letter_from_before_restart(cluster, create_job):
     """The job restarts from the beginning, and saves its old dead letter as a row. The new one has the same epoch."""
     job, table = create_job(), f"db.{DEAD_LETTERS}"
@@ -105,25 +52,7 @@ def test_replay_saves_no_dead_letter_from_before_restart(cluster, create_job):
     assert job.read_rows() == [{"id": 1, "note": "late"}]
 
 
-@known_issue(seconds=30, strict=False)
-def test_replay_notices_row_that_replaced_main_lacks(cluster, create_job):
-    job = create_job()
-    job.submit_job(columns={"id": "long"})
-    job.save_records({"id": 1}, {"id": 2, "note": "late"})
-    require_rows(cluster, f"db.{DEAD_LETTERS}", 1)
-    add_column(cluster, "note", StringType())
-    pause_and_settle(cluster)
-    earlier_rows = cluster.load_table().scan().to_arrow()
-    check_precondition(job.replay_dead_letters().returncode == 0, "success of the first replay")
-    cluster.simulator.update_table({"action": "remove-snapshot-ref", "ref-name": "main"})
-    commit_with_retries(lambda: cluster.load_table().append(earlier_rows))
-    cluster.simulator.remove_properties("epochsink.lineage")
-    cluster.try_command("job", "resume", "a")
-    job.save_records({"id": 3})
-    assert job.replay_dead_letters().returncode == 1 or job.read_values(2, "note") == ["late"]
-
-
-@known_issue(seconds=110, strict=False)
+@pytest.mark.duration(110)
 def test_replay_of_compacted_dead_letters_fits_heap(cluster, create_job):
     """600 MB of dead letters are compacted with the default target size."""
     job = create_job()

@@ -2,6 +2,8 @@ package io.epochsink.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.ClusterState;
@@ -18,6 +20,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.apache.iceberg.CatalogUtil;
 import org.apache.iceberg.ExpireSnapshots;
@@ -158,6 +162,53 @@ class DeadLetterTest extends RewritableTableTest {
         }
 
         waitForDeadLetters(1, 2);
+    }
+
+    @Test
+    void publishesRolledBackDeadLettersAgainAfterTheirStagedFilesAreDeleted() {
+        TestJob job = startJob();
+        committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
+        waitForDeadLetters(1);
+        long targetId = fixture.loadDeadLetterTable().currentSnapshot().snapshotId();
+        Set<String> keptLocations = listDeadLetterFiles();
+        fixture.loadDeadLetterTable()
+                .manageSnapshots()
+                .createTag("target", targetId)
+                .commit();
+        // One request publishes at most 100 epochs.
+        for (int count = 0; count < 55; count++) {
+            committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters(), job.prepareEpochWithDeadLetters()));
+        }
+        waitForDeadLetters(LongStream.rangeClosed(1, 111).toArray());
+        List<String> stagedLocations = List.copyOf(Sets.difference(listDeadLetterFiles(), keptLocations));
+        SequencedTableTest.enableMaintenance(fixture.loadDeadLetterTable());
+        TableFixture.repeatUntil(
+                "the staged files are deleted",
+                () -> committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters())),
+                () -> stagedLocations.stream().noneMatch(fixture::hasObject));
+        long[] epochs =
+                LongStream.rangeClosed(1, job.getCheckpoint().getEpoch()).toArray();
+        TableFixture.repeatUntil(
+                "all are published", committer::loadTable, () -> readEpochs().contains(epochs[epochs.length - 1]));
+        stopNodes();
+        fixture.loadDeadLetterTable()
+                .updateProperties()
+                .set("epochsink.maintenance.enabled", "false")
+                .commit();
+
+        fixture.loadDeadLetterTable()
+                .manageSnapshots()
+                .setCurrentSnapshot(targetId)
+                .commit();
+        startNode(job);
+
+        waitForDeadLetters(epochs);
+    }
+
+    private Set<String> listDeadLetterFiles() {
+        return Streams.stream(fixture.loadDeadLetterTable().newScan().planFiles())
+                .map(task -> task.file().location())
+                .collect(Collectors.toSet());
     }
 
     @Test

@@ -2,12 +2,20 @@ package io.epochsink.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.table.api.CompletedEpoch;
+import io.epochsink.table.audit.AuditOptions;
+import io.epochsink.table.audit.TableAuditor;
+import io.epochsink.table.catalog.CatalogClient;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.Test;
@@ -89,9 +97,41 @@ class LostOffsetReaderTest extends SimulatedTableTest {
     }
 
     @Test
-    void rowsOfOtherClientsDoNotHideARestore() {
+    void removalOfAWatermarkLosesNothingBesideRowsOfOtherClients() {
+        commitEpoch(startJob(), 7);
+        fixture.appendExternalRow(-1);
+        fixture.loadTable()
+                .updateProperties()
+                .remove("epochsink.watermark.parcels")
+                .commit();
+        startJob();
+        expireHistory();
+
+        assertThat(readLostOffsets("parcels")).isEmpty();
+    }
+
+    @Test
+    void removalOfAWatermarkDoesNotHideALaterRestore() {
+        commitEpoch(startJob(), 7);
+        fixture.loadTable()
+                .updateProperties()
+                .remove("epochsink.watermark.parcels")
+                .commit();
+        String backup = backUpTable();
+        commitEpoch(startJob(), 500);
+
+        restoreTable(backup);
+
+        assertThat(readLostOffsets("parcels")).containsExactly(500L, 500L);
+    }
+
+    /** The lost epoch has 6 rows. */
+    @ParameterizedTest
+    @CsvSource({"6", "7"})
+    void rowsOfOtherClientsDoNotHideARestore(int externalRowCount) {
+        fixture.warehouse.createOrValidateTable(TestJob.createSpec("other")).join();
+        LongStream.range(0, externalRowCount).forEach(fixture::appendExternalRow);
         fixture.startJob(committer, TestJob.createSpec("other"));
-        LongStream.range(0, 7).forEach(fixture::appendExternalRow);
         String backup = backUpTable();
         commitEpoch(startJob(), 7);
 
@@ -99,6 +139,34 @@ class LostOffsetReaderTest extends SimulatedTableTest {
         expireHistory();
 
         assertThat(readLostOffsets("parcels")).containsExactly(7L, 7L);
+    }
+
+    @Test
+    void auditReportsRestoredJobUntilItContinues() {
+        TestJob job = startJob();
+        committer.commitEpoch(job);
+        Checkpoint restored = job.getCheckpoint();
+        String backup = backUpTable();
+        committer.commitEpoch(job);
+        for (int count = 0; count < 4; count++) {
+            committer.commitBatch(job.toBatch(
+                    Stream.generate(job::prepareEmptyEpoch).limit(40).toArray(PreparedEpoch[]::new)));
+        }
+        assertThat(auditTable()).isEmpty();
+
+        restoreTable(backup);
+
+        assertThat(auditTable()).get().asString().contains("at least 6 more records");
+        job.rewindTo(restored);
+        committer.commitEpoch(job);
+        assertThat(auditTable()).isEmpty();
+    }
+
+    private Optional<String> auditTable() {
+        try (CatalogClient catalog = new CatalogClient(fixture.properties)) {
+            return new TableAuditor(catalog, fixture.storage, line -> {})
+                    .auditTable(TableFixture.TABLE, new AuditOptions(OptionalLong.empty(), Duration.ZERO));
+        }
     }
 
     private void expireHistory() {

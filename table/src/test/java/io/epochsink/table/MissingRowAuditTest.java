@@ -12,6 +12,8 @@ import org.apache.iceberg.ExpireSnapshots;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** Other clients' changes neither hide saved rows that are missing, nor count as such. Each epoch has 6 rows. */
@@ -122,6 +124,32 @@ class MissingRowAuditTest extends SimulatedTableTest {
                 .commit();
         assertThat(runAudit()).contains("OK");
         committer.commitEpoch(job);
+
+        loseEpoch(job, getHeadId());
+
+        assertMissingRowCount(6);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rolledBackRowsOfARemovedWatermarkAreNotMissing(boolean commitsBeforeRemoval) {
+        TestJob job = startJob();
+        committer.commitEpoch(job);
+        TestJob restarted = fixture.startJob(committer, TestJob.createSpec("restarted"));
+        committer.commitEpoch(restarted);
+        long targetId = getHeadId();
+        committer.commitEpoch(restarted);
+        fixture.loadTable().manageSnapshots().rollbackTo(targetId).commit();
+        if (commitsBeforeRemoval) {
+            committer.commitEpoch(job);
+        }
+        fixture.loadTable()
+                .updateProperties()
+                .remove("epochsink.watermark.restarted")
+                .commit();
+        assertThat(runAudit()).contains("OK");
+        committer.commitEpoch(job);
+        assertThat(runAudit()).contains("OK");
 
         loseEpoch(job, getHeadId());
 

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.UUID;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,6 +96,25 @@ class ReplayRollbackTest extends SimulatedTableTest {
         assertThat(readHistory().batches())
                 .extracting(ReplayLedger.Batch::isRolledBack)
                 .containsExactly(false, true);
+    }
+
+    @Test
+    void batchIsUndecidedAfterAnAcceptedReplacementOfMain() {
+        long sequenceNumber = fixture.loadTable().currentSnapshot().sequenceNumber();
+        fixture.appendExternalRow(-1);
+        committer.commitFence();
+        assertThat(Rollbacks.isUndecided(loadMetadata(), sequenceNumber)).isFalse();
+
+        TableOperations operations = ((BaseTable) fixture.loadTable()).operations();
+        operations.commit(
+                operations.current(),
+                TableMetadata.buildFrom(operations.current()).removeRef("main").build());
+        fixture.appendExternalRow(-2);
+        fixture.loadTable().updateProperties().remove("epochsink.lineage").commit();
+        assertThat(Rollbacks.isUndecided(loadMetadata(), sequenceNumber)).isTrue();
+
+        committer.commitEpochs(job, 2);
+        assertThat(Rollbacks.isUndecided(loadMetadata(), sequenceNumber)).isTrue();
     }
 
     /** Returns the new head. Without it, a cherry-pick would only undo the rollback. */

@@ -31,7 +31,7 @@ final class DeadLetterClassifier {
     enum Origin {
         COMMITTED,
         SUPERSEDED,
-        /** The epoch has rows of both kinds, and its files or its ledger entry are gone. */
+        /** The epoch may have rows of both kinds, and its files or its ledger entry are gone. */
         UNKNOWN
     }
 
@@ -42,6 +42,9 @@ final class DeadLetterClassifier {
 
     /** No later committed epoch is in the dead-letter table. */
     private final long lastPublishedEpoch;
+
+    /** Whether the table has every committed dead letter, so that an epoch with no surplus row has no other. */
+    private final boolean isComplete;
 
     private final SupersededEpochs supersededEpochs;
     private final Supplier<Map<Long, EntryReference>> committedEpochs =
@@ -65,6 +68,9 @@ final class DeadLetterClassifier {
                                         "table " + table.getName() + " was rolled back; undo that first")))
                         .commonEpoch();
         JobWatermark published = table.getWatermarks().get(reader.job());
+        isComplete = published != null
+                && published.rowCount() == published.deadLetterCount()
+                && !reader.isChangedByOtherClients();
         // Release 0.2.0 replaced a watermark without recording its epochs.
         supersededEpochs = published == null || rowCounts.size() > published.rowCount()
                 ? new SupersededEpochs(0, Long.MAX_VALUE)
@@ -88,7 +94,7 @@ final class DeadLetterClassifier {
                 .map(offsets ->
                         offsets.containsOffset(letter.slice(), letter.offset()) ? Origin.COMMITTED : Origin.SUPERSEDED)
                 .orElse(
-                        rowCounts.count(letter.epoch()) <= epoch.countDeadLetters()
+                        isComplete && rowCounts.count(letter.epoch()) == epoch.countDeadLetters()
                                 ? Origin.COMMITTED
                                 : Origin.UNKNOWN);
     }

@@ -3,9 +3,15 @@ package io.epochsink.replay;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.epochsink.storage.ObjectStorage;
+import io.epochsink.table.api.ManifestCounts;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.metadata.DamagedFileException;
+import io.epochsink.table.metadata.ManifestLists;
+import io.epochsink.table.metadata.Manifests;
+import io.epochsink.table.rows.RangedInputFile;
+import io.epochsink.table.v1.ManifestInfo;
 import java.io.IOException;
+import java.util.List;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.data.IcebergGenerics;
@@ -19,6 +25,8 @@ import org.apache.iceberg.io.OutputFile;
 
 /** Reads one job's live rows from one version of the dead-letter table. */
 record DeadLetterReader(LoadedTable table, ObjectStorage storage, String job) {
+    private static final int MAX_DOWNLOAD_BYTES = 8 << 20;
+
     CloseableIterable<DeadLetter> readDeadLetters(long firstEpoch) {
         return CloseableIterable.transform(
                 startScan()
@@ -36,6 +44,16 @@ record DeadLetterReader(LoadedTable table, ObjectStorage storage, String job) {
         return epochs;
     }
 
+    /** Returns whether other clients have changed the number of rows, or have delete files in the table. */
+    boolean isChangedByOtherClients() {
+        ManifestLists lists = new ManifestLists(storage);
+        List<ManifestInfo> manifests = lists.readHead(table.getName(), table.getMetadata());
+        return manifests.stream().anyMatch(ManifestInfo::getHoldsDeleteFiles)
+                || table.countOtherClientRows(
+                                Manifests.sumDataManifests(manifests, ManifestCounts::countLiveRows), lists)
+                        != 0;
+    }
+
     /** Iceberg's reader takes a truncated Avro file for a shorter one, so each read is compared with the object's size. */
     InputFile downloadFile(String location) {
         byte[] content = storage.getObject(location);
@@ -51,6 +69,13 @@ record DeadLetterReader(LoadedTable table, ObjectStorage storage, String job) {
             @Override
             public InputFile newInputFile(String location) {
                 return downloadFile(location);
+            }
+
+            @Override
+            public InputFile newInputFile(String location, long length) {
+                return length > MAX_DOWNLOAD_BYTES && location.endsWith(".parquet")
+                        ? new RangedInputFile(storage, location, length)
+                        : downloadFile(location);
             }
 
             @Override

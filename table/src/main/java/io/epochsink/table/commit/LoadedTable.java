@@ -257,8 +257,17 @@ public final class LoadedTable implements TableView {
         }
         long removedWatermarkRowCount = lineage.rowCounts().watermarkRowCount() - countWatermarkRows();
         boolean hasLineageHead = mainSequenceNumber >= lineage.head().sequenceNumber();
-        return OtherClientRows.countRows(metadata, lineage, hasLineageHead, headRowCount, lists)
-                + removedWatermarkRowCount;
+        long rowCount = OtherClientRows.countRows(metadata, lineage, hasLineageHead, headRowCount, lists);
+        boolean isRollbackOnlyOfRemovedWatermarks = removedWatermarkRowCount > 0
+                && !(hasLineageHead && lineage.forks().isEmpty())
+                && watermarks.values().stream()
+                        .allMatch(watermark -> isOnMain(watermark.snapshot().sequenceNumber()));
+        if (isRollbackOnlyOfRemovedWatermarks) {
+            // The head lacks the rolled-back part of their rows.
+            long unattributedCount = Math.max(0, headRowCount - countWatermarkRows() - rowCount);
+            return rowCount + Math.min(removedWatermarkRowCount, unattributedCount);
+        }
+        return rowCount + removedWatermarkRowCount;
     }
 
     /** Returns the names of the jobs that have a watermark, readable or not. */

@@ -23,6 +23,7 @@ import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.metadata.MetadataUploader;
 import io.epochsink.table.metadata.OtherClientRows;
 import io.epochsink.table.metadata.PortableSummaries;
+import io.epochsink.table.metadata.RegisteredJobs;
 import io.epochsink.table.metadata.Rollbacks;
 import io.epochsink.table.metadata.SnapshotPosition;
 import io.epochsink.table.metadata.Summaries;
@@ -37,6 +38,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.HistoryEntry;
 import org.apache.iceberg.MetadataUpdate;
@@ -382,6 +384,12 @@ public final class RequestBuilder {
                         < base.getLineage().head().sequenceNumber();
         Rollbacks.findNextValue(base.getMetadata(), mayBeRolledBack)
                 .ifPresent(value -> properties.put(Rollbacks.PROPERTY, value));
+        RegisteredJobs.findNextValue(
+                        base.getMetadata(),
+                        Stream.concat(base.getWatermarks().values().stream(), watermarks.values().stream())
+                                .map(JobWatermark::jobUuid)
+                                .toList())
+                .ifPresent(value -> properties.put(RegisteredJobs.PROPERTY, value));
         properties.put(Lineage.PROPERTY, createLineage(last).toJson());
         return properties;
     }

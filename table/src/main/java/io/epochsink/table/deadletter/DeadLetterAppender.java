@@ -21,20 +21,23 @@ import io.epochsink.table.metadata.JsonProperties;
 import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.metadata.SnapshotPosition;
 import io.epochsink.table.metadata.SupersededEpochs;
-import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.v1.EntryReference;
 import io.epochsink.table.v1.EpochManifest;
 import io.epochsink.table.v1.ManifestInfo;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.ManifestWriter;
@@ -136,13 +139,54 @@ public final class DeadLetterAppender {
                 job,
                 backlog,
                 epochs.get(0).totalCount() - epochs.get(0).countDeadLetters(),
-                prepareManifests(base, committed, selection.added()),
+                Stream.concat(
+                                prepareManifests(base, job, selection.added()).stream(),
+                                recoverSkippedEpochs(base, selection).stream())
+                        .toList(),
                 last.reference(),
                 last.totalCount());
     }
 
+    /** Returns a manifest with the rolled-back dead letters that lack a staged file, as far as a retained snapshot has them. */
+    private Optional<EpochManifest> recoverSkippedEpochs(LoadedTable base, DeadLetterSelection selection) {
+        JobDeadLetters job = selection.job();
+        Set<EntryReference> skipped = new LinkedHashSet<>(selection.covered());
+        selection.added().forEach(added -> skipped.remove(added.epoch()));
+        List<DataFile> files = selection.backlog().hasSupersededEpochs()
+                ? List.of()
+                : RolledBackRows.copyRows(
+                        storage,
+                        base,
+                        job.job(),
+                        skipped.stream().map(EntryReference::getEpoch).toList());
+        long lostCount = skipped.stream()
+                        .mapToLong(epoch ->
+                                ledger.readEpoch(job.committed(), epoch).countDeadLetters())
+                        .sum()
+                - files.stream().mapToLong(DataFile::recordCount).sum();
+        if (lostCount > 0) {
+            LOG.error(
+                    "Job {}: {} dead letters of the epochs {} are lost, because their files were deleted",
+                    job.job(),
+                    lostCount,
+                    skipped.stream().map(EntryReference::getEpoch).toList());
+        }
+        return files.isEmpty()
+                ? Optional.empty()
+                : Optional.of(
+                        ledger.readEpoch(job.committed(), skipped.iterator().next()).manifest().toBuilder()
+                                .setManifest(
+                                        storeManifest(base, base.getMetadata().spec(), files))
+                                .setDataBytes(files.stream()
+                                        .mapToLong(DataFile::fileSizeInBytes)
+                                        .sum())
+                                .build());
+    }
+
     /** A table must not reference the files of its predecessor, because a purge of that one deletes them. */
-    private List<EpochManifest> prepareManifests(LoadedTable base, Watermark committed, List<AddedDeadLetters> epochs) {
+    private List<EpochManifest> prepareManifests(LoadedTable base, JobDeadLetters job, List<AddedDeadLetters> epochs) {
+        Watermark committed = job.committed();
+        long lastRolledBackEpoch = RolledBackRows.findLastEpoch(base.getMetadata(), job.job());
         ExecutorService threads = ThreadPools.createElasticPool("copy-dead-letters", COPY_WINDOW.maxCount());
         try {
             return new Prefetcher<>(
@@ -152,7 +196,9 @@ public final class DeadLetterAppender {
                                     .getDataBytes(),
                             added -> {
                                 DeadLetterLedger.Epoch epoch = ledger.readEpoch(committed, added.epoch());
-                                return added.needsCopy() || !isStagedFor(base, epoch)
+                                return added.needsCopy()
+                                                || added.epoch().getEpoch() <= lastRolledBackEpoch
+                                                || !isStagedFor(base, epoch)
                                         ? copyFiles(base, epoch)
                                         : epoch.manifest();
                             },
@@ -170,38 +216,40 @@ public final class DeadLetterAppender {
 
     /** The watermark may already cover the epoch, so the copies are named for the base, which keeps them until their request is fenced. */
     private EpochManifest copyFiles(LoadedTable base, DeadLetterLedger.Epoch epoch) {
-        long number = epoch.reference().getEpoch();
-        TableLocations locations = base.getLocations();
-        long baseSequenceNumber = base.getMetadata().lastSequenceNumber();
         ManifestInfo original = epoch.manifest().getManifest();
         PartitionSpec spec = base.getMetadata().spec(original.getSpecId());
-        InMemoryOutputFile output = new InMemoryOutputFile(locations.createCopiedManifestLocation(baseSequenceNumber));
+        List<DataFile> copies = new ArrayList<>();
+        Manifests.forEachDataFile(
+                original, new ObjectStorageFileIO(storage), base.getMetadata().specsById(), file -> {
+                    byte[] content = storage.getObject(file.location());
+                    if (content.length != file.fileSizeInBytes()) {
+                        throw new DamagedFileException(
+                                file.location(), content, "expected " + file.fileSizeInBytes() + " bytes");
+                    }
+                    String location = base.getLocations()
+                            .createCopiedFileLocation(base.getMetadata().lastSequenceNumber());
+                    storage.putObject(location, content);
+                    copies.add(DataFiles.builder(spec)
+                            .copy(file)
+                            .withPath(location)
+                            .build());
+                });
+        return epoch.manifest().toBuilder()
+                .setManifest(storeManifest(base, spec, copies))
+                .build();
+    }
+
+    private ManifestInfo storeManifest(LoadedTable base, PartitionSpec spec, List<DataFile> copies) {
+        InMemoryOutputFile output = new InMemoryOutputFile(base.getLocations()
+                .createCopiedManifestLocation(base.getMetadata().lastSequenceNumber()));
         ManifestWriter<DataFile> writer = Manifests.createWriter(spec, output);
         try (writer) {
-            Manifests.forEachDataFile(
-                    original,
-                    new ObjectStorageFileIO(storage),
-                    base.getMetadata().specsById(),
-                    file -> {
-                        byte[] content = storage.getObject(file.location());
-                        if (content.length != file.fileSizeInBytes()) {
-                            throw new DamagedFileException(
-                                    file.location(), content, "expected " + file.fileSizeInBytes() + " bytes");
-                        }
-                        String location = locations.createCopiedFileLocation(baseSequenceNumber);
-                        storage.putObject(location, content);
-                        writer.add(DataFiles.builder(spec)
-                                .copy(file)
-                                .withPath(location)
-                                .build());
-                    });
+            copies.forEach(writer::add);
         } catch (IOException e) {
-            throw new UncheckedIOException("Cannot copy the dead letters of epoch " + number, e);
+            throw new UncheckedIOException("Cannot encode the manifest " + output.location(), e);
         }
         storage.putObject(output.location(), output.toByteArray());
-        return epoch.manifest().toBuilder()
-                .setManifest(Manifests.toInfo(writer.toManifestFile()))
-                .build();
+        return Manifests.toInfo(writer.toManifestFile());
     }
 
     private JobWatermark createWatermark(RequestBuilder request, Publication publication, Snapshot snapshot) {
@@ -247,8 +295,8 @@ public final class DeadLetterAppender {
             throw new DamagedFileException(
                     manifest.getLocation(), "it has its recorded size, but a read returned other content");
         }
-        missing.ifPresent(location -> LOG.error(
-                "Job {}: the dead letters of epoch {} are lost, because another client deleted {}",
+        missing.ifPresent(location -> LOG.warn(
+                "Job {}: the dead letters of epoch {} lack their staged file {}",
                 job.job(),
                 epoch.reference().getEpoch(),
                 location));

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param forks in increasing order
  * @param cherryPicks in increasing order
- * @param undecidedBelow null unless entries were dropped, which concern only snapshots below this sequence number
+ * @param undecidedBelow null unless entries were dropped or {@code main} was replaced, which concerns only snapshots below this sequence number
  */
 public record Rollbacks(
         List<Lineage.Fork> forks,
@@ -81,10 +81,31 @@ public record Rollbacks(
                                 pick.sourceSnapshotId == snapshotId && !isRolledBack(table, pick.sequenceNumber));
     }
 
-    /** Returns whether an entry that concerned the snapshot with {@code sequenceNumber} may have been dropped. */
+    /** Returns whether {@code main} may lack the replay with {@code sequenceNumber}, although no entry says so. */
     public static boolean isUndecided(TableMetadata table, long sequenceNumber) {
         Long bound = readFrom(table).undecidedBelow;
-        return bound != null && sequenceNumber < bound;
+        return sequenceNumber < Math.max(Objects.requireNonNullElse(bound, 0L), findReplacementBound(table));
+    }
+
+    /**
+     * Returns the sequence number of the oldest known ancestor of {@code main}, if another client may have replaced {@code main}
+     * with that snapshot after a replay; otherwise 0. Such a snapshot can have copies of the replayed rows, or lack them.
+     */
+    private static long findReplacementBound(TableMetadata table) {
+        return findLastOwnAncestor(table)
+                .filter(oldest -> !Summaries.isOwnSnapshot(oldest)
+                        && Summaries.findRestoredSequenceNumber(oldest).isEmpty())
+                // Nessie shows one snapshot, and omits its parent's id.
+                .filter(oldest ->
+                        (oldest.parentId() == null && table.snapshots().size() > 1)
+                                || (!table.properties().containsKey(Lineage.PROPERTY)
+                                        && table.snapshots().stream()
+                                                .filter(Summaries::isOwnSnapshot)
+                                                .allMatch(own -> own.sequenceNumber() < oldest.sequenceNumber())))
+                .filter(oldest -> table.properties().keySet().stream()
+                        .anyMatch(key -> key.startsWith(ReplayWatermark.PROPERTY_PREFIX)))
+                .map(Snapshot::sequenceNumber)
+                .orElse(0L);
     }
 
     /**
@@ -93,7 +114,8 @@ public record Rollbacks(
      */
     public static Optional<String> findNextValue(TableMetadata base, boolean mayBeRolledBack) {
         List<Long> pickedIds = listUnrecordedCherryPicks(base);
-        if (!mayBeRolledBack && pickedIds.isEmpty()) {
+        long replacementBound = findReplacementBound(base);
+        if (!mayBeRolledBack && pickedIds.isEmpty() && replacementBound == 0) {
             return Optional.empty();
         }
         long sequenceNumber = base.nextSequenceNumber();
@@ -103,17 +125,19 @@ public record Rollbacks(
                             mayBeRolledBack
                                     ? List.of(new Lineage.Fork(sequenceNumber, findAncestorBound(base)))
                                     : List.of(),
-                            Lists.transform(pickedIds, id -> new CherryPick(sequenceNumber, id)))));
+                            Lists.transform(pickedIds, id -> new CherryPick(sequenceNumber, id)),
+                            replacementBound)));
         } catch (InvalidJobException e) {
             return Optional.empty();
         }
     }
 
-    private Rollbacks addEntries(List<Lineage.Fork> newForks, List<CherryPick> newPicks) {
+    private Rollbacks addEntries(List<Lineage.Fork> newForks, List<CherryPick> newPicks, long replacementBound) {
         List<Lineage.Fork> allForks = Lists.newArrayList(Iterables.concat(forks, newForks));
         List<CherryPick> allPicks = Lists.newArrayList(Iterables.concat(cherryPicks, newPicks));
         long bound = Longs.max(
                 Objects.requireNonNullElse(undecidedBelow, 0L),
+                replacementBound,
                 dropOldestEntries(allForks, Lineage.Fork::sequenceNumber),
                 dropOldestEntries(allPicks, CherryPick::sequenceNumber));
         return new Rollbacks(allForks, allPicks, bound == 0 ? null : bound);

@@ -259,7 +259,7 @@
 
 - mechanism: expiry keeps the snapshots that a rollback left
   file: SnapshotExpiry
-  guard: 'isYoungerThan(snapshot, Comparators.max(settings.historyRetention(), settings.maxSnapshotAge()))'
+  guard: 'isRecentlyRolledBack(snapshot, oldestFirst)'
   replacement: 'false'
   violation: 'undo a rollback'
 

@@ -97,7 +97,7 @@ final class SnapshotExpiry {
         Map<Long, SnapshotInfo> byInterval = new HashMap<>();
         for (SnapshotInfo snapshot : oldestFirst) {
             if (snapshot.origin() == SnapshotInfo.Origin.ROLLED_BACK) {
-                if (isYoungerThan(snapshot, Comparators.max(settings.historyRetention(), settings.maxSnapshotAge()))) {
+                if (isRecentlyRolledBack(snapshot, oldestFirst)) {
                     retainedIds.add(snapshot.id());
                 }
             } else if (isYoungerThan(snapshot, settings.maxSnapshotAge())) {
@@ -110,6 +110,18 @@ final class SnapshotExpiry {
         }
         byInterval.values().forEach(snapshot -> retainedIds.add(snapshot.id()));
         return List.copyOf(byInterval.values());
+    }
+
+    /** The first own commit after a rollback dates it. The table may have been idle for any time before. */
+    private boolean isRecentlyRolledBack(SnapshotInfo snapshot, List<SnapshotInfo> oldestFirst) {
+        Duration retention = Comparators.max(settings.historyRetention(), settings.maxSnapshotAge());
+        return oldestFirst.stream()
+                .filter(later -> later.origin() == SnapshotInfo.Origin.OWN
+                        && later.sequenceNumber().value()
+                                > snapshot.sequenceNumber().value())
+                .findFirst()
+                .map(later -> isYoungerThan(later, retention))
+                .orElse(!retention.isZero());
     }
 
     private void retainLatest(List<SnapshotInfo> oldestFirst, List<SnapshotInfo> history) {

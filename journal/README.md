@@ -178,6 +178,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [`start_from` a time skipped records](bug-start-time-skips-records.md)
 - [A stopped node stayed `disk stalled`](bug-stopped-node-stayed-disk-stalled.md)
 - [A Protobuf rename that the job had already saved became ambiguous after the upgrade](bug-stored-rename-is-doubted.md)
+- [A Spark stream committed a batch twice on Nessie](bug-stream-commits-twice-on-nessie.md)
 - [Two JSON keys shared a suffixed column](bug-suffixed-column-shared.md)
 - [Token requests used the proxy of the catalog's host](bug-token-requests-ignore-no-proxy.md)
 - [Dead letters that were cut to 64 KiB](bug-truncated-dead-letters.md)

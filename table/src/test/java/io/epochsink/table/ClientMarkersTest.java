@@ -83,6 +83,23 @@ class ClientMarkersTest extends SimulatedTableTest {
         assertThat(fixture.loadTable().currentSnapshot().summary()).doesNotContainKey(QUERY_ID);
     }
 
+    /** Nessie shows only the head of {@code main}. */
+    @Test
+    void markerIsCopiedIfTheCatalogShowsNoHistory() {
+        commitExternally(Map.of(QUERY_ID, "a", EPOCH_ID, "1"));
+        committer.commitFence();
+
+        fixture.loadTable()
+                .expireSnapshots()
+                .expireOlderThan(Long.MAX_VALUE)
+                .retainLast(1)
+                .commit();
+        assertThat(fixture.loadTable().snapshots()).hasSize(1);
+        committer.commitFence();
+
+        assertThat(fixture.loadTable().currentSnapshot().summary()).containsEntry(QUERY_ID, "a");
+    }
+
     private long commitExternally(Map<String, String> summary) {
         Table table = fixture.loadTable();
         AppendFiles append = table.newAppend();

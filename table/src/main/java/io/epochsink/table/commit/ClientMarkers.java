@@ -36,11 +36,11 @@ final class ClientMarkers {
 
     private final Map<String, Deque<Marker>> markersByKind = new TreeMap<>();
 
-    /** A marker is copied for as long as the table has a snapshot of its client, so that client's expiry ends it. */
+    /** A marker is copied for as long as the table has a snapshot of its client, so that client's expiry ends it. Nessie shows only the head, which cannot tell that. */
     ClientMarkers(TableMetadata base) {
         Set<Client> pendingClients = new HashSet<>();
         base.snapshots().stream()
-                .filter(snapshot -> !Summaries.isOwnSnapshot(snapshot))
+                .filter(snapshot -> base.snapshots().size() == 1 || !Summaries.isOwnSnapshot(snapshot))
                 .flatMap(snapshot -> listMarkers(snapshot).stream())
                 .forEach(marker -> pendingClients.add(marker.client()));
         if (pendingClients.isEmpty() || base.currentSnapshot() == null) {

@@ -4,6 +4,7 @@ import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,11 @@ public record JsonBinding(
         default boolean hasAlternatives() {
             return false;
         }
+
+        /** Returns whether the value is a decimal of Kafka Connect, whose converter writes it as Base64 by default. */
+        default boolean isConnectDecimal() {
+            return false;
+        }
     }
 
     /** Returns the binding of records without a schema or mappings. */
@@ -50,9 +56,17 @@ public record JsonBinding(
         return new JsonBinding(Target.createRoot(root, List.of(), ignoresUnknown), names, Set.of(), null);
     }
 
-    public Target resolveKey(Target object, String name) throws InvalidValueException {
+    /** {@code hasKey} tells whether the object has another key, which then keeps the column and the mappings of its exact name. */
+    public Target resolveKey(Target original, String name, Predicate<String> hasKey) throws InvalidValueException {
+        Target object = original.adaptRoutes(name, hasKey);
         Field struct = object.findStruct();
         Field column = struct == null ? null : names.findKeyColumn(struct, name, object.routes());
+        if (column != null
+                && !column.name.equals(name)
+                && column.name.equalsIgnoreCase(name)
+                && hasKey.test(column.name)) {
+            column = null;
+        }
         return object.enterField(
                 name,
                 column == null || mappedColumns.contains(column) ? null : column,

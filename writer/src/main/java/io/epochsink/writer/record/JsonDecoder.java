@@ -5,6 +5,8 @@ import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import io.epochsink.writer.record.JsonReader.Token;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
@@ -17,6 +19,8 @@ public final class JsonDecoder implements RecordDecoder {
     private final JsonDestination root;
     private final UnmatchedKeys unmatchedKeys;
     private final boolean addsColumns;
+    private boolean comparesKeys;
+    private boolean hasReadInexactKey;
 
     /** All calls of {@link #decodeRecord} must pass {@code row}. */
     public JsonDecoder(JobSpec spec, JsonBinding binding, RowBuilder row, UnmatchedKeys unmatchedKeys) {
@@ -37,6 +41,32 @@ public final class JsonDecoder implements RecordDecoder {
 
     @Override
     public void decodeRecord(byte[] bytes, int offset, int length, RowBuilder row) throws InvalidValueException {
+        try {
+            decodeDocument(bytes, offset, length, row, false);
+        } catch (InvalidValueException e) {
+            if (!hasReadInexactKey) {
+                throw e;
+            }
+            row.restartRow();
+            decodeDocument(bytes, offset, length, row, true);
+        }
+    }
+
+    /** Returns whether the last document had a key in another letter case than its column or mapping. */
+    public boolean hasReadInexactKey() {
+        return hasReadInexactKey;
+    }
+
+    /**
+     * Adds one document to the current row.
+     *
+     * @param comparesKeys whether a key leaves a column to the key of exactly its name in the same object. That costs another pass,
+     *     so it is for a document that has failed without it, and {@link #hasReadInexactKey}.
+     */
+    public void decodeDocument(byte[] bytes, int offset, int length, RowBuilder row, boolean comparesKeys)
+            throws InvalidValueException {
+        this.comparesKeys = comparesKeys;
+        hasReadInexactKey = false;
         int prefixLength = measurePrefix(bytes, offset, length);
         reader.startRecord(bytes, offset, length, prefixLength);
         try {
@@ -76,6 +106,9 @@ public final class JsonDecoder implements RecordDecoder {
         } else if (destination.timeCount != null && scalars.isCount(field, token)) {
             scalars.writeTimeCount(field, token, destination.timeCount);
         } else if (field.children.length == 0) {
+            if (destination.refusesBase64) {
+                scalars.checkNotBase64(field, token);
+            }
             scalars.writeToken(field, token);
         } else if (field.kind == FieldKind.STRUCT) {
             checkObject(field, token);
@@ -96,17 +129,46 @@ public final class JsonDecoder implements RecordDecoder {
     }
 
     private void readFields(JsonDestination object, RowBuilder row) throws InvalidValueException {
+        Set<String> names = comparesKeys ? readKeyNames() : null;
+        boolean isChangeEvent = false;
+        boolean hasAfter = false;
         JsonDestination.Key key = object.start;
         for (boolean isFirst = true; reader.moveToNextItem('}', isFirst); isFirst = false) {
             key = object.readKey(key, reader);
+            if (object.deleteEventFailure != null) {
+                isChangeEvent |= key.name.equalsIgnoreCase("before") || key.name.equalsIgnoreCase("op");
+                hasAfter |= key.name.equalsIgnoreCase("after") || key.name.startsWith("after.");
+            }
             int valueStart = reader.getPosition();
             Token token = reader.readToken();
             if (key.scalarColumn != null && token != Token.NULL) {
                 scalars.writeToken(key.scalarColumn, token);
             } else {
-                readValueOfKey(key, token, valueStart, row);
+                hasReadInexactKey |= key.isInexact;
+                readValueOfKey(
+                        key.isInexact && names != null ? object.resolveBesideKeys(key, names) : key,
+                        token,
+                        valueStart,
+                        row);
             }
         }
+        if (isChangeEvent && !hasAfter) {
+            throw Objects.requireNonNull(object.deleteEventFailure);
+        }
+    }
+
+    /** Returns the keys of the object that has just started, and keeps the reader's position. */
+    private Set<String> readKeyNames() throws InvalidValueException {
+        int braceIndex = reader.getPosition() - 1;
+        Set<String> names = new HashSet<>();
+        for (boolean isFirst = true; reader.moveToNextItem('}', isFirst); isFirst = false) {
+            reader.readKey();
+            names.add(reader.getText());
+            reader.skipValue(reader.readToken());
+        }
+        reader.rewindTo(braceIndex);
+        reader.readToken();
+        return names;
     }
 
     private void readValueOfKey(JsonDestination.Key key, Token token, int valueStart, RowBuilder row)

@@ -1,10 +1,12 @@
 package io.epochsink.writer.record;
 
 import io.epochsink.writer.record.JsonBinding.Declaration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,9 @@ final class JsonDestination {
     private static final Set<FieldKind> TIME_KINDS =
             Set.of(FieldKind.DATE, FieldKind.TIME, FieldKind.TIMESTAMP, FieldKind.TIMESTAMPTZ);
 
+    private static final Set<FieldKind> NUMBER_KINDS =
+            Set.of(FieldKind.INT, FieldKind.LONG, FieldKind.FLOAT, FieldKind.DOUBLE, FieldKind.DECIMAL);
+
     /** One spelling of a key. */
     static final class Key {
         /** One for each column that takes the value. */
@@ -29,17 +34,32 @@ final class JsonDestination {
         /** Null if the value may be null. */
         final @Nullable InvalidValueException nullFailure;
 
+        final String name;
+        /** Whether it takes a column or mapping that belongs to a key in another letter case, if the object has that key too. */
+        final boolean isInexact;
+
         /** From the opening quote to the colon. */
         private final byte[] jsonBytes;
 
         private @Nullable Key predictedNext;
 
-        private Key(JsonDestination[] destinations, @Nullable InvalidValueException nullFailure, byte[] jsonBytes) {
+        private Key(
+                String name,
+                boolean isInexact,
+                JsonDestination[] destinations,
+                @Nullable InvalidValueException nullFailure,
+                byte[] jsonBytes) {
+            this.name = name;
+            this.isInexact = isInexact;
             this.destinations = destinations;
             this.nullFailure = nullFailure;
             this.jsonBytes = jsonBytes;
-            Field only =
-                    (destinations.length == 1 && destinations[0].timeCount == null) ? destinations[0].column : null;
+            Field only = (destinations.length == 1
+                            && destinations[0].timeCount == null
+                            && !destinations[0].refusesBase64
+                            && !isInexact)
+                    ? destinations[0].column
+                    : null;
             scalarColumn = (only != null && only.children.length == 0) ? only : null;
         }
     }
@@ -48,8 +68,12 @@ final class JsonDestination {
     final @Nullable Field column;
     final @Nullable Declaration declaration;
     final @Nullable TimeCount timeCount;
+    /** Whether a string of digits could also be the Base64 form of the number. */
+    final boolean refusesBase64;
+    /** Null unless this object is a change event whose deletes the mappings cannot save. */
+    final @Nullable InvalidValueException deleteEventFailure;
     /** Precedes the first key of an object. */
-    final Key start = new Key(new JsonDestination[0], null, new byte[0]);
+    final Key start = new Key("", false, new JsonDestination[0], null, new byte[0]);
 
     private final JsonBinding binding;
     private final UnmatchedKeys unmatchedKeys;
@@ -65,6 +89,11 @@ final class JsonDestination {
         this.target = target;
         this.declaration = declaration;
         column = target.column();
+        refusesBase64 = declaration != null
+                && column != null
+                && NUMBER_KINDS.contains(column.kind)
+                && declaration.isConnectDecimal();
+        deleteEventFailure = target.findDeleteEventFailure("after");
         boolean isTimeColumn = column != null && TIME_KINDS.contains(column.kind);
         timeCount = declaration == null || (declaration.hasAlternatives() && !isTimeColumn)
                 ? null
@@ -109,7 +138,21 @@ final class JsonDestination {
         String name = reader.getText();
         Key key = keysByName.get(name);
         if (key == null) {
-            key = new Key(resolveKey(name), target.findDeleteEventFailure(name), reader.copyBytesFrom(keyStart));
+            List<String> exactNames = new ArrayList<>();
+            // The binding asks only for names that differ from the key in letter case.
+            JsonDestination[] destinations = resolveKey(name, exactName -> {
+                boolean isDeclared = declaration != null
+                        && declaration.findProperty(name) != null
+                        && declaration.findProperty(exactName) != null;
+                exactNames.add(exactName);
+                return isDeclared;
+            });
+            key = new Key(
+                    name,
+                    !exactNames.isEmpty(),
+                    destinations,
+                    name.equalsIgnoreCase("after") ? deleteEventFailure : null,
+                    reader.copyBytesFrom(keyStart));
             int boundKeyCount = target.routes().size() + (column == null ? 0 : column.children.length);
             if (key.jsonBytes.length > MAX_CACHED_KEY_BYTES
                     || keysByName.size() >= boundKeyCount + MAX_EXTRA_KEY_COUNT) {
@@ -121,12 +164,17 @@ final class JsonDestination {
         return key;
     }
 
-    private JsonDestination[] resolveKey(String name) throws InvalidValueException {
+    /** Returns {@code key} as it is resolved in an object with the keys {@code names}. */
+    Key resolveBesideKeys(Key key, Set<String> names) throws InvalidValueException {
+        return new Key(key.name, false, resolveKey(key.name, names::contains), key.nullFailure, key.jsonBytes);
+    }
+
+    private JsonDestination[] resolveKey(String name, Predicate<String> hasKey) throws InvalidValueException {
         if (column != null && column.findChild(name) == null) {
             unmatchedKeys.addKey(name);
         }
         Declaration property = declaration == null ? null : declaration.findMember(name);
-        List<Target> targets = binding.resolveKey(target, name).splitByColumn();
+        List<Target> targets = binding.resolveKey(target, name, hasKey).splitByColumn();
         JsonDestination[] destinations = new JsonDestination[targets.size()];
         for (int index = 0; index < destinations.length; index++) {
             destinations[index] = new JsonDestination(binding, unmatchedKeys, targets.get(index), property);

@@ -5,12 +5,14 @@ import io.epochsink.writer.record.JsonReader.Token;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.regex.Pattern;
 
 /**
  * Passes a reader's current token to the {@link ValueConverter}. It uses the digits that the reader has already parsed, and
  * adds what only JSON has: Base64 for bytes, and the text of any value for a string.
  */
 final class JsonScalars {
+    private static final Pattern BASE64_TEXT = Pattern.compile("[A-Za-z0-9+/]+={0,2}");
     private static final long MAX_EXACT_DOUBLE = 1L << 53;
     private static final long MAX_EXACT_FLOAT = 1L << 24;
     private static final int MAX_EXACT_FLOAT_POWER = 10;
@@ -68,6 +70,17 @@ final class JsonScalars {
                 ? reader.unscaledValue
                 : getText(token).parseInteger(field);
         converter.writeTimeCount(field, count, meaning);
+    }
+
+    void checkNotBase64(Field field, Token token) throws InvalidValueException {
+        if (token == Token.STRING
+                && reader.textLength % 4 == 0
+                && BASE64_TEXT.matcher(reader.getText()).matches()) {
+            throw new InvalidValueException(
+                    field,
+                    getText(token).describeText()
+                            + " may be the Base64 form of a Kafka Connect decimal; set the converter's decimal.format to NUMERIC");
+        }
     }
 
     InvalidValueException createMismatch(Field field, String expected, Token token) {

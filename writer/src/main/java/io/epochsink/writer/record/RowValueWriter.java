@@ -11,8 +11,12 @@ import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.iceberg.util.ByteBuffers;
 import org.apache.iceberg.util.UUIDUtil;
@@ -23,11 +27,20 @@ public final class RowValueWriter {
     /** The field id and the tag of a value, and a number or the length of a string. */
     private static final int FIXED_BYTES_PER_VALUE = 14;
 
+    /** A further condition on integers, decimals, strings and bytes. */
+    public interface ValueCheck {
+        /** {@code value} has the form of {@link RowBuilder#getValue}. */
+        void checkValue(Field field, Object value) throws InvalidValueException;
+    }
+
+    private final @Nullable ValueCheck check;
     private final ByteSink output;
     private final boolean truncatesTimestamps;
 
     /** {@code values} are those of the row's top-level fields. They only determine the initial capacity. */
-    public RowValueWriter(RowHeader header, boolean truncatesTimestamps, @Nullable Object[] values) {
+    public RowValueWriter(
+            RowHeader header, boolean truncatesTimestamps, @Nullable ValueCheck check, @Nullable Object[] values) {
+        this.check = check;
         this.truncatesTimestamps = truncatesTimestamps;
         long capacity = RowHeader.BYTES + FIXED_BYTES_PER_VALUE * (values.length + 1L);
         for (Object value : values) {
@@ -69,15 +82,27 @@ public final class RowValueWriter {
         output.write(field.kind.tag);
         switch (field.kind) {
             case BOOLEAN -> output.write(castValue(field, value, Boolean.class) ? 1 : 0);
-            case INT -> writeSigned(ExactValues.convertToInt(field, convertInteger(field, value)));
-            case LONG -> writeSigned(convertInteger(field, value));
+            case INT -> {
+                int number = ExactValues.convertToInt(field, convertInteger(field, value));
+                if (check != null) {
+                    check.checkValue(field, number);
+                }
+                writeSigned(number);
+            }
+            case LONG -> {
+                long number = convertInteger(field, value);
+                if (check != null) {
+                    check.checkValue(field, number);
+                }
+                writeSigned(number);
+            }
             case FLOAT -> output.writeInt(Float.floatToIntBits(castValue(field, value, Float.class)));
             case DOUBLE ->
                 output.writeLong(Double.doubleToLongBits(
                         value instanceof Float number ? number.doubleValue() : castValue(field, value, Double.class)));
             case DECIMAL -> {
                 BigDecimal decimal = ExactValues.convertToDecimal(field, castValue(field, value, BigDecimal.class));
-                output.writeVarint(decimal.scale());
+                output.writeVarint(checkValue(field, decimal).scale());
                 writeBytes(decimal.unscaledValue().toByteArray());
             }
             case DATE ->
@@ -91,19 +116,29 @@ public final class RowValueWriter {
                 writeInstant(field, castValue(field, value, LocalDateTime.class).toInstant(ZoneOffset.UTC));
             case TIMESTAMPTZ -> writeInstant(field, convertInstant(field, value));
             case STRING ->
-                writeBytes(ExactValues.convertToUtf8(
-                        field, castValue(field, value, CharSequence.class).toString()));
+                writeBytes(checkValue(
+                        field,
+                        ExactValues.convertToUtf8(
+                                field,
+                                castValue(field, value, CharSequence.class).toString())));
             case UUID -> writeBytes(UUIDUtil.convert(castValue(field, value, UUID.class)));
             case FIXED -> {
                 byte[] bytes = convertBytes(field, value);
                 ExactValues.checkFixedLength(field, bytes.length);
-                writeBytes(bytes);
+                writeBytes(checkValue(field, bytes));
             }
-            case BINARY -> writeBytes(convertBytes(field, value));
+            case BINARY -> writeBytes(checkValue(field, convertBytes(field, value)));
             case STRUCT -> writeStruct(field, castValue(field, value, Map.class));
             case LIST -> writeList(field.children[0], castValue(field, value, Collection.class));
             case MAP -> writeMap(field.children[0], castValue(field, value, Map.class));
         }
+    }
+
+    private <T> T checkValue(Field field, T value) throws InvalidValueException {
+        if (check != null) {
+            check.checkValue(field, value);
+        }
+        return value;
     }
 
     private void writeList(Field element, Collection<?> values) throws InvalidValueException {
@@ -119,10 +154,31 @@ public final class RowValueWriter {
     }
 
     private void writeMap(Field entryStruct, Map<?, ?> map) throws InvalidValueException {
+        checkUniqueKeys(entryStruct.children[0], map);
         output.writeVarint(map.size());
         for (Map.Entry<?, ?> entry : map.entrySet()) {
             output.write(FieldKind.STRUCT.tag);
             writeFields(entryStruct.children, new @Nullable Object[] {entry.getKey(), entry.getValue()});
+        }
+    }
+
+    /** Keys that are not equal in Java, such as {@code 1} and {@code 1L}, can have one encoding. */
+    private void checkUniqueKeys(Field keyField, Map<?, ?> map) throws InvalidValueException {
+        if (map.size() < 2
+                || (!(map instanceof IdentityHashMap) && map.keySet().stream().allMatch(String.class::isInstance))) {
+            return;
+        }
+        Set<ByteBuffer> encodedKeys = new HashSet<>();
+        int start = output.getSize();
+        for (Object key : map.keySet()) {
+            if (key != null) {
+                writeValue(keyField, key);
+                if (!encodedKeys.add(ByteBuffer.wrap(Arrays.copyOfRange(output.getArray(), start, output.getSize())))) {
+                    throw new InvalidValueException(
+                            keyField, "duplicate key " + InvalidValueException.quoteText(key.toString()));
+                }
+                output.truncate(start);
+            }
         }
     }
 

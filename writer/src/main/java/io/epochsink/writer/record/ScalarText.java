@@ -3,6 +3,7 @@ package io.epochsink.writer.record;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.NumberInput;
+import com.fasterxml.jackson.core.io.NumberOutput;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.TimestampUnit;
 import io.epochsink.writer.record.JsonReader.Token;
@@ -15,9 +16,14 @@ import org.apache.iceberg.types.Types;
 /** Parses a string of any format, or a JSON literal, as a column's type. One instance is reused for all values. */
 final class ScalarText {
     private static final Pattern UUID_SYNTAX = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+    private static final String DATE_AFTER_YEAR =
+            "(0[1-9]|1[0-2])(0[1-9]|[12]\\d|3[01])(([01]\\d|2[0-3])([0-5]\\d([0-5]\\d(\\d{3})?)?)?)?";
     /** {@code yyyyMMdd}, optionally with hours, minutes, seconds and milliseconds. */
-    private static final Pattern COMPACT_DATE = Pattern.compile(
-            "(19|20|21)\\d\\d(0[1-9]|1[0-2])(0[1-9]|[12]\\d|3[01])(([01]\\d|2[0-3])([0-5]\\d([0-5]\\d(\\d{3})?)?)?)?");
+    private static final Pattern COMPACT_DATE = Pattern.compile("(19|20|21)\\d\\d" + DATE_AFTER_YEAR);
+
+    private static final Pattern COMPACT_DATE_OF_ANY_YEAR = Pattern.compile("\\d{4}" + DATE_AFTER_YEAR);
+    /** Other years in which databases have their first or last date, and the 19th century. */
+    private static final Pattern BOUNDARY_YEAR = Pattern.compile("0|1753|18|2999|9999");
 
     private static final int EPOCH_SECONDS_DIGITS = 10;
     private static final int MAX_LONG_DIGITS = 19;
@@ -101,10 +107,17 @@ final class ScalarText {
         MathContext comparedDigits = Math.abs(value) <= 0x1p63
                 ? MathContext.UNLIMITED
                 : new MathContext(number.stripTrailingZeros().precision());
-        if (new BigDecimal(value).round(comparedDigits).compareTo(number) != 0) {
+        if (new BigDecimal(value).round(comparedDigits).compareTo(number) != 0
+                && !isShortestForm(field, number, value)) {
             throw new InvalidValueException(field, "the integer " + text + " would lose digits");
         }
         return value;
+    }
+
+    /** JavaScript prints a double below 1e21 with its shortest digits, followed by zeros. */
+    private static boolean isShortestForm(Field field, BigDecimal number, double value) {
+        return field.kind == FieldKind.DOUBLE
+                && new BigDecimal(NumberOutput.toString(value, true)).compareTo(number) == 0;
     }
 
     BigDecimal parseNumber(Field field, String expected) throws InvalidValueException {
@@ -136,6 +149,7 @@ final class ScalarText {
             if (!isEpochSeconds) {
                 checkNotCompactDate(field);
             }
+            checkNotDistantDate(field, decodeText(), ExactValues.getUnitsPerSecond(field, spec));
         }
         return ExactValues.convertEpochNumber(field, parseNumber(field, "a finite number"), spec);
     }
@@ -167,6 +181,24 @@ final class ScalarText {
                 && !isPlausibleTime
                 && COMPACT_DATE.matcher(Long.toString(count)).matches()) {
             throw new InvalidValueException(field, count + " could be a date or a count of timestamp_unit");
+        }
+        if (count >= 10_000_000 && (count < 1e8 * unitsPerSecond || count >= 1e10 * unitsPerSecond)) {
+            checkNotDistantDate(field, Long.toString(count), unitsPerSecond);
+        }
+    }
+
+    /**
+     * Refuses a date of any year if {@code digits}, as a count, lie before May 1970 or after 2286. From then until March 1973,
+     * counts are plausible enough that only a {@link #BOUNDARY_YEAR} is refused.
+     */
+    private static void checkNotDistantDate(Field field, String digits, int unitsPerSecond)
+            throws InvalidValueException {
+        int secondsDigitCount = digits.length() - (int) Math.log10(unitsPerSecond);
+        boolean isSuspect = secondsDigitCount < 8
+                || secondsDigitCount > EPOCH_SECONDS_DIGITS
+                || (secondsDigitCount == 8 && BOUNDARY_YEAR.matcher(digits).lookingAt());
+        if (isSuspect && COMPACT_DATE_OF_ANY_YEAR.matcher(digits).matches()) {
+            throw new InvalidValueException(field, digits + " could be a date or a count of timestamp_unit");
         }
     }
 

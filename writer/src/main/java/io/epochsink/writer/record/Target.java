@@ -1,10 +1,13 @@
 package io.epochsink.writer.record;
 
+import com.google.common.collect.ImmutableList;
+import io.epochsink.protocol.SourceFieldComments;
 import io.epochsink.storage.DeadLetterReason;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,9 +34,59 @@ public record Target(
             return !names.isEmpty() && names.get(0).equals(name);
         }
 
+        /** Returns this route with {@code name} in place of its first {@code count} names. */
+        public Route replaceNames(int count, String name) {
+            return new Route(
+                    ImmutableList.<String>builder()
+                            .add(name)
+                            .addAll(names.subList(count, names.size()))
+                            .build(),
+                    parent,
+                    column);
+        }
+
         public Route dropFirstName() {
             return new Route(names.subList(1, names.size()), parent, column);
         }
+    }
+
+    /** Returns how many of the first {@code names} the JSON key {@code key} spells, joined by dots and in any letter case; or 0. */
+    public static int countNamesOfKey(List<String> names, String key) {
+        int length = -1;
+        for (int count = 1; count <= names.size(); count++) {
+            length += names.get(count - 1).length() + 1;
+            if (length == key.length()) {
+                return String.join(".", names.subList(0, count)).equalsIgnoreCase(key) ? count : 0;
+            }
+        }
+        return 0;
+    }
+
+    /**
+     * Returns this JSON object's target, in which each route that {@code key} spells starts with exactly {@code key}. A key in
+     * another letter case takes no route if it has a route or column of its own, or if the object {@code hasKey} of the route.
+     */
+    public Target adaptRoutes(String key, Predicate<String> hasKey) {
+        if (routes.isEmpty()) {
+            return this;
+        }
+        boolean isOwnName = routes.stream().anyMatch(route -> route.startsWith(key))
+                || (column != null && Stream.of(column.children).anyMatch(child -> hasSourceName(child, key)));
+        return withRoutes(routes.stream()
+                .map(route -> {
+                    int count = countNamesOfKey(route.names, key);
+                    String spelling = String.join(".", route.names.subList(0, count));
+                    return count > 0 && (spelling.equals(key) || (!isOwnName && !hasKey.test(spelling)))
+                            ? route.replaceNames(count, key)
+                            : route;
+                })
+                .toList());
+    }
+
+    private static boolean hasSourceName(Field child, String key) {
+        return SourceFieldComments.parseSourceName(child.comment)
+                .orElse(child.name)
+                .equals(key);
     }
 
     public static Target createRoot(@Nullable Field column, List<Route> routes, boolean ignoresUnknown) {

@@ -6,6 +6,7 @@ import io.epochsink.writer.record.Field;
 import io.epochsink.writer.record.InvalidValueException;
 import io.epochsink.writer.record.RecordLimits;
 import io.epochsink.writer.record.RowBuilder;
+import io.epochsink.writer.record.RowValueWriter;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.apache.iceberg.PartitionField;
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies a partition spec to decoded rows, with Iceberg's own transforms. It is thread-safe. */
 final class Partitioner {
+    private static final Set<Type.TypeID> BYTES_TYPES =
+            Set.of(Type.TypeID.STRING, Type.TypeID.BINARY, Type.TypeID.FIXED);
     private static final long MICROS_PER_HOUR = TimeUnit.HOURS.toMicros(1);
     private static final long MICROS_PER_DAY = TimeUnit.DAYS.toMicros(1);
 
@@ -89,6 +93,26 @@ final class Partitioner {
             }
         }
         return tuple;
+    }
+
+    /** Returns a check that refuses the values that {@link #computePartition} refuses; null if there are none. */
+    RowValueWriter.@Nullable ValueCheck createValueCheck() {
+        List<BoundTransform> checked = Arrays.stream(transforms)
+                .filter(transform -> transform != null
+                        && (transform.isTruncate()
+                                || BYTES_TYPES.contains(transform.resultType().typeId())))
+                .toList();
+        return checked.isEmpty()
+                ? null
+                : (field, value) -> {
+                    for (BoundTransform transform : checked) {
+                        if (transform.source().equals(field)
+                                && !(value instanceof byte[] bytes
+                                        && bytes.length <= RecordLimits.MAX_PARTITION_VALUE_BYTES)) {
+                            var unused = applyTransform(transform, value);
+                        }
+                    }
+                };
     }
 
     /** Returns the tuple of a row whose values are all null. */

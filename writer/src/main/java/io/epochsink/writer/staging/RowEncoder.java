@@ -7,6 +7,9 @@ import io.epochsink.writer.record.RowHeader;
 import io.epochsink.writer.record.RowValueWriter;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.jspecify.annotations.Nullable;
 
@@ -20,10 +23,17 @@ import org.jspecify.annotations.Nullable;
 public final class RowEncoder {
     private final RowHeader header;
     private final Field root;
+    private final RowValueWriter.@Nullable ValueCheck partitionCheck;
     private final Field[] selectedColumns;
     private final boolean truncatesTimestamps;
 
-    private RowEncoder(RowHeader header, Field root, Field[] selectedColumns, boolean truncatesTimestamps) {
+    private RowEncoder(
+            RowHeader header,
+            Field root,
+            RowValueWriter.@Nullable ValueCheck partitionCheck,
+            Field[] selectedColumns,
+            boolean truncatesTimestamps) {
+        this.partitionCheck = partitionCheck;
         this.header = header;
         this.root = root;
         this.selectedColumns = selectedColumns;
@@ -32,13 +42,18 @@ public final class RowEncoder {
 
     /** Returns an encoder whose {@link #encodeValues} takes every column of the table, in order. */
     public static RowEncoder create(TableLayout layout) {
-        Field root = Field.createRoot(SchemaParser.fromJson(layout.getSchemaJson()));
-        return new RowEncoder(RowHeader.create(layout), root, root.children, false);
+        Schema schema = SchemaParser.fromJson(layout.getSchemaJson());
+        Field root = Field.createRoot(schema);
+        PartitionSpec spec = layout.getPartitionSpecJson().isEmpty()
+                ? PartitionSpec.unpartitioned()
+                : PartitionSpecParser.fromJson(schema, layout.getPartitionSpecJson());
+        return new RowEncoder(
+                RowHeader.create(layout), root, new Partitioner(root, spec).createValueCheck(), root.children, false);
     }
 
     /** Returns an encoder that drops digits finer than a microsecond, as {@code Instant.now()} may have. */
     public RowEncoder truncateTimestamps() {
-        return new RowEncoder(header, root, selectedColumns, true);
+        return new RowEncoder(header, root, partitionCheck, selectedColumns, true);
     }
 
     /**
@@ -62,7 +77,7 @@ public final class RowEncoder {
         } catch (InvalidValueException e) {
             throw new IllegalArgumentException("Cannot select columns " + columnNames + ": " + e.getMessage(), e);
         }
-        return new RowEncoder(header, root, selected, truncatesTimestamps);
+        return new RowEncoder(header, root, partitionCheck, selected, truncatesTimestamps);
     }
 
     /**
@@ -76,7 +91,7 @@ public final class RowEncoder {
                 throw InvalidValueException.ofMalformedRecord(
                         "expected " + selectedColumns.length + " values, but found " + values.length);
             }
-            RowValueWriter writer = new RowValueWriter(header, truncatesTimestamps, values);
+            RowValueWriter writer = new RowValueWriter(header, truncatesTimestamps, partitionCheck, values);
             writer.writeFields(selectedColumns, values);
             return writer.toPayload();
         } catch (InvalidValueException e) {
@@ -91,8 +106,8 @@ public final class RowEncoder {
      */
     public byte[] encodeRow(Map<String, ? extends @Nullable Object> row) {
         try {
-            RowValueWriter writer =
-                    new RowValueWriter(header, truncatesTimestamps, row.values().toArray());
+            RowValueWriter writer = new RowValueWriter(
+                    header, truncatesTimestamps, partitionCheck, row.values().toArray());
             writer.writeStruct(root, row);
             return writer.toPayload();
         } catch (InvalidValueException e) {

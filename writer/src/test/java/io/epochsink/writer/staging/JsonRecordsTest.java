@@ -126,7 +126,9 @@ class JsonRecordsTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             {"id":1,"weight":2}                       | record: the table has no field "weight"
             {"idle":1}                                | record: the table has no field "idle"
-            {"id":1,"ID":2}                           | field id (long): the key appears twice
+            {"id":1,"id":2}                           | field id (long): the key appears twice
+            {"Id":1,"ID":2}                           | field id (long): the key appears twice
+            {"id":1,"ID":2}                           | record: the table has no field "ID"
             {"id":1,"location":{"latitude":1,"x":2}}  | field location: the table has no field "x"
             {"id":1,"location":{}}                    | field location.latitude (double): a required value
             {"name":"a"}                              | field id (long): a required value is null or missing

@@ -4,6 +4,7 @@ import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.apache.iceberg.types.Types.NestedField.required;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsink.writer.record.RecordLimits;
 import io.epochsink.writer.record.RowHeader;
@@ -14,6 +15,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.types.Types;
@@ -105,5 +108,37 @@ class RowEncoderTest {
 
     private StagedEpoch stageRows(Schema schema, List<byte[]> payloads) {
         return fixture.stagePayloads(StagingFixture.createAlign(schema), RecordEncoding.ROW, payloads);
+    }
+
+    @Test
+    void refusesMapKeysWithOneEncoding() {
+        Schema schema = new Schema(
+                optional(1, "counts", Types.MapType.ofOptional(2, 3, Types.LongType.get(), Types.IntegerType.get())));
+        RowEncoder mapEncoder =
+                RowEncoder.create(StagingFixture.createAlign(schema).getLayout());
+        assertThatThrownBy(() -> mapEncoder.encodeValues(Map.of(1, 1, 1L, 2)))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining("duplicate key");
+        assertThat(fixture.readRows(stageRows(schema, List.of(mapEncoder.encodeValues(Map.of(1, 1, 2L, 2)))), schema))
+                .map(row -> row.getField("counts"))
+                .containsExactly(Map.of(1L, 1, 2L, 2));
+    }
+
+    @Test
+    void refusesAValueThatHasNoPartition() {
+        PartitionSpec spec = PartitionSpec.builderFor(SCHEMA)
+                .identity("name")
+                .truncate("id", 10)
+                .build();
+        RowEncoder partitioned = RowEncoder.create(StagingFixture.createAlign(SCHEMA).getLayout().toBuilder()
+                        .setPartitionSpecJson(PartitionSpecParser.toJson(spec))
+                        .build())
+                .selectColumns(List.of("id", "name"));
+        assertThat(partitioned.encodeValues(1, "short")).isNotEmpty();
+        assertThatThrownBy(() -> partitioned.encodeValues(1, "a".repeat(3_000)))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining("partition value");
+        assertThatThrownBy(() -> partitioned.encodeValues(Integer.MIN_VALUE, "short"))
+                .hasMessageContaining("partition value");
     }
 }

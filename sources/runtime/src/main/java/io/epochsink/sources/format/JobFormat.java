@@ -38,8 +38,7 @@ record JobFormat(
     }
 
     SchemaRegistry.Key createRegistryKey(SchemaId id, String topic, RecordPart part) {
-        KafkaOptions kafka = (KafkaOptions) source;
-        String subject = part == RecordPart.KEY ? kafka.getKeySubject(topic) : kafka.getValueSubject(topic);
+        String subject = part.getSubject((KafkaOptions) source, topic);
         return new SchemaRegistry.Key(id, subject, options().format());
     }
 }

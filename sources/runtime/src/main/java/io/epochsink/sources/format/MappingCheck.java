@@ -1,17 +1,18 @@
 package io.epochsink.sources.format;
 
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Table;
 import io.epochsink.runtime.Futures;
 import io.epochsink.sources.binding.BindingReport;
+import io.epochsink.sources.options.ColumnMapping;
 import io.epochsink.sources.options.KafkaOptions;
 import io.epochsink.sources.options.SourceOptions;
 import io.epochsink.sources.schema.RegisteredSchema;
 import io.epochsink.sources.schema.SchemaException;
 import io.epochsink.sources.schema.SchemaRegistry;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -27,7 +28,8 @@ final class MappingCheck {
 
     private final SourceOptions source;
     private final @Nullable SchemaRegistry registry;
-    private final Map<String, CompletableFuture<Optional<String>>> checksByTopic = new HashMap<>();
+    private final Table<String, RecordPart, CompletableFuture<Optional<String>>> checksByTopic =
+            HashBasedTable.create();
 
     MappingCheck(SourceOptions source, @Nullable SchemaRegistry registry) {
         this.source = source;
@@ -38,8 +40,9 @@ final class MappingCheck {
      * Returns a future of the error, for a record of {@code topic} with {@code schema}. It fails with a {@link SchemaException}
      * if the registry is unavailable. Only a check that has passed is not repeated.
      */
-    synchronized CompletableFuture<Optional<String>> requestCheck(String topic, RegisteredSchema schema) {
-        CompletableFuture<Optional<String>> check = checksByTopic.get(topic);
+    synchronized CompletableFuture<Optional<String>> requestCheck(
+            String topic, RecordPart part, RegisteredSchema schema) {
+        CompletableFuture<Optional<String>> check = checksByTopic.get(topic, part);
         if (check == null
                 || check.handle((error, failure) -> failure != null || error.isPresent())
                         .getNow(false)) {
@@ -47,26 +50,30 @@ final class MappingCheck {
             check = registry != null
                             && source instanceof KafkaOptions kafka
                             && !source.format().mappings().isEmpty()
-                            && BindingReport.findMappingError(source.format(), List.of(schema))
+                            && BindingReport.findMappingError(source.format(), getOrigin(part), List.of(schema))
                                     .isPresent()
-                    ? checkLatestSchemas(kafka, registry, schema)
+                    ? checkLatestSchemas(kafka, registry, part, schema)
                     : PASSED;
-            checksByTopic.put(topic, check);
+            checksByTopic.put(topic, part, check);
         }
         return check;
     }
 
+    private static ColumnMapping.Origin getOrigin(RecordPart part) {
+        return part == RecordPart.KEY ? ColumnMapping.Origin.KEY : ColumnMapping.Origin.VALUE;
+    }
+
     /** A subject that is missing, or that this process may not read, can have any field. */
     private static CompletableFuture<Optional<String>> checkLatestSchemas(
-            KafkaOptions kafka, SchemaRegistry registry, RegisteredSchema recordSchema) {
+            KafkaOptions kafka, SchemaRegistry registry, RecordPart part, RegisteredSchema recordSchema) {
         List<CompletableFuture<RegisteredSchema>> schemas =
                 new ArrayList<>(List.of(CompletableFuture.completedFuture(recordSchema)));
-        kafka.topics().forEach(topic -> schemas.add(registry.requestLatestSchema(kafka.getValueSubject(topic))));
+        kafka.topics().forEach(topic -> schemas.add(registry.requestLatestSchema(part.getSubject(kafka, topic))));
         return CompletableFuture.allOf(schemas.toArray(CompletableFuture<?>[]::new))
                 .handle((unused, error) -> {
                     if (error == null) {
                         return BindingReport.findMappingError(
-                                kafka.format(), Lists.transform(schemas, CompletableFuture::join));
+                                kafka.format(), getOrigin(part), Lists.transform(schemas, CompletableFuture::join));
                     }
                     if (Futures.unwrapError(error) instanceof SchemaException failure
                             && failure.getReason() != SchemaException.Reason.UNAVAILABLE) {

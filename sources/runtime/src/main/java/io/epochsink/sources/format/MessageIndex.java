@@ -29,6 +29,9 @@ final class MessageIndex {
     private final int[] tags;
 
     private final Map<Integer, Integer> extensionIndexesByNumber = new HashMap<>();
+    /** A value of another wire type in such a field is not unknown: its column would get the default value. */
+    private final boolean[] isSaved;
+
     private final int[] firstOccurrences;
     private final int[] lastOccurrences;
     /** Linked lists: an occurrence is the index of its tag's position, which the field's next occurrence follows. */
@@ -50,8 +53,13 @@ final class MessageIndex {
                 extensionIndexesByNumber.put(fields[index].getNumber(), index);
             }
         }
+        isSaved = new boolean[fields.length];
         firstOccurrences = new int[fields.length];
         lastOccurrences = new int[fields.length];
+    }
+
+    void markSaved(int fieldIndex) {
+        isSaved[fieldIndex] = true;
     }
 
     void startMessage() {
@@ -81,7 +89,7 @@ final class MessageIndex {
                             || (wireType == WireFormat.WIRETYPE_LENGTH_DELIMITED && fields[index].isPackable()))) {
                 addOccurrence(index, tagPosition);
                 expectedIndex = index + 1;
-            } else if (!ignoresUnknown) {
+            } else if (!ignoresUnknown || (index >= 0 && isSaved[index])) {
                 throw InvalidValueException.ofMalformedRecord(
                         "the record does not match its schema: message %s has no field %d of wire type %d"
                                 .formatted(message.getFullName(), number, wireType));

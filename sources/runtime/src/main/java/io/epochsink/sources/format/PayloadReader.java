@@ -62,6 +62,9 @@ final class PayloadReader {
     private Optional<TableLayout> nextLayoutOfKey = Optional.empty();
     private int valueStart;
     private boolean removesRepeatedKeys;
+    // See JsonDecoder.decodeDocument.
+    private boolean hasReadInexactKey;
+    private boolean comparesKeys;
 
     PayloadReader(JobBindings bindings, RowBuilder row) {
         this.bindings = bindings;
@@ -80,9 +83,16 @@ final class PayloadReader {
 
     /** Returns the next step to the layout that the record's schema needs, if the table lacks one. */
     Optional<TableLayout> readPayload(byte[] bytes, int offset, int length) throws InvalidValueException {
+        hasReadInexactKey = false;
+        comparesKeys = false;
         try {
             return readItems(bytes, offset, offset + length);
         } catch (InvalidValueException e) {
+            if (hasReadInexactKey) {
+                comparesKeys = true;
+                row.restartRow();
+                return readItems(bytes, offset, offset + length);
+            }
             Field column = e.getField();
             if (removesRepeatedKeys
                     || column == null
@@ -114,7 +124,7 @@ final class PayloadReader {
         int start = valueStart + JsonDecoder.measurePrefix(bytes, valueStart, end - valueStart);
         SourceType declared = value.jsonType;
         Optional<SourceType> inferred = JsonTypes.inferType(bytes, start, end - start);
-        return (declared == null ? inferred : Optional.of(JsonTypes.overlayType(declared, inferred.orElse(declared))))
+        return (declared == null ? inferred : Optional.of(JsonTypes.extendType(declared, inferred.orElse(declared))))
                 .map(type -> bindings.binder.bindRecord(type, topic, SchemaHistory.UNKNOWN));
     }
 
@@ -154,7 +164,12 @@ final class PayloadReader {
     private CompiledValue compileValue(@Nullable WriterSchema schema) {
         if (schema == null || bindings.format.isJson()) {
             // A schema that declares no properties leaves every key to inference.
-            return schema != null && schema.deriveType() instanceof SourceType.Struct declared
+            SourceType declared = schema == null ? null : schema.deriveType();
+            if (declared instanceof SourceType.Combination) {
+                return new CompiledValue(
+                        compileJson(bindings.binder.bindJsonValue(declared)), null, null, Optional.empty(), null);
+            }
+            return schema != null && declared instanceof SourceType.Struct
                     ? compileDeclaredJson(bindings.binder.bindJsonValue(declared), declared, schema.topic())
                     : new CompiledValue(
                             compileJson(bindings.binder.bindJsonValue(null)), null, null, Optional.empty(), null);
@@ -227,7 +242,13 @@ final class PayloadReader {
 
     private ValueReader compileJson(JsonBinding binding) {
         JsonDecoder decoder = new JsonDecoder(bindings.spec, binding, row, unmatchedKeys);
-        return () -> decoder.decodeRecord(input.bytes, input.start, input.end - input.start, row);
+        return () -> {
+            try {
+                decoder.decodeDocument(input.bytes, input.start, input.end - input.start, row, comparesKeys);
+            } finally {
+                hasReadInexactKey |= decoder.hasReadInexactKey();
+            }
+        };
     }
 
     private ValueReader compileBinary(WriterSchema schema, Binding binding) {

@@ -126,6 +126,9 @@ final class ProtobufCompiler {
                 value.readValue();
             };
         }
+        if (!(binding instanceof Binding.NoColumn)) {
+            index.markSaved(fieldIndex);
+        }
         ValueReader reader = compileOccurrences(field, fieldIndex, index, binding);
         if (!(binding instanceof Binding.NoColumn)
                 && (!field.hasPresence()

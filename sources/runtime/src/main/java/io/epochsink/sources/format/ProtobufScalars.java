@@ -52,7 +52,11 @@ record ProtobufScalars(ByteReader input, ValueConverter converter) {
 
     /** Returns a writer of the message whose fields are in {@code index}. A boolean column shows that it is present. */
     ValueReader compileMessage(Descriptor type, MessageIndex index, Field column) {
-        return switch (WellKnownMessage.classifyMessage(type)) {
+        WellKnownMessage kind = WellKnownMessage.classifyMessage(type);
+        if (kind != WellKnownMessage.NONE) {
+            type.getFields().forEach(field -> index.markSaved(field.getIndex()));
+        }
+        return switch (kind) {
             case WRAPPER -> {
                 BitsWriter value = compileScalar(type.getFields().get(0), column);
                 yield () -> value.writeBits(index.readLastBits(0));

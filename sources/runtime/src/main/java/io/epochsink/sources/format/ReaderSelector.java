@@ -138,16 +138,14 @@ final class ReaderSelector<T> {
                     "schema " + id.text() + " is " + registered.schema().getFormat() + ", but source.format is "
                             + format.options().format());
         }
-        if (part == RecordPart.VALUE) {
-            checkMappings(registered);
-        }
+        checkMappings(registered);
         return registered;
     }
 
     /** The log can hold records from before an update of the mappings. The writer reads them again, and its source stops the job. */
     private void checkMappings(RegisteredSchema schema) {
         Optional<String> error = format.mappingCheck()
-                .requestCheck(topic, schema)
+                .requestCheck(topic, part, schema)
                 .copy()
                 .orTimeout(REGISTRY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .join();

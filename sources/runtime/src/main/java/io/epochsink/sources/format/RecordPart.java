@@ -6,6 +6,7 @@ import com.google.common.primitives.Bytes;
 import com.google.protobuf.BytesValue;
 import com.google.protobuf.StringValue;
 import io.epochsink.sources.options.FormatOptions.Format;
+import io.epochsink.sources.options.KafkaOptions;
 import io.epochsink.writer.record.RegistryHeader;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -30,6 +31,10 @@ enum RecordPart {
         globalIdHeader = "apicurio." + name + ".globalId";
         contentIdHeader = "apicurio." + name + ".contentId";
         messageTypeHeader = "apicurio." + name + ".msgType";
+    }
+
+    String getSubject(KafkaOptions source, String topic) {
+        return this == KEY ? source.getKeySubject(topic) : source.getValueSubject(topic);
     }
 
     /** Returns the length of the {@link RegistryHeader}. The id 0 is the start of a key that is a plain 8-byte integer. */

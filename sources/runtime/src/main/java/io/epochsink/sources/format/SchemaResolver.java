@@ -73,9 +73,7 @@ final class SchemaResolver {
         SchemaRegistry.Request request =
                 registry.requestSchema(format.createRegistryKey(id, record.topic(), part), format.creationTimeNanos());
         boolean isResolved = awaitSchema(request, blocks);
-        if (isResolved
-                && part == RecordPart.VALUE
-                && !tryCheckMappings(record.topic(), request.schema().join(), blocks)) {
+        if (isResolved && !tryCheckMappings(record.topic(), request.schema().join(), blocks)) {
             return new Outcome(true, Optional.empty());
         }
         Optional<SchemaException> failure =
@@ -102,8 +100,9 @@ final class SchemaResolver {
 
     /** Returns false if the registry has not answered yet. */
     private boolean tryCheckMappings(String topic, RegisteredSchema schema, boolean blocks) {
-        CompletableFuture<Optional<String>> check =
-                pendingMappingCheck == null ? format.mappingCheck().requestCheck(topic, schema) : pendingMappingCheck;
+        CompletableFuture<Optional<String>> check = pendingMappingCheck == null
+                ? format.mappingCheck().requestCheck(topic, part, schema)
+                : pendingMappingCheck;
         if (!blocks && !check.isDone()) {
             pendingMappingCheck = check;
             return false;

@@ -337,4 +337,64 @@ class ColumnOwnerTest extends RegistryTest {
     private static ConsumerRecord<ByteBuffer, ByteBuffer> createRecord(byte[] key, byte[] value) {
         return new ConsumerRecord<>("parcels", 0, 0, ByteBuffer.wrap(key), ByteBuffer.wrap(value));
     }
+
+    @Test
+    void recordDoesNotGainTheColumnOfASecondaryRecord() throws IOException {
+        FormatFixture job = createJob("avro", Map.of(), "pay struct<cents: int, fee: int>");
+        job.spec.setUnknownFieldPolicy(UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_DEAD_LETTER);
+        job.stageValues(registerPayment(CHARGE).encodeRecord("{'pay': null}"));
+        String refund = REFUND.replace("cents", "fee");
+        job.listRows(registerPayment(CHARGE, refund).encodeRecord("{'pay': {'Refund': {'fee': 3}}}"));
+        Producer third = registerPayment(CHARGE.replace("}]}", "}, {'name': 'fee', 'type': 'int'}]}"), refund);
+
+        assertThat(job.getReason(third.encodeRecord("{'pay': {'Charge': {'cents': 5, 'fee': 7}}}")))
+                .contains("as_Charge")
+                .endsWith(AMBIGUOUS);
+        assertThat(job.listRows(third.encodeRecord("{'pay': {'Refund': {'fee': 4}}}")))
+                .containsExactly(Map.of("pay", Map.of("fee", 4)));
+    }
+
+    @Test
+    void recordsThatSharedAStructBeforeAnUpgradeKeepIt() throws IOException {
+        registerPayment(CHARGE);
+        byte[] refund = registerPayment(CHARGE, REFUND).encodeRecord("{'pay': {'Refund': {'cents': 3}}}");
+        FormatFixture job = createJob("avro", Map.of(), "pay struct<cents: int>");
+        job.spec.setUnknownFieldPolicy(UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_DEAD_LETTER);
+        job.table.identitiesByJob.put(
+                "parcels",
+                "{'format_version':1,'topics':{'parcels':{'Charge':[[0,'cents']],'Refund':[[0,'cents']]}}}"
+                        .replace('\'', '"'));
+
+        assertThat(job.listRows(refund)).containsExactly(Map.of("pay", Map.of("cents", 3)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void newColumnTakesTheFieldOfItsNameOnlyIfItHasAnotherType(boolean changesType) throws IOException {
+        byte[] value = registerAvro("{'name': 'amount', 'type': 'int'}").encodeRecord("{'amount': 5}");
+        FormatFixture job = createJob("avro", Map.of());
+        job.stageValues(value);
+        job.table.updateSchema(update -> update.renameColumn("amount", "amount_old"));
+        job.table.updateSchema(
+                update -> update.addColumn("amount", changesType ? Types.DoubleType.get() : Types.IntegerType.get()));
+
+        assertThat(job.stageValues(value).rows()).isEqualTo(changesType ? List.of(Map.of("amount", 5.0)) : List.of());
+    }
+
+    @Test
+    void recordsWithOneSimpleNameHaveTheirOwnUnits() throws IOException {
+        String window =
+                "{'name': 'NAME', 'type': {'type': 'record', 'name': 'NAME.Window', 'fields': [{'name': 'start', 'type': TYPE}]}}";
+        byte[] value = registerAvro(window.replace("NAME", "pickup").replace("TYPE", DEBEZIUM_MILLIS) + ", "
+                        + window.replace("NAME", "delivery").replace("TYPE", DEBEZIUM_MICROS))
+                .encodeRecord("{'pickup': {'start': 5}, 'delivery': {'start': 6}}");
+        Map<String, Object> row = Map.of("pickup", Map.of("start", 5), "delivery", Map.of("start", 6L));
+
+        assertThat(createJob("avro", Map.of()).listRows(value)).containsExactly(row);
+        assertThat(createJob("avro", Map.of(), "id int").listRows(value)).containsExactly(row);
+        FormatFixture evolvingJob = createJob("avro", Map.of(), "pickup struct<start: int>");
+        evolvingJob.stageValues(registerAvro(window.replace("NAME", "pickup").replace("TYPE", DEBEZIUM_MILLIS))
+                .encodeRecord("{'pickup': {'start': 5}}"));
+        assertThat(evolvingJob.listRows(value)).containsExactly(row);
+    }
 }

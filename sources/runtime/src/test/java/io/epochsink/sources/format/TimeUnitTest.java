@@ -269,4 +269,58 @@ class TimeUnitTest extends RegistryTest {
                 .setUnit(TimestampUnit.TIMESTAMP_UNIT_SECONDS);
         return job;
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        {'oneOf': [{'properties': {'at': {'type': ['string', 'integer']}}}, {'properties': {'at': COUNT}}]}
+        {'oneOf': [{'properties': {'at': {}}}, {'properties': {'at': COUNT}}]}
+        {'oneOf': [{'patternProperties': {'t$': {'type': 'integer'}}}, {'patternProperties': {'t$': COUNT}}]}
+        {'oneOf': [{'properties': {'id': {}}, 'patternProperties': {'^a': {'type': 'integer'}}}, {'properties': {'at': COUNT}}]}
+        {'properties': {'at': {'type': 'integer'}}, 'if': {'required': ['id']}, 'then': {'properties': {'at': COUNT}}}
+        """)
+    void numberOfAnotherAlternativeDoesNotGetTheDeclaredUnit(String schema) throws IOException {
+        byte[] value = registerJson(schema.replace("COUNT", MILLIS)).encodeRecord(MILLIS_RECORD);
+        FormatFixture job = createJsonJob("at timestamptz");
+        assertThat(job.getReason(value)).endsWith("[ambiguous_field]");
+        job.spec.setTimestampUnit(TimestampUnit.TIMESTAMP_UNIT_MILLISECONDS);
+        assertThat(job.listRows(value)).containsExactly(Map.of("at", TIME));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        timestamptz | 1799000000000 | {'if': {'type': 'integer'}, 'then': COUNT}
+        list<timestamptz> | [1799000000000] | {'type': 'array', 'prefixItems': [COUNT]}
+        list<timestamptz> | [1799000000000] | {'type': 'array', 'items': [COUNT]}
+        struct<t: timestamptz> | {'t': 1799000000000} | {'oneOf': [{'type': 'string'}, {'properties': {'t': COUNT}}]}
+        struct<t: timestamptz> | {'t': 1799000000000} | {'oneOf': [{'properties': {'t': {'type': 'null'}}}, {'properties': {'t': COUNT}}]}
+        struct<at: struct<t: timestamptz>> | {'at': {'t': 1799000000000}} | {'properties': {'t': COUNT, 'at': {'$ref': '#/properties/at'}}}
+        timestamptz | 1799000000000 | {'anyOf': [{'$ref': '#/properties/at'}, COUNT]}
+        """)
+    void unitAppliesBelowConditionsTuplesAndRecursion(String columnType, String value, String schema)
+            throws IOException {
+        byte[] record = registerProperty(schema.replace("COUNT", MILLIS)).encodeRecord("{'at': " + value + "}");
+        assertThat(createJsonJob("at " + columnType).listRows(record))
+                .singleElement()
+                .asString()
+                .contains(TIME.toString());
+    }
+
+    @Test
+    void unitBelowAConditionOrRecursionDoesNotChangeNewColumns() throws IOException {
+        Producer producer = registerJson("{'properties': {'next': {'$ref': '#'}, 'at': {'type': 'integer', 'then': "
+                + MILLIS + "}, 'open': {'then': " + MILLIS + "}}}");
+        assertThat(createJsonJob("id long").listRows(producer.encodeRecord("{'next': {}, 'at': 5, 'open': 6}")))
+                .containsExactly(Map.of("next", "{}", "at", 5L, "open", "6"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"99991231", "'99991231'", "'00010101'", "18991231", "99991231235959"})
+    void digitsOfADistantDateAreNoCount(String digits) throws IOException {
+        FormatFixture job = createJobWithColumnUnit("seconds", "at timestamptz", "seconds timestamptz");
+        assertThat(job.stageValues(
+                                encodeLines("{'at': N}\n{'seconds': N}\n{'seconds': 45671231}\n{'at': 253402300799000}"
+                                        .replace("N", digits)))
+                        .reasons())
+                .containsOnlyKeys(0L, 1L);
+    }
 }

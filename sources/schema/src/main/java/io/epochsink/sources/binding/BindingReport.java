@@ -27,6 +27,7 @@ public final class BindingReport {
     private final JobSpec spec;
     private final SourceOptions source;
     private final Map<String, RegisteredSchema> schemasByTopic = new LinkedHashMap<>();
+    private final List<RegisteredSchema> keySchemas = new ArrayList<>();
     private final List<String> notes = new ArrayList<>();
     private Optional<SchemaException> registryError = Optional.empty();
 
@@ -43,6 +44,12 @@ public final class BindingReport {
             kafka.topics().stream()
                     .takeWhile(topic -> report.registryError.isEmpty())
                     .forEach(topic -> report.readSchema(kafka, schemas, topic));
+            if (report.registryError.isEmpty()
+                    && kafka.format().mappings().stream()
+                            .anyMatch(mapping -> mapping.origin() == ColumnMapping.Origin.KEY
+                                    && !mapping.path().isEmpty())) {
+                kafka.topics().forEach(topic -> schemas.tryFetchKeySchema(topic).ifPresent(report.keySchemas::add));
+            }
         }
         return report;
     }
@@ -54,22 +61,27 @@ public final class BindingReport {
 
     /** Returns the first mapping of a field that no version of any topic's schema has. */
     public Optional<String> findMappingError() {
-        if (!(source instanceof KafkaOptions kafka)
-                || schemasByTopic.size() < kafka.topics().size()) {
-            return Optional.empty();
-        }
-        return findMappingError(source.format(), schemasByTopic.values());
+        return findMappingError(ColumnMapping.Origin.VALUE, schemasByTopic.values())
+                .or(() -> findMappingError(ColumnMapping.Origin.KEY, keySchemas));
     }
 
-    /** Returns the first mapping of a field that neither {@code schemas} nor their histories have. */
-    public static Optional<String> findMappingError(FormatOptions format, Collection<RegisteredSchema> schemas) {
+    private Optional<String> findMappingError(ColumnMapping.Origin origin, Collection<RegisteredSchema> schemas) {
+        return source instanceof KafkaOptions kafka
+                        && schemas.size() >= kafka.topics().size()
+                ? findMappingError(source.format(), origin, schemas)
+                : Optional.empty();
+    }
+
+    /** Returns the first mapping of a field of {@code origin} that neither {@code schemas} nor their histories have. */
+    public static Optional<String> findMappingError(
+            FormatOptions format, ColumnMapping.Origin origin, Collection<RegisteredSchema> schemas) {
         List<SourceType> types = new ArrayList<>();
         for (RegisteredSchema schema : schemas) {
             types.addAll(schema.schema().listRecordTypes());
             schema.history().versions().forEach(types::addAll);
         }
         return format.mappings().stream()
-                .flatMap(mapping -> SourceSchemas.findMissingField(mapping, types).stream())
+                .flatMap(mapping -> SourceSchemas.findMissingField(mapping, origin, types).stream())
                 .findFirst();
     }
 

@@ -80,6 +80,13 @@ final class ColumnFacts {
                 .toList();
     }
 
+    /** Returns whether {@code column} was filled while it had another name than {@code name}. */
+    boolean hasOtherName(Field column, String name) {
+        return idsByName.entries().stream()
+                .anyMatch(entry ->
+                        entry.getValue() == column.id && !entry.getKey().equals(name));
+    }
+
     boolean isOwner(Field struct, Struct record) {
         return containsRecord(ownersById.get(struct.id), record);
     }
@@ -99,6 +106,10 @@ final class ColumnFacts {
 
     Optional<String> findUnit(Field column) {
         return Optional.ofNullable(unitsById.get(column.id));
+    }
+
+    boolean hasColumnWithUnit(String unit) {
+        return unitsById.containsValue(unit);
     }
 
     Optional<FieldIdentity> createNameEntry(Field column) {

@@ -57,6 +57,10 @@ final class ColumnMatcher {
         return !claims.isEmpty();
     }
 
+    Set<Field> listFilledColumns() {
+        return listColumns(claims, claim -> true);
+    }
+
     /** Returns null if the field has no column. Throws if its identity and its name disagree. */
     @Nullable
     Field findColumn(Member field) throws InvalidValueException {
@@ -88,13 +92,22 @@ final class ColumnMatcher {
             String columnName = identity.column();
             if (columnName != null) {
                 // If another column has taken the name since, both are claimed, and the field is ambiguous.
-                Stream.concat(
-                                columnFacts.listColumns(struct, columnName).stream(),
-                                Stream.ofNullable(names.findColumn(struct, columnName)))
+                Field named = names.findColumn(struct, columnName);
+                Stream.concat(columnFacts.listColumns(struct, columnName).stream(), Stream.ofNullable(named))
                         .distinct()
+                        .filter(column -> named == null || !isChangeOfType(column, named, columnName))
                         .forEach(column -> destination.add(new Claim(identity.number(), identity.name(), column)));
             }
         }
+    }
+
+    /** Returns whether {@code named} has replaced {@code column} to change its type, as in {@code RENAME a TO a_old; ADD a}. */
+    private boolean isChangeOfType(Field column, Field named, String name) {
+        return named.id > column.id
+                && !named.type.equals(column.type)
+                && named.type.isPrimitiveType()
+                && known.struct.findProperty(column.name) == null
+                && !columnFacts.hasOtherName(named, name);
     }
 
     /** A field that has filled {@code column} under its present name and number keeps it. */

@@ -50,8 +50,8 @@ record FieldIdentity(
                     .findFirst()
                     .orElse("");
         }
-        if (type.findItem() instanceof SourceType item) {
-            return describeMeaning(item, isProtobuf);
+        if (type.findItemType().isPresent()) {
+            return describeMeaning(type.findItemType().get(), isProtobuf);
         }
         if (type instanceof SourceType.Scalar scalar
                 && scalar.textOrigin() == SourceType.Scalar.TextOrigin.ENUM_SYMBOL) {

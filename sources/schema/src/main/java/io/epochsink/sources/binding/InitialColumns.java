@@ -53,7 +53,8 @@ public final class InitialColumns {
             List<SourceType> types =
                     List.of(file.schema().deriveRecordType(source.format().messageName()));
             for (ColumnMapping mapping : source.format().mappings()) {
-                if (SourceSchemas.findMissingField(mapping, types).isPresent()) {
+                if (SourceSchemas.findMissingField(mapping, ColumnMapping.Origin.VALUE, types)
+                        .isPresent()) {
                     throw createMissingFieldError(mapping);
                 }
             }

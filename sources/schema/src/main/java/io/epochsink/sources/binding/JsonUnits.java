@@ -86,7 +86,7 @@ public final class JsonUnits {
             Field column = part.column();
             FieldKind kind = column == null ? null : column.kind;
             if (type instanceof SourceType.Struct object) {
-                object.getFields().forEach(field -> visitField(field, part, path, isInMap));
+                object.getFields().forEach(field -> visitField(object, field, part, path, isInMap));
             } else if (column != null && kind == FieldKind.LIST && type instanceof SourceType.ListOf list) {
                 visitValue(list.element(), part.enterItem(column.children[0]), path, isInMap);
             } else if (column != null && kind == FieldKind.MAP && type instanceof SourceType.MapOf map) {
@@ -104,11 +104,12 @@ public final class JsonUnits {
         }
     }
 
-    private void visitField(SourceType.Member field, Target object, List<String> path, boolean isInMap) {
+    private void visitField(
+            SourceType.Struct parent, SourceType.Member field, Target object, List<String> path, boolean isInMap) {
         try {
             visitValue(
                     field.type(),
-                    initialBinding.resolveKey(object, field.name()),
+                    initialBinding.resolveKey(object, field.name(), name -> parent.findProperty(name) != null),
                     isInMap
                             ? path
                             : ImmutableList.<String>builder()

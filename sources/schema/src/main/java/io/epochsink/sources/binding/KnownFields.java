@@ -5,6 +5,7 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
+import io.epochsink.sources.schema.SourceType;
 import io.epochsink.sources.schema.SourceType.Member;
 import io.epochsink.sources.schema.SourceType.Struct;
 import io.epochsink.storage.DeadLetterReason;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.iceberg.types.Type;
 
 /** The names, numbers and aliases of one record's or message's fields, in every known version and from the oldest. */
 final class KnownFields {
@@ -30,6 +32,9 @@ final class KnownFields {
     /** The record or message in each version of the history that has it. */
     private final List<Struct> versions;
 
+    /** The records of the bound schema that have the simple name of {@link #struct}. */
+    private final List<Struct> structsWithSameName;
+
     private final ColumnFacts columns;
     private final SetMultimap<String, Integer> numbersByName = LinkedHashMultimap.create();
     private final SetMultimap<Integer, String> namesByNumber = LinkedHashMultimap.create();
@@ -41,10 +46,12 @@ final class KnownFields {
             List<FieldIdentity> stored,
             List<FieldIdentity> registered,
             List<Struct> versions,
+            List<Struct> structsWithSameName,
             ColumnFacts columns,
             List<FieldIdentity> replaced) {
         this.registered = registered;
         this.versions = versions;
+        this.structsWithSameName = structsWithSameName;
         this.columns = columns;
         this.replaced = replaced;
         this.struct = struct;
@@ -95,7 +102,7 @@ final class KnownFields {
             return;
         }
         Optional<String> firstUnit = (isBranchColumn ? Optional.<String>empty() : columns.findUnit(leaf))
-                .or(() -> listMeanings(field).stream().findFirst());
+                .or(() -> findStoredUnit(field, unit));
         if (!firstUnit.orElse(unit).equals(unit)) {
             throw createUnitFailure(struct.getName(), identity, column, firstUnit.get());
         }
@@ -104,6 +111,24 @@ final class KnownFields {
                 && !listMeanings(field, registered.stream()).stream().allMatch(unit::equals)) {
             throw createEarlierRowsFailure(field, column, "has different units", "counts of " + unit);
         }
+    }
+
+    /** Returns the first unit that is stored for {@code field}, except those of a record in another namespace. */
+    private Optional<String> findStoredUnit(Member field, String unit) {
+        List<String> storedUnits = listMeanings(field);
+        // Without a unit by column id, a unit that release 0.3.0 stored can be that of either record.
+        return storedUnits.stream()
+                .filter(storedUnit -> storedUnit.equals(unit)
+                        || !(storedUnits.contains(unit) || columns.hasColumnWithUnit(storedUnit))
+                        || !isUnitInOtherNamespace(field, storedUnit))
+                .findFirst();
+    }
+
+    private boolean isUnitInOtherNamespace(Member field, String unit) {
+        return structsWithSameName.stream()
+                .map(other -> other.findProperty(field.name()))
+                .anyMatch(type -> type != null
+                        && FieldIdentity.describeMeaning(type, false).equals(unit));
     }
 
     private InvalidValueException createEarlierRowsFailure(
@@ -143,6 +168,42 @@ final class KnownFields {
                     "in %s, field %s is an enum in only some versions, so column %s would mix symbols and numbers; give the field an integer column with source.mapping"
                             .formatted(struct.getName(), field.name(), column.getPath()));
         }
+    }
+
+    /** What a field, a branch of its union or its items are in any known version. */
+    record TypeHistory(boolean wasBoolean, boolean wasEmptyRecord) {}
+
+    TypeHistory getTypeHistory(Member field) {
+        List<SourceType> types = Stream.concat(
+                        Stream.of(field),
+                        versions.stream()
+                                .flatMap(version -> version.getFields().stream())
+                                .filter(other -> field.number() == 0
+                                        ? other.name().equals(field.name())
+                                        : other.number() == field.number()))
+                .flatMap(member -> streamItemTypes(member.type()))
+                .toList();
+        // The stored meaning of a Protobuf field is empty unless it is an enum or a message.
+        boolean wasScalar = field.number() != 0
+                && stored.stream()
+                        .anyMatch(identity -> identity.number() == field.number()
+                                && (identity.meaning().isEmpty()
+                                        || identity.meaning().equals("google.protobuf.BoolValue")));
+        return new TypeHistory(
+                wasScalar
+                        || types.stream()
+                                .anyMatch(type -> type instanceof SourceType.Scalar scalar
+                                        && scalar.columnType().typeId() == Type.TypeID.BOOLEAN),
+                types.stream()
+                        .anyMatch(type -> type instanceof Struct record
+                                && record.getFields().isEmpty()));
+    }
+
+    private static Stream<SourceType> streamItemTypes(SourceType type) {
+        if (type instanceof SourceType.Union union) {
+            return union.members().getFields().stream().flatMap(member -> streamItemTypes(member.type()));
+        }
+        return type.findItemType().map(KnownFields::streamItemTypes).orElse(Stream.of(type));
     }
 
     Set<Integer> listNumbers(String name) {

@@ -19,11 +19,14 @@ import org.apache.iceberg.types.Types.NestedField;
 final class NewColumns {
     /** Named types that refer to one another can expand exponentially. */
     private static final int MAX_FIELD_COUNT = 10_000;
+    /** PyIceberg cannot load a table with 70 levels. */
+    private static final int MAX_DEPTH = 40;
 
     private final String topic;
     private final boolean isNewTable;
     private final int lastExistingId;
     private int fieldCount;
+    private int depth;
 
     NewColumns(String topic, boolean isNewTable, int lastExistingId) {
         this.topic = topic;
@@ -62,7 +65,25 @@ final class NewColumns {
                 .toList();
     }
 
+    /** Sets the number of structs, lists and maps around the columns that are defined next, without the table's root. */
+    void setDepth(int newDepth) {
+        depth = newDepth;
+    }
+
     Type defineType(SourceType type, List<Struct> enclosing) {
+        if (depth > MAX_DEPTH) {
+            throw new SchemaException(
+                    SchemaException.Reason.INVALID, "it needs more than " + MAX_DEPTH + " levels of nested columns");
+        }
+        depth++;
+        try {
+            return convertType(type, enclosing);
+        } finally {
+            depth--;
+        }
+    }
+
+    private Type convertType(SourceType type, List<Struct> enclosing) {
         if (type instanceof Scalar scalar) {
             // Spark cannot read a table with a time column.
             return scalar.columnType().typeId() == Type.TypeID.TIME ? Types.StringType.get() : scalar.columnType();
@@ -77,13 +98,15 @@ final class NewColumns {
         if (type instanceof SourceType.Union union) {
             List<Member> members = union.members().getFields();
             return members.size() == 1
-                    ? defineType(members.get(0).type(), enclosing)
+                    ? convertType(members.get(0).type(), enclosing)
                     : defineStruct(members, enclosing);
         }
-        Struct struct = (Struct) type;
+        if (!(type instanceof Struct struct)) {
+            return Types.StringType.get();
+        }
         Scalar scalarForm = struct.findScalarForm();
         if (scalarForm != null) {
-            return defineType(scalarForm, enclosing);
+            return convertType(scalarForm, enclosing);
         }
         // No column type is recursive, so a struct inside itself keeps its encoding. Parquet has no empty struct.
         if (enclosing.contains(struct) || struct.getFields().isEmpty()) {

@@ -90,10 +90,18 @@ final class RouteMatcher {
 
     /** Returns the field at {@code path}, which is not empty, in one version of a schema. */
     static Optional<Member> findField(SourceType type, List<String> path) {
+        return findField(type, path, false);
+    }
+
+    /** If it {@code entersItems}, the path can lead through lists and maps. */
+    static Optional<Member> findField(SourceType type, List<String> path, boolean entersItems) {
+        if (entersItems && type.findItemType().isPresent()) {
+            return findField(type.findItemType().get(), path, true);
+        }
         if (type instanceof SourceType.Union union) {
-            return findField(union.members(), path)
+            return findField(union.members(), path, entersItems)
                     .or(() -> union.members().getFields().stream()
-                            .flatMap(member -> findField(member.type(), path).stream())
+                            .flatMap(member -> findField(member.type(), path, entersItems).stream())
                             .findFirst());
         }
         if (type instanceof Struct struct) {
@@ -103,7 +111,7 @@ final class RouteMatcher {
                     .or(() -> findIgnoringCase(struct, path.get(0)))
                     .flatMap(field -> path.size() == 1
                             ? Optional.of(field)
-                            : findField(field.type(), path.subList(1, path.size())));
+                            : findField(field.type(), path.subList(1, path.size()), entersItems));
         }
         return Optional.empty();
     }

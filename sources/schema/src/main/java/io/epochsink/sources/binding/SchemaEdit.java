@@ -1,5 +1,6 @@
 package io.epochsink.sources.binding;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.epochsink.protocol.v1.FormerField;
@@ -73,6 +74,7 @@ final class SchemaEdit {
                 || (struct.isRoot() && MetadataColumnNames.isReserved(field.name()))) {
             return Optional.of("engines could not read a column of that name");
         }
+        newColumns.setDepth(struct.isRoot() ? 0 : CharMatcher.is('.').countIn(struct.getPath()) + 1);
         try {
             Optional<NestedField> column =
                     newColumns.defineColumn(field, enclosing, namesByStruct.computeIfAbsent(struct, this::listNames));

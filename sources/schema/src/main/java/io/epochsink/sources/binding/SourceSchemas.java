@@ -9,6 +9,7 @@ import io.epochsink.sources.schema.RegistryClient;
 import io.epochsink.sources.schema.SchemaException;
 import io.epochsink.sources.schema.SchemaHistory;
 import io.epochsink.sources.schema.SourceType;
+import io.epochsink.writer.record.Target;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,24 +24,35 @@ final class SourceSchemas {
         registry = source.format().registryUrl().map(url -> new RegistryClient(url, clientProperties));
     }
 
-    /** Returns the problem if {@code mapping} reads a field of the value that none of {@code recordTypes} has. */
-    static Optional<String> findMissingField(ColumnMapping mapping, List<SourceType> recordTypes) {
-        // The path of a nested column can lead through a list, which only the table shows.
-        boolean isMissing = mapping.origin() == ColumnMapping.Origin.VALUE
-                && !mapping.column().contains(".")
-                && recordTypes.stream().noneMatch(type -> mayHaveField(type, mapping.path()));
+    /** Returns the problem if {@code mapping} reads a field of {@code origin} that none of {@code recordTypes} has. */
+    static Optional<String> findMissingField(
+            ColumnMapping mapping, ColumnMapping.Origin origin, List<SourceType> recordTypes) {
+        // The path of a nested column can lead through a list or a map.
+        boolean entersItems = mapping.column().contains(".");
+        boolean isMissing = mapping.origin() == origin
+                && !mapping.path().isEmpty()
+                && recordTypes.stream().noneMatch(type -> mayHaveField(type, mapping.path(), entersItems));
         return isMissing ? Optional.of(describeMissingField(mapping)) : Optional.empty();
     }
 
     /** A JSON value for which the schema declares no properties can have any. */
-    private static boolean mayHaveField(SourceType type, List<String> path) {
-        if (type instanceof SourceType.Struct object && object.getName().isEmpty()) {
-            SourceType property = object.findMember(path.get(0));
-            return property != null && (path.size() == 1 || mayHaveField(property, path.subList(1, path.size())));
+    private static boolean mayHaveField(SourceType type, List<String> path, boolean entersItems) {
+        if (path.isEmpty()) {
+            return true;
         }
-        return type instanceof SourceType.Scalar
-                || type instanceof SourceType.MapOf
-                || RouteMatcher.findField(type, path).isPresent();
+        if (type instanceof SourceType.Struct object && object.getName().isEmpty()) {
+            SourceType member = object.findMember(path.get(0));
+            return (member != null && mayHaveField(member, path.subList(1, path.size()), entersItems))
+                    || object.getFields().stream().anyMatch(field -> {
+                        int count = Target.countNamesOfKey(path, field.name());
+                        return count > 0 && mayHaveField(field.type(), path.subList(count, path.size()), entersItems);
+                    });
+        }
+        if (type instanceof SourceType.ListOf list) {
+            return entersItems && mayHaveField(list.element(), path, true);
+        }
+        return !(type instanceof SourceType.Struct || type instanceof SourceType.Union)
+                || RouteMatcher.findField(type, path, entersItems).isPresent();
     }
 
     static String describeMissingField(ColumnMapping mapping) {
@@ -67,6 +79,15 @@ final class SourceSchemas {
                             + expected);
         }
         return latest;
+    }
+
+    /** Returns nothing if the client cannot read the subject of the keys of {@code topic}. The writers then check the mappings. */
+    Optional<RegisteredSchema> tryFetchKeySchema(String topic) {
+        try {
+            return registry.map(client -> client.fetchLatestSchema(source.getKeySubject(topic)));
+        } catch (SchemaException unreadable) {
+            return Optional.empty();
+        }
     }
 
     /** Returns nothing if a schema file defines the table, or the keys of {@code topic} have no subject that the client may read. */

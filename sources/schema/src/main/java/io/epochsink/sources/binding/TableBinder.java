@@ -102,6 +102,7 @@ public final class TableBinder {
             SourceType type, String topic, SchemaHistory history, Target target, boolean mayAddColumns) {
         TopicFields fields = new TopicFields(
                 topic,
+                type,
                 storedIdentities.identitiesByTopic().get(topic),
                 createColumnFacts(topic),
                 history,

@@ -3,6 +3,7 @@ package io.epochsink.sources.binding;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import io.epochsink.sources.schema.SchemaHistory;
 import io.epochsink.sources.schema.SourceType;
@@ -32,6 +33,8 @@ final class TopicFields {
     private final ListMultimap<String, Struct> historyByStruct = ArrayListMultimap.create();
     private final SetMultimap<Branch, Integer> versionsByBranch = LinkedHashMultimap.create();
     private final boolean hasOneValueType;
+    /** Avro records of different namespaces can have one name here. */
+    private final ListMultimap<String, Struct> boundStructsByName;
 
     /** A record in the union of one field. */
     private record Branch(String structName, String fieldName, String recordName) {}
@@ -39,6 +42,7 @@ final class TopicFields {
     /** The topic {@code hasOneValueType} at a time if a schema file defines it. */
     TopicFields(
             String topic,
+            SourceType boundType,
             Collection<FieldIdentity> stored,
             ColumnFacts columns,
             SchemaHistory history,
@@ -47,6 +51,7 @@ final class TopicFields {
         this.hasOneValueType = hasOneValueType;
         this.topic = topic;
         hasHistory = history.isKnown();
+        boundStructsByName = Multimaps.index(SourceType.listStructs(List.of(boundType)), Struct::getName);
         for (FieldIdentity identity : stored) {
             if (identity.structName().startsWith(ALIASES_PREFIX)) {
                 registeredByStruct.put(identity.structName().substring(ALIASES_PREFIX.length()), identity);
@@ -82,6 +87,7 @@ final class TopicFields {
                 listFields(storedByStruct, struct),
                 listFields(registeredByStruct, struct),
                 historyByStruct.get(struct.getName()),
+                boundStructsByName.get(struct.getName()),
                 columns,
                 replacedMessages.stream()
                         .filter(name -> !name.equals(struct.getName()))
@@ -122,6 +128,15 @@ final class TopicFields {
         return name.substring(name.lastIndexOf('.') + 1);
     }
 
+    /** Returns false only if the history has {@code record}, and gives it fields in every version. */
+    boolean mayHaveBeenEmpty(Struct record) {
+        List<Struct> versions = streamNames(record)
+                .flatMap(name -> historyByStruct.get(name).stream())
+                .toList();
+        return versions.isEmpty()
+                || versions.stream().anyMatch(version -> version.getFields().isEmpty());
+    }
+
     boolean isRegistered(String structName) {
         return versionsByStruct.containsKey(structName);
     }
@@ -151,8 +166,8 @@ final class TopicFields {
             versionsByBranch.put(new Branch(structName, fieldName, record.getName()), index);
         } else if (type instanceof SourceType.Union union) {
             union.members().getFields().forEach(member -> addBranches(structName, fieldName, member.type(), index));
-        } else if (type.findItem() instanceof SourceType item) {
-            addBranches(structName, fieldName, item, index);
+        } else {
+            type.findItemType().ifPresent(item -> addBranches(structName, fieldName, item, index));
         }
     }
 

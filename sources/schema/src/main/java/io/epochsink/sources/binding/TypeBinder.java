@@ -3,6 +3,7 @@ package io.epochsink.sources.binding;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.SetMultimap;
+import io.epochsink.sources.schema.JsonTypes;
 import io.epochsink.sources.schema.SourceType;
 import io.epochsink.sources.schema.SourceType.Member;
 import io.epochsink.sources.schema.SourceType.Scalar;
@@ -14,6 +15,7 @@ import io.epochsink.writer.record.FieldKind;
 import io.epochsink.writer.record.InvalidValueException;
 import io.epochsink.writer.record.Target;
 import io.epochsink.writer.record.Target.Route;
+import io.epochsink.writer.record.ValueConverter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +50,8 @@ final class TypeBinder {
     private boolean hasInexactName;
     /** The Protobuf messages that other versions have in the position of the value that is being bound. */
     private List<String> replacedMessages = List.of();
+    /** Of the field that is being bound. */
+    private Supplier<KnownFields.TypeHistory> fieldHistory = () -> new KnownFields.TypeHistory(false, false);
 
     TypeBinder(TableColumns table, TopicFields topic, Set<Field> mappedColumns, boolean addsColumns) {
         this.table = table;
@@ -100,6 +105,13 @@ final class TypeBinder {
                     bindValue(map.value(), target.enterItem(entry.children[1])));
             return new Binding.Items(column, wrapInStruct(entry, new Binding.Fields(parts)));
         }
+        if (type instanceof Struct object && object.getName().isEmpty() && column.kind == FieldKind.MAP) {
+            Target value = target.enterItem(column.children[0].children[1]);
+            return new Binding.Items(
+                    column,
+                    new Binding.Copies(JsonTypes.mergeValues(object).map(merged -> bindValue(merged, value)).stream()
+                            .toList()));
+        }
         return bindWholeValue(type, target, column);
     }
 
@@ -126,11 +138,24 @@ final class TypeBinder {
                 && column.kind == FieldKind.BOOLEAN
                 && !struct.getName().isEmpty()
                 && !struct.getFields().isEmpty()) {
-            // The column shows the presence of a record that had no fields.
-            return new Binding.Copies(List.of(
-                    whole, bindSibling(new Member("as_" + struct.getSimpleName(), struct), target, column)));
+            Member member = new Member("as_" + struct.getSimpleName(), struct);
+            if (showsPresence(struct, column)) {
+                return new Binding.Copies(List.of(whole, bindSibling(member, target, column)));
+            }
+            return findSibling(member, target, column) != null
+                    ? bindSibling(member, target, column)
+                    : new Binding.NoColumn(
+                            target.path(),
+                            ValueConverter.createMismatch(column, "the record or message " + struct.getName()));
         }
         return whole;
+    }
+
+    /** Returns whether the boolean {@code column} was made for {@code record} when it had no fields, or is mapped to show its presence. */
+    private boolean showsPresence(Struct record, Field column) {
+        KnownFields.TypeHistory history = fieldHistory.get();
+        return !history.wasBoolean()
+                && (history.wasEmptyRecord() || topic.mayHaveBeenEmpty(record) || mappedColumns.contains(column));
     }
 
     /** A key can be a scalar, which is no field of any record. */
@@ -142,7 +167,11 @@ final class TypeBinder {
         }
     }
 
-    private Binding bindFields(Struct struct, Target target) throws InvalidValueException {
+    private Binding bindFields(Struct struct, Target original) throws InvalidValueException {
+        Target target = original;
+        for (Member key : struct.getName().isEmpty() ? struct.getFields() : List.<Member>of()) {
+            target = target.adaptRoutes(key.name(), name -> struct.findProperty(name) != null);
+        }
         if (enclosingStructs.isEmpty() && struct.getFields().stream().anyMatch(field -> field.number() != 0)) {
             identities.add(
                     new FieldIdentity(TopicFields.VALUE_TYPES, new Member(struct.getName(), struct), struct.getName()));
@@ -169,6 +198,12 @@ final class TypeBinder {
                     .createOwnerEntry(ownStruct, struct, secondaryOwnersByStructId.containsEntry(ownStruct.id, struct))
                     .ifPresent(identities::add);
         }
+        // A mapping can name a field by its number, or by an earlier name.
+        Target resolved = target.withRoutes(target.routes().stream()
+                .map(route -> fieldsByRoute.containsKey(route)
+                        ? route.replaceNames(1, fieldsByRoute.get(route).name())
+                        : route)
+                .toList());
         List<Binding> bindings = new ArrayList<>();
         enclosingStructs.add(struct);
         for (Member field : struct.getFields()) {
@@ -181,12 +216,13 @@ final class TypeBinder {
                         .ifPresent(identities::add);
             }
             replacedMessages = known.listMeanings(field);
+            fieldHistory = () -> known.getTypeHistory(field);
             Target fieldTarget =
                     target.enterField(field.name(), column, route -> field.equals(fieldsByRoute.get(route)));
             Binding binding = wasDropped(field, known, fieldTarget)
                     ? bindValue(field.type(), fieldTarget)
                     : bindMember(field, fieldTarget);
-            InvalidValueException nullFailure = target.findDeleteEventFailure(field.name());
+            InvalidValueException nullFailure = resolved.findDeleteEventFailure(field.name());
             bindings.add(nullFailure == null ? binding : new Binding.NotNull(binding, nullFailure));
         }
         replacedMessages = ownReplacedMessages;
@@ -273,7 +309,15 @@ final class TypeBinder {
             if (!member.aliases().isEmpty()) {
                 identities.add(new FieldIdentity(Struct.UNION_NAME, member, null));
             }
-            if (column == null
+            if (struct != null && owners.conflicting().contains(member)) {
+                branches.add(new Binding.NoColumn(
+                        target.path(),
+                        new InvalidValueException(
+                                DeadLetterReason.AMBIGUOUS_FIELD,
+                                struct,
+                                "another record of the union has filled the column of a new field; add the field "
+                                        + member.name() + " to it")));
+            } else if (column == null
                     || (owners.contains(member) && (struct != null || findSibling(member, target, column) == null))) {
                 branches.add(bindValue(member.type(), branch));
             } else if (struct != null

@@ -1,5 +1,6 @@
 package io.epochsink.sources.binding;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.epochsink.sources.schema.SourceType;
 import io.epochsink.sources.schema.SourceType.Member;
@@ -50,10 +51,10 @@ record UnionOwners(
             FieldKind.TIMESTAMP,
             FieldKind.TIMESTAMPTZ);
 
-    /** The {@code secondary} owners share a struct only while they fill no column of a {@code primary} one. */
-    record Owners(List<Member> primary, List<Member> secondary) {
+    /** The {@code secondary} owners share a struct only while they fill no column of a {@code primary} one. A {@code conflicting} owner has gained a field whose column a secondary one has filled. */
+    record Owners(List<Member> primary, List<Member> secondary, List<Member> conflicting) {
         Owners(List<Member> primary) {
-            this(primary, List.of());
+            this(primary, List.of(), List.of());
         }
 
         boolean contains(Member member) {
@@ -81,7 +82,32 @@ record UnionOwners(
             return new Owners(fitting);
         }
         List<Member> primary = addUnstoredOwners(selectEarliestRecords(fitting, column), fitting, column);
-        return new Owners(primary, listSecondaryOwners(primary, fitting, column));
+        List<Member> secondary = listSecondaryOwners(primary, fitting, column);
+        List<Member> conflicting = new ArrayList<>();
+        for (Member owner : Iterables.concat(primary, secondary)) {
+            if (!Collections.disjoint(listNewColumns(owner, column), listColumnsOfSecondaryOwners(fitting, column))) {
+                conflicting.add(owner);
+            }
+        }
+        return new Owners(primary, secondary, conflicting);
+    }
+
+    /** Returns the columns of {@code record} in {@code struct} that none of its versions has filled. */
+    private Set<Field> listNewColumns(Member record, Field struct) throws InvalidValueException {
+        return Sets.difference(
+                new HashSet<>(listColumns(record, struct)),
+                createMatcher(record, struct).listFilledColumns());
+    }
+
+    /** Returns the columns of {@code struct} that the secondary owners among {@code records} have filled in any version. */
+    private Set<Field> listColumnsOfSecondaryOwners(List<Member> records, Field struct) throws InvalidValueException {
+        Set<Field> columns = new HashSet<>();
+        for (Member record : records) {
+            if (topic.columns.isSecondaryOwner(struct, (Struct) record.type())) {
+                columns.addAll(createMatcher(record, struct).listFilledColumns());
+            }
+        }
+        return columns;
     }
 
     private static boolean hasFieldOfAColumn(Struct record, List<Field> columns) {
@@ -101,7 +127,9 @@ record UnionOwners(
             boolean isStored = stored.contains(record);
             if (!primary.contains(record)
                     && (isStored || !addsColumns)
-                    && Collections.disjoint(isStored ? primaryColumns : filledColumns, listColumns(record, struct))) {
+                    && (isStored
+                            ? Collections.disjoint(primaryColumns, listNewColumns(record, struct))
+                            : Collections.disjoint(filledColumns, listColumns(record, struct)))) {
                 result.add(record);
             }
         }
@@ -110,7 +138,7 @@ record UnionOwners(
 
     /**
      * Returns {@code owners}, and those of {@code records} that filled {@code struct} under release 0.3.0, which stored no owners.
-     * Such a record has replaced the {@code owners} in some version.
+     * Such a record has replaced the {@code owners} in some version, or has shared the struct because the job adds no columns.
      */
     private List<Member> addUnstoredOwners(List<Member> owners, List<Member> records, Field struct)
             throws InvalidValueException {
@@ -120,7 +148,7 @@ record UnionOwners(
         for (Member record : records) {
             if (owners.contains(record)
                     || (!topic.columns.hasOwnerEntry((Struct) record.type())
-                            && (!topic.hasHistory || !ownerIndexes.containsAll(listIndexes(record)))
+                            && (!addsColumns || !topic.hasHistory || !ownerIndexes.containsAll(listIndexes(record)))
                             && createMatcher(record, struct).hasFilledAColumn())) {
                 result.add(record);
             }

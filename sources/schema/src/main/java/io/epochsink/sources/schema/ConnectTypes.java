@@ -7,6 +7,8 @@ import java.util.Optional;
 
 /** The dates and times that Kafka Connect and Debezium declare by name, in an Avro or JSON schema. */
 final class ConnectTypes {
+    static final String DECIMAL_NAME = "org.apache.kafka.connect.data.Decimal";
+
     /** A time stays a count in a new column, because MySQL's can exceed a day. A timestamp is a count in UTC. */
     private static final Map<String, Scalar> INTEGER_TYPES = Map.of(
             "org.apache.kafka.connect.data.Date", Scalar.ofCount("date", Kind.DATE, 1),

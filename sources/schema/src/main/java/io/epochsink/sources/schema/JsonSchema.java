@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import io.epochsink.sources.options.FormatOptions;
@@ -14,11 +13,12 @@ import io.epochsink.sources.schema.SourceType.Struct;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +40,7 @@ record JsonSchema(SourceType recordType) implements RecordSchema {
         }
         return new JsonSchema(converter
                 .convertReference("#", List.copyOf(texts.keySet()).get(texts.size() - 1))
+                .map(Converter::convertOpenObject)
                 .orElse(STRING));
     }
 
@@ -53,10 +54,18 @@ record JsonSchema(SourceType recordType) implements RecordSchema {
         return recordType;
     }
 
+    private static final List<String> TYPE_KEYWORDS =
+            List.of("type", "$ref", "allOf", "oneOf", "anyOf", "const", "enum", "not");
+
+    private record EnclosingSchema(int valueDepth, SourceType.Recursion reference) {}
+
     /** Each method returns nothing for a schema that names no type, such as one that only lists required keys. */
     private static final class Converter {
         private final Map<String, JsonNode> documents = new LinkedHashMap<>();
-        private final Set<JsonNode> enclosingSchemas = Sets.newIdentityHashSet();
+        private final IdentityHashMap<JsonNode, EnclosingSchema> enclosingSchemas = new IdentityHashMap<>();
+        /** The number of objects and arrays around the value whose schema is being converted. */
+        private int valueDepth;
+
         private int typeCount;
         /** Patterns have their own limit, so that they cannot invalidate the schema. */
         private int patternTypeCount;
@@ -90,7 +99,69 @@ record JsonSchema(SourceType recordType) implements RecordSchema {
             if (names.isMissingNode() || names.asText().equals("number")) {
                 parts.add(titled);
             }
-            return parts.stream().flatMap(Optional::stream).reduce(JsonTypes::overlayType);
+            Optional<SourceType> type = parts.stream().flatMap(Optional::stream).reduce(JsonTypes::overlayType);
+            if (schema.path("title").asText().equals(ConnectTypes.DECIMAL_NAME)
+                    && type.orElse(STRING) instanceof Scalar scalar) {
+                return Optional.of(scalar.withTextOrigin(Scalar.TextOrigin.CONNECT_DECIMAL));
+            }
+            return mentionsUnit ? addConditionalUnits(type, schema, documentName) : type;
+        }
+
+        /** Conditions are not evaluated, so their branches are alternatives. They define no columns. */
+        private Optional<SourceType> addConditionalUnits(
+                Optional<SourceType> type, JsonNode schema, String documentName) {
+            List<Optional<SourceType>> branches = Stream.concat(
+                            Stream.of(schema.path("then"), schema.path("else")),
+                            Stream.of("dependentSchemas", "dependencies")
+                                    .flatMap(key -> schema.path(key).valueStream()))
+                    .map(branch -> convertForUnits(branch, documentName))
+                    .toList();
+            if (branches.stream().flatMap(Optional::stream).noneMatch(JsonTypes::hasUnit)) {
+                return type;
+            }
+            List<SourceType> alternatives = branches.stream()
+                    .map(branch -> JsonTypes.combineTypes(
+                            Stream.concat(type.stream(), branch.stream()).toList(), false))
+                    .toList();
+            return Optional.of(JsonTypes.attachUnits(type.orElse(STRING), JsonTypes.combineTypes(alternatives, true)));
+        }
+
+        /** Converts the schema of a property or an item. One without any keyword of a type also allows a number. */
+        private SourceType convertChild(JsonNode schema, String documentName) {
+            valueDepth++;
+            try {
+                boolean allowsAnyType = (schema.isObject() || schema.asBoolean())
+                        && TYPE_KEYWORDS.stream().noneMatch(schema::has);
+                return convertSchema(schema, documentName)
+                        .map(Converter::convertOpenObject)
+                        .orElse(allowsAnyType ? JsonTypes.STRING_OR_NUMBER : STRING);
+            } finally {
+                valueDepth--;
+            }
+        }
+
+        /** A new column holds the text of an object that has neither properties nor a pattern with a unit. */
+        private static SourceType convertOpenObject(SourceType type) {
+            return type instanceof Struct object && object.getFields().isEmpty() && !JsonTypes.hasUnit(object)
+                    ? JsonTypes.combineTypes(List.of(object), true)
+                    : type;
+        }
+
+        /** The items of a tuple share one column, so their schemas are alternatives. */
+        private SourceType convertArray(JsonNode schema, String documentName) {
+            SourceType element = convertChild(schema.path("items"), documentName);
+            List<SourceType> alternatives = Stream.of("prefixItems", "items", "additionalItems")
+                    .map(schema::path)
+                    .flatMap(items -> items.isArray()
+                            ? items.valueStream()
+                            : Stream.of(items).filter(item -> !item.equals(schema.path("items"))))
+                    .flatMap(item -> convertChildForUnits(item, documentName).stream())
+                    .collect(Collectors.toCollection(ArrayList::new));
+            if (alternatives.isEmpty()) {
+                return new SourceType.ListOf(element);
+            }
+            alternatives.add(element);
+            return new SourceType.ListOf(JsonTypes.attachUnits(element, JsonTypes.combineTypes(alternatives, true)));
         }
 
         private static Optional<SourceType> mergeAlternatives(Stream<Optional<SourceType>> alternatives) {
@@ -103,9 +174,7 @@ record JsonSchema(SourceType recordType) implements RecordSchema {
             return switch (name) {
                 case "null" -> Optional.empty();
                 case "object" -> convertObject(schema, documentName);
-                case "array" ->
-                    Optional.of(new SourceType.ListOf(
-                            convertSchema(schema.path("items"), documentName).orElse(STRING)));
+                case "array" -> Optional.of(convertArray(schema, documentName));
                 case "boolean" -> Optional.of(Scalar.ofName("boolean"));
                 case "integer" ->
                     Optional.of(ConnectTypes.findIntegerType(title).orElse(Scalar.ofName("long")));
@@ -130,11 +199,20 @@ record JsonSchema(SourceType recordType) implements RecordSchema {
                 throw new IllegalArgumentException("cannot resolve $ref " + reference);
             }
 
-            if (!enclosingSchemas.add(target)) {
-                return Optional.of(STRING);
+            SourceType.Recursion recursion = new SourceType.Recursion();
+            EnclosingSchema enclosing =
+                    enclosingSchemas.putIfAbsent(target, new EnclosingSchema(valueDepth, recursion));
+            if (enclosing != null) {
+                // A reference to a schema of the same value declares nothing, and would never resolve.
+                return Optional.of(
+                        mentionsUnit && enclosing.valueDepth < valueDepth
+                                ? JsonTypes.combineTypes(List.of(enclosing.reference), true)
+                                : STRING);
             }
             try {
-                return convertSchema(target, targetName);
+                Optional<SourceType> type = convertSchema(target, targetName);
+                recursion.target = type.orElse(STRING);
+                return type;
             } finally {
                 enclosingSchemas.remove(target);
             }
@@ -169,14 +247,14 @@ record JsonSchema(SourceType recordType) implements RecordSchema {
                     .orElse(SchemaFiles.resolveName(referrerName, location));
         }
 
-        /** Returns nothing unless the schema of a pattern or of {@code additionalProperties} may declare a unit. */
-        private Optional<SourceType> convertIfHasUnit(JsonNode schema, String documentName) {
+        /** Converts a schema that defines no column. Returns nothing if no schema declares a unit. */
+        private Optional<SourceType> convertForUnits(JsonNode schema, String documentName) {
             if (!mentionsUnit || schema.isEmpty()) {
                 return Optional.empty();
             }
             patternDepth++;
             try {
-                return convertSchema(schema, documentName).filter(Converter::hasUnit);
+                return convertSchema(schema, documentName);
             } catch (IllegalArgumentException unresolvable) {
                 return Optional.of(new SourceType.Unknown());
             } finally {
@@ -184,39 +262,45 @@ record JsonSchema(SourceType recordType) implements RecordSchema {
             }
         }
 
-        private static boolean hasUnit(SourceType type) {
-            if (type instanceof Struct object) {
-                return !object.typesByPattern.isEmpty()
-                        || object.getFields().stream().anyMatch(field -> hasUnit(field.type()));
+        private Optional<SourceType> convertChildForUnits(JsonNode schema, String documentName) {
+            valueDepth++;
+            try {
+                return convertForUnits(schema, documentName);
+            } finally {
+                valueDepth--;
             }
-            return type.timeCount() != null || (type.findItem() instanceof SourceType item && hasUnit(item));
         }
 
         private Optional<SourceType> convertObject(JsonNode schema, String documentName) {
             Map<String, SourceType> fields = new LinkedHashMap<>();
             schema.path("properties")
-                    .forEachEntry((name, property) -> fields.put(
-                            name, convertSchema(property, documentName).orElse(STRING)));
+                    .forEachEntry((name, property) -> fields.put(name, convertChild(property, documentName)));
             JsonNode values = schema.path("additionalProperties");
             Struct object = Struct.ofProperties(fields);
-            List<String> unitlessPatterns = new ArrayList<>();
-            schema.path("patternProperties")
-                    .forEachEntry((pattern, property) -> convertIfHasUnit(property, documentName)
-                            .ifPresentOrElse(
-                                    type -> object.typesByPattern.put(new KeyPattern(pattern), type),
-                                    () -> unitlessPatterns.add(pattern)));
-            if (!fields.isEmpty() || !object.typesByPattern.isEmpty()) {
-                convertIfHasUnit(values, documentName).ifPresent(type -> {
-                    // These only exclude their keys from additionalProperties.
-                    unitlessPatterns.forEach(pattern -> object.typesByPattern.put(new KeyPattern(pattern), STRING));
-                    object.typesByPattern.put(new KeyPattern(""), type);
+            if (mentionsUnit) {
+                schema.path("patternProperties").forEachEntry((pattern, property) -> {
+                    SourceType type =
+                            convertChildForUnits(property, documentName).orElse(STRING);
+                    (JsonTypes.hasUnit(type) ? object.typesByPattern : object.plainTypesByPattern)
+                            .put(new KeyPattern(pattern), type);
+                });
+            }
+            if (!fields.isEmpty()
+                    || !object.typesByPattern.isEmpty()
+                    || (values.isEmpty() && object.declaresOtherKeys())) {
+                convertChildForUnits(values, documentName).ifPresent(type -> {
+                    if (JsonTypes.hasUnit(type)) {
+                        // These exclude their keys from additionalProperties.
+                        object.typesByPattern.putAll(object.plainTypesByPattern);
+                    }
+                    (JsonTypes.hasUnit(type) ? object.typesByPattern : object.plainTypesByPattern)
+                            .put(new KeyPattern(""), type);
                 });
                 return Optional.of(object);
             }
             return values.isEmpty()
                     ? Optional.empty()
-                    : Optional.of(new SourceType.MapOf(
-                            STRING, convertSchema(values, documentName).orElse(STRING)));
+                    : Optional.of(new SourceType.MapOf(STRING, convertChild(values, documentName)));
         }
     }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
+import io.epochsink.sources.schema.SourceType.Combination;
 import io.epochsink.sources.schema.SourceType.ListOf;
 import io.epochsink.sources.schema.SourceType.MapOf;
 import io.epochsink.sources.schema.SourceType.Scalar;
@@ -32,6 +33,7 @@ public final class JsonTypes {
     private static final Scalar LONG = Scalar.ofName("long");
     private static final Scalar BIG_INTEGER = Scalar.ofName("decimal(38,0)");
     private static final Scalar DOUBLE = Scalar.ofName("double");
+    static final Scalar STRING_OR_NUMBER = STRING.withTextOrigin(Scalar.TextOrigin.NUMBER_ALTERNATIVE);
     private static final int MAX_DEPTH = 30;
     /** Bounds the memory for one record. */
     private static final int MAX_PATH_COUNT = 20_000;
@@ -77,30 +79,139 @@ public final class JsonTypes {
         }
     }
 
-    /** Returns {@code declared}, extended by the keys and time units that only {@code other} has. */
-    public static SourceType overlayType(SourceType declared, SourceType other) {
-        if (declared instanceof Scalar scalar && scalar.timeCount() == null && other.timeCount() != null) {
-            return isNumber(scalar) ? other : createAlternatives(other.timeCount());
+    /** Returns {@code declared}, extended by the keys that only the {@code inferred} type of one record has. */
+    public static SourceType extendType(SourceType declared, SourceType inferred) {
+        if (declared instanceof MapOf map && inferred instanceof Struct object) {
+            return new MapOf(
+                    STRING,
+                    mergeValues(object)
+                            .map(value -> extendType(map.value(), value))
+                            .orElse(map.value()));
         }
-        return mergeParts(declared, other, JsonTypes::overlayType).orElse(declared);
+        return mergeParts(declared, inferred, JsonTypes::extendType, false).orElse(declared);
+    }
+
+    /** Returns the type of the values of a map that holds {@code object}. */
+    public static Optional<SourceType> mergeValues(Struct object) {
+        return object.getFields().stream().map(SourceType.Member::type).reduce(JsonTypes::mergeTypes);
+    }
+
+    /** Returns {@code declared}, extended by the keys and time units that only {@code other} has. */
+    static SourceType overlayType(SourceType declared, SourceType other) {
+        if (declared instanceof Scalar scalar && other instanceof Scalar otherScalar) {
+            if (scalar.timeCount() == null && otherScalar.timeCount() != null) {
+                return isNumber(scalar) ? other : createAlternatives(otherScalar.timeCount());
+            }
+            return otherScalar.isConnectDecimal() ? scalar.withTextOrigin(otherScalar.textOrigin()) : declared;
+        }
+        return mergeParts(declared, other, JsonTypes::overlayType, false)
+                .orElseGet(() -> hasUnit(other)
+                        ? attachUnits(declared, combineTypes(List.of(declared, other), false))
+                        : declared);
     }
 
     /** Returns the type of a column that holds values of both types. A string column holds any value's JSON text. */
     static SourceType mergeTypes(SourceType first, SourceType second) {
-        if (first.equals(second) || (first.equals(LONG) && (second.equals(DOUBLE) || second.equals(BIG_INTEGER)))) {
+        if (first.equals(second)) {
             return second;
         }
+        return first instanceof Scalar firstScalar && second instanceof Scalar secondScalar
+                ? mergeScalars(firstScalar, secondScalar)
+                : mergeParts(first, second, JsonTypes::mergeTypes, true)
+                        .orElseGet(() -> combineTypes(List.of(first, second), true));
+    }
+
+    /** Returns a type that defines the same new column as {@code type}, and has the units of {@code declaration}. */
+    static SourceType attachUnits(SourceType type, @Nullable SourceType declaration) {
+        if (declaration == null) {
+            return type;
+        }
+        if (type instanceof Struct object) {
+            Struct copy = Struct.ofProperties(Map.of());
+            object.getFields().forEach(copy::addField);
+            copy.declaration = declaration;
+            return copy;
+        }
+        if (type instanceof ListOf list) {
+            return new ListOf(attachUnits(list.element(), declaration.findItem()));
+        }
+        if (type instanceof MapOf map) {
+            return new MapOf(STRING, attachUnits(map.value(), declaration.findItem()));
+        }
+        if (type instanceof Scalar scalar && !scalar.columnType().equals(STRING.columnType())) {
+            TimeCount count = declaration.timeCount();
+            return Objects.equals(count, scalar.timeCount())
+                    ? type
+                    : new Scalar(scalar.columnType(), count, Scalar.TextOrigin.NUMBER_ALTERNATIVE);
+        }
+        return combineTypes(List.of(declaration), true);
+    }
+
+    /** Flattens nested combinations, so that neither many alternatives nor a recursion make them grow. */
+    static SourceType combineTypes(List<SourceType> types, boolean isChoice) {
+        return new Combination(
+                types.stream()
+                        .map(type ->
+                                type instanceof Struct object && object.declaration != null ? object.declaration : type)
+                        .flatMap(type -> type instanceof Combination inner
+                                        && (inner.isChoice() == isChoice
+                                                || inner.parts().size() == 1)
+                                ? inner.parts().stream()
+                                : Stream.of(type))
+                        .distinct()
+                        .toList(),
+                isChoice);
+    }
+
+    /** Returns what {@code type} declares of a value that is neither an object nor an array. */
+    static SourceType reduceToScalar(SourceType type) {
+        if (type instanceof Combination combination) {
+            return combination.parts().stream()
+                    .map(JsonTypes::reduceToScalar)
+                    .reduce(combination.isChoice() ? JsonTypes::mergeTypes : JsonTypes::overlayType)
+                    .orElse(STRING);
+        }
+        if (type instanceof SourceType.Recursion recursion) {
+            return reduceToScalar(recursion.getTarget());
+        }
+        return type instanceof Scalar ? type : createAlternatives(type.timeCount());
+    }
+
+    /** Returns false only if {@code type} declares no unit of time at any depth. */
+    static boolean hasUnit(SourceType type) {
+        if (type instanceof Struct object) {
+            return object.declaration != null
+                    ? hasUnit(object.declaration)
+                    : !object.typesByPattern.isEmpty()
+                            || object.getFields().stream().anyMatch(field -> hasUnit(field.type()));
+        }
+        if (type instanceof Combination combination) {
+            return combination.parts().stream().anyMatch(JsonTypes::hasUnit);
+        }
+        return type instanceof SourceType.Recursion
+                || type.timeCount() != null
+                || type.findItemType().filter(JsonTypes::hasUnit).isPresent();
+    }
+
+    private static Scalar mergeScalars(Scalar first, Scalar second) {
         if (first.timeCount() != null || second.timeCount() != null) {
-            boolean isAmbiguous =
-                    isNumber(first) && isNumber(second) && !Objects.equals(first.timeCount(), second.timeCount());
+            boolean isAmbiguous = allowsNumber(first)
+                    && allowsNumber(second)
+                    && !Objects.equals(first.timeCount(), second.timeCount());
             return createAlternatives(
                     isAmbiguous
                             ? mergeCounts(first.timeCount(), second.timeCount())
                             : first.timeCount() != null ? first.timeCount() : second.timeCount());
         }
-        return second.equals(LONG)
-                ? mergeTypes(LONG, first)
-                : mergeParts(first, second, JsonTypes::mergeTypes).orElse(STRING);
+        if (first.isConnectDecimal() || second.isConnectDecimal()) {
+            return (isNumber(first) && isNumber(second) ? DOUBLE : STRING)
+                    .withTextOrigin(Scalar.TextOrigin.CONNECT_DECIMAL);
+        }
+        Scalar other = first.equals(LONG) ? second : first;
+        if ((first.equals(LONG) || second.equals(LONG)) && (other.equals(DOUBLE) || other.equals(BIG_INTEGER))) {
+            return other;
+        }
+        return allowsNumber(first) || allowsNumber(second) ? STRING_OR_NUMBER : STRING;
     }
 
     /** Merges the different counts of two numbers. Null stands for a number without a declared unit. */
@@ -117,8 +228,14 @@ public final class JsonTypes {
                 : TimeCount.AMBIGUOUS;
     }
 
-    private static boolean isNumber(SourceType type) {
-        return type.timeCount() != null || type.equals(LONG) || type.equals(DOUBLE);
+    private static boolean isNumber(Scalar type) {
+        return type.timeCount() != null
+                || type.columnType().equals(LONG.columnType())
+                || type.columnType().equals(DOUBLE.columnType());
+    }
+
+    private static boolean allowsNumber(Scalar type) {
+        return isNumber(type) || type.equals(STRING_OR_NUMBER);
     }
 
     private static Scalar createAlternatives(@Nullable TimeCount count) {
@@ -126,7 +243,7 @@ public final class JsonTypes {
     }
 
     private static Optional<SourceType> mergeParts(
-            SourceType first, SourceType second, BinaryOperator<SourceType> merge) {
+            SourceType first, SourceType second, BinaryOperator<SourceType> merge, boolean isChoice) {
         if (first instanceof ListOf firstList && second instanceof ListOf secondList) {
             return Optional.of(new ListOf(merge.apply(firstList.element(), secondList.element())));
         }
@@ -138,8 +255,9 @@ public final class JsonTypes {
             firstStruct.getFields().forEach(field -> fields.put(field.name(), field.type()));
             secondStruct.getFields().forEach(field -> fields.merge(field.name(), field.type(), merge));
             Struct merged = Struct.ofProperties(fields);
-            merged.typesByPattern.putAll(firstStruct.typesByPattern);
-            merged.typesByPattern.putAll(secondStruct.typesByPattern);
+            if (firstStruct.declaresOtherKeys() || secondStruct.declaresOtherKeys()) {
+                merged.declaration = combineTypes(List.of(first, second), isChoice);
+            }
             return Optional.of(merged);
         }
         return Optional.empty();

@@ -11,11 +11,13 @@ import io.epochsink.sources.options.FormatOptions;
 import io.epochsink.sources.schema.SourceType.Member;
 import io.epochsink.sources.schema.SourceType.Scalar;
 import io.epochsink.sources.schema.SourceType.Struct;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -89,21 +91,39 @@ public final class ProtobufSchema implements RecordSchema {
         return Streams.stream(Traverser.forTree(Descriptor::getNestedTypes).depthFirstPreOrder(file.getMessageTypes()));
     }
 
+    /** It does not recurse, because a chain of messages can be longer than the stack. */
     private Struct convertMessage(Descriptor message, Map<Descriptor, Struct> structs) {
-        Struct struct = structs.get(message);
-        return struct != null ? struct : createStruct(message, null, structs);
-    }
-
-    private Struct createStruct(Descriptor message, @Nullable Scalar scalarForm, Map<Descriptor, Struct> structs) {
-        Struct struct = new Struct(message.getFullName(), Set.of(), scalarForm);
-        structs.put(message, struct);
-        for (FieldDescriptor field : listFields(message)) {
-            struct.addField(new Member(field.getName(), field.getNumber(), Set.of(), convertField(field, structs)));
+        Queue<Runnable> pendingConversions = new ArrayDeque<>();
+        Struct struct = getStruct(message, null, structs, pendingConversions);
+        while (!pendingConversions.isEmpty()) {
+            pendingConversions.remove().run();
         }
         return struct;
     }
 
-    private SourceType convertField(FieldDescriptor field, Map<Descriptor, Struct> structs) {
+    /** A new struct gets its fields from {@code pendingConversions}. A {@code scalarForm} depends on its field, and is not shared. */
+    private Struct getStruct(
+            Descriptor message,
+            @Nullable Scalar scalarForm,
+            Map<Descriptor, Struct> structs,
+            Queue<Runnable> pendingConversions) {
+        Struct existing = scalarForm == null ? structs.get(message) : null;
+        if (existing != null) {
+            return existing;
+        }
+        Struct struct = new Struct(message.getFullName(), Set.of(), scalarForm);
+        structs.put(message, struct);
+        pendingConversions.add(() -> listFields(message)
+                .forEach(field -> struct.addField(new Member(
+                        field.getName(),
+                        field.getNumber(),
+                        Set.of(),
+                        convertField(field, structs, pendingConversions)))));
+        return struct;
+    }
+
+    private SourceType convertField(
+            FieldDescriptor field, Map<Descriptor, Struct> structs, Queue<Runnable> pendingConversions) {
         if (field.isMapField()) {
             List<FieldDescriptor> entry = field.getMessageType().getFields();
             if (entry.size() != 2
@@ -113,14 +133,13 @@ public final class ProtobufSchema implements RecordSchema {
                         SchemaException.Reason.INVALID,
                         "the entry of map " + field.getFullName() + " is not a key and a value");
             }
-            return new SourceType.MapOf(convertField(entry.get(0), structs), convertField(entry.get(1), structs));
+            return new SourceType.MapOf(
+                    convertField(entry.get(0), structs, pendingConversions),
+                    convertField(entry.get(1), structs, pendingConversions));
         }
         SourceType type;
         if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
-            Scalar scalarForm = findScalarForm(field);
-            type = scalarForm == null
-                    ? convertMessage(field.getMessageType(), structs)
-                    : createStruct(field.getMessageType(), scalarForm, structs);
+            type = getStruct(field.getMessageType(), findScalarForm(field), structs, pendingConversions);
         } else {
             type = field.getType() == FieldDescriptor.Type.ENUM ? Scalar.PROTOBUF_ENUM : convertScalar(field);
         }

@@ -22,7 +22,7 @@ public sealed interface RecordSchema permits AvroSchema, ProtobufSchema, JsonSch
                 case PROTOBUF -> new ProtobufSchema(ProtoFiles.parseFiles(texts));
                 case JSON -> JsonSchema.parseTexts(texts);
             };
-        } catch (IOException | DescriptorValidationException | RuntimeException e) {
+        } catch (IOException | DescriptorValidationException | RuntimeException | StackOverflowError e) {
             throw new SchemaException(
                     SchemaException.Reason.INVALID,
                     "invalid " + format.name().toLowerCase(Locale.ROOT) + " schema: " + e.getMessage(),

@@ -10,14 +10,32 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Function;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /** The type of a value in a record, in terms that Avro, Protobuf and JSON share. */
 public sealed interface SourceType extends JsonBinding.Declaration {
+    /** Returns the type of a list's elements or a map's values. Unlike {@link #findItem}, repeated calls end. */
+    default Optional<SourceType> findItemType() {
+        return Optional.empty();
+    }
+
+    @Override
+    default @Nullable SourceType findItem() {
+        return findItemType().orElse(null);
+    }
+
+    @Override
+    default @Nullable SourceType findMember(String name) {
+        return null;
+    }
+
     /** Returns each struct in {@code types}, at any depth, and the members of each union. */
     static List<Struct> listStructs(List<SourceType> types) {
         Set<Struct> structs = new LinkedHashSet<>();
@@ -27,8 +45,8 @@ public sealed interface SourceType extends JsonBinding.Declaration {
                 struct.getFields().forEach(field -> remaining.add(field.type()));
             } else if (type instanceof Union union) {
                 remaining.add(union.members());
-            } else if (type.findItem() instanceof SourceType item) {
-                remaining.add(item);
+            } else {
+                type.findItemType().ifPresent(remaining::add);
             }
         }
         return List.copyOf(structs);
@@ -52,13 +70,26 @@ public sealed interface SourceType extends JsonBinding.Declaration {
             /** Of a decimal that no decimal column holds in general. */
             DECIMAL_DIGITS,
             /** Of a Protobuf enum, which the record has as a number. */
-            ENUM_SYMBOL
+            ENUM_SYMBOL,
+            /** Of a JSON value with alternatives, one of which is a number. */
+            NUMBER_ALTERNATIVE,
+            /** Of a Kafka Connect decimal in JSON, which is a number or a Base64 string. */
+            CONNECT_DECIMAL
         }
 
-        /** Only the merged alternatives of a JSON value give a count a string column. */
         @Override
         public boolean hasAlternatives() {
-            return timeCount != null && columnType.equals(Types.StringType.get());
+            return timeCount != null
+                    && (columnType.equals(Types.StringType.get()) || textOrigin == TextOrigin.NUMBER_ALTERNATIVE);
+        }
+
+        @Override
+        public boolean isConnectDecimal() {
+            return textOrigin == TextOrigin.CONNECT_DECIMAL;
+        }
+
+        Scalar withTextOrigin(TextOrigin origin) {
+            return new Scalar(columnType, timeCount, origin);
         }
 
         static Scalar ofName(String columnType) {
@@ -101,17 +132,68 @@ public sealed interface SourceType extends JsonBinding.Declaration {
         }
     }
 
+    /**
+     * The declarations of one JSON value, which a new column holds as text. Its parts are combined when a decoder reaches them.
+     *
+     * @param isChoice whether the value satisfies one of {@code parts}, and not all
+     */
+    record Combination(List<SourceType> parts, boolean isChoice) implements SourceType {
+        @Override
+        public @Nullable SourceType findItem() {
+            return combineParts(SourceType::findItem);
+        }
+
+        @Override
+        public @Nullable SourceType findMember(String name) {
+            return combineParts(part -> part.findMember(name));
+        }
+
+        @Override
+        public @Nullable TimeCount timeCount() {
+            return JsonTypes.reduceToScalar(this).timeCount();
+        }
+
+        @Override
+        public boolean hasAlternatives() {
+            return true;
+        }
+
+        @Override
+        public boolean isConnectDecimal() {
+            return parts.stream().anyMatch(SourceType::isConnectDecimal);
+        }
+
+        private @Nullable SourceType combineParts(Function<SourceType, @Nullable SourceType> findChild) {
+            List<SourceType> children = parts.stream()
+                    .map(part -> findChild.apply(part instanceof Recursion recursion ? recursion.getTarget() : part))
+                    .filter(Objects::nonNull)
+                    .toList();
+            return children.isEmpty() ? null : JsonTypes.combineTypes(children, isChoice);
+        }
+    }
+
+    /** A {@code $ref} to the JSON Schema of an enclosing value. It is always a part of a {@link Combination}. */
+    final class Recursion implements SourceType {
+        /** Set once, before parsing ends. */
+        @Nullable
+        SourceType target;
+
+        SourceType getTarget() {
+            return target == null ? Scalar.ofName("string") : target;
+        }
+    }
+
     record ListOf(SourceType element) implements SourceType {
         @Override
-        public SourceType findItem() {
-            return element;
+        public Optional<SourceType> findItemType() {
+            return Optional.of(element);
         }
     }
 
     record MapOf(SourceType key, SourceType value) implements SourceType {
         @Override
-        public SourceType findItem() {
-            return value;
+        public Optional<SourceType> findItemType() {
+            return Optional.of(value);
         }
 
         @Override
@@ -150,6 +232,11 @@ public sealed interface SourceType extends JsonBinding.Declaration {
 
         /** The types of a JSON object's other keys, by a pattern that occurs in them. The first match applies. */
         final Map<KeyPattern, SourceType> typesByPattern = new LinkedHashMap<>();
+        /** Like {@link #typesByPattern}, for types without a unit. Another alternative can give their keys one. */
+        final Map<KeyPattern, SourceType> plainTypesByPattern = new LinkedHashMap<>();
+        /** If it is not null, it declares all keys of this JSON object, whose fields then only define new columns. */
+        @Nullable
+        SourceType declaration;
 
         Struct(String name, Set<String> aliases, @Nullable Scalar scalarForm) {
             this.name = name;
@@ -197,6 +284,9 @@ public sealed interface SourceType extends JsonBinding.Declaration {
 
         @Override
         public @Nullable SourceType findMember(String key) {
+            if (declaration != null) {
+                return declaration.findMember(key);
+            }
             SourceType property = findProperty(key);
             if (property != null) {
                 return property;
@@ -207,7 +297,17 @@ public sealed interface SourceType extends JsonBinding.Declaration {
                     return result == KeyPattern.Result.MATCH ? entry.getValue() : new Unknown();
                 }
             }
+            for (Map.Entry<KeyPattern, SourceType> entry : plainTypesByPattern.entrySet()) {
+                if (entry.getKey().matchKey(key) == KeyPattern.Result.MATCH) {
+                    return entry.getValue();
+                }
+            }
             return null;
+        }
+
+        /** Returns whether {@link #findMember} can differ from {@link #findProperty}. */
+        boolean declaresOtherKeys() {
+            return declaration != null || !typesByPattern.isEmpty() || !plainTypesByPattern.isEmpty();
         }
     }
 }

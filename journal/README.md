@@ -113,11 +113,13 @@ Each entry records one design decision: the problem, the options with their figu
 - [A damaged base offset skipped Kafka records](bug-damaged-base-offset.md)
 - [A damaged ledger entry of a retired job blocked the table's other jobs](bug-damaged-entry-of-another-job.md)
 - [Encryption of the dead-letter table was ignored under a running job](bug-dead-letter-encryption-ignored.md)
+- [A deeply nested schema made the table unreadable, or blocked its job](bug-deeply-nested-schema.md)
 - [A deleted row returned in a table that was upgraded from format version 1](bug-deleted-row-returns-after-format-upgrade.md)
 - [A drain during a role change removed the node](bug-drain-during-role-change.md)
 - [Beside one coordinator of 0.3.0, a dropped table never stopped its job](bug-drop-unconfirmed-beside-previous-release.md)
 - [A job that started on a table with rows doubted columns that were added later](bug-earlier-rows-in-later-column.md)
 - [An edit in the middle of a source file went unnoticed](bug-edit-in-the-middle-of-a-file.md)
+- [`RowEncoder` accepted rows that became dead letters](bug-encoder-accepts-bad-rows.md)
 - [A slice was idle during a transaction or an outage](bug-false-idleness.md)
 - [A writer's fast clock carried the saved-through time past unsaved records](bug-fast-writer-clock.md)
 - [Files of a writer in another language were never merged](bug-foreign-staged-files-never-merged.md)
@@ -145,12 +147,14 @@ Each entry records one design decision: the problem, the options with their figu
 - [A voter with a disk from the single-node time led alone](bug-old-disk-of-a-single-voter.md)
 - [A writer of 0.3.0 missed a truncation after a writer of 0.4.0](bug-old-writer-misses-truncation.md)
 - [An open Kafka transaction moved a healthy pool job](bug-open-transaction-moves-pool-job.md)
+- [Ordinary records became dead letters](bug-ordinary-records-were-dead-letters.md)
 - [Expiry made other clients commit twice](bug-other-clients-commit-twice.md)
 - [A complete last line over 4 MiB never became a dead letter](bug-oversized-last-line.md)
 - [An overtaken `job update` changed its table's settings](bug-overtaken-update-changed-table-settings.md)
 - [The next commit undid the acceptance of a rollback](bug-overwritten-rollback-acceptance.md)
 - [A time before 1970 got the previous partition](bug-partition-before-1970.md)
 - [A pool job's source time never advanced](bug-pool-source-time-stands.md)
+- [A union's record gained a column that a later record had filled](bug-record-gains-secondary-column.md)
 - [A recreated dead-letter table kept the files of its predecessor](bug-recreated-dead-letter-table-shares-files.md)
 - [A recreated topic's records were saved while one broker was stale](bug-recreated-topic-and-stale-broker.md)
 - [An epoch was committed in a removed partition spec](bug-removed-partition-spec.md)
@@ -170,6 +174,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [`audit` missed rolled-back rows of a removed watermark](bug-rolled-back-rows-of-removed-watermark.md)
 - [A repair after a rotation or a rename doubled a file's lines](bug-rotation-repair-doubles-lines.md)
 - [Other clients' rows hid a restore of the catalog](bug-row-count-hides-restore.md)
+- [Values that silently became null, 0 or true](bug-silent-nulls.md)
 - [The saved-through time passed a link without a target, and a directory](bug-skipped-directory-entries.md)
 - [With commit calls of over 5 s, finished rewrites missed request after request](bug-slow-catalog-starves-compaction.md)
 - [Hours counted as complete after a restore or a rollback](bug-source-time-after-lost-epochs.md)
@@ -186,6 +191,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [A rollback that was undone while no committer ran stopped the job later](bug-undone-rollback-is-remembered.md)
 - [After the upgrade, a union's record moved to a new column](bug-union-record-moves-after-upgrade.md)
 - [An entry of `column_timestamp_units` after another column took its name](bug-unit-of-replaced-column.md)
+- [JSON times got another alternative's unit, or none](bug-units-of-json-alternatives.md)
 - [A union of two time units conflicted with itself](bug-units-of-union-branches.md)
 - [Storage replies were trusted without proof](bug-unverified-storage-replies.md)
 - [Commands without effect starved `job update`](bug-update-starved-by-other-commands.md)

@@ -55,11 +55,3 @@ def test_slow_log_disk_does_not_end_session(cluster):
     log_length = len(cluster.read_log("c0"))
     (cluster.directory / "slow-disk").touch()
     assert not wait_until(lambda: "silent for the session timeout" in cluster.read_log("c0")[log_length:], 45)
-
-
-@known_issue(seconds=15, strict=True)
-def test_encoder_refuses_rows_that_become_dead_letters(cluster):
-    start_scenario(
-        cluster, "appendInvalidRows", columns={"depot": "string", "counts": "map<long, string>"}, partition_by=["depot"]
-    )
-    assert wait_for_result(cluster, "accepted") == "0"

@@ -5,11 +5,9 @@ import io.epochsink.writer.Payload;
 import io.epochsink.writer.SliceWriter;
 import io.epochsink.writer.WriterClient;
 import io.epochsink.writer.WriterClientConfig;
-import io.epochsink.writer.staging.RowEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 
@@ -67,23 +65,5 @@ public final class ScenarioApplication {
                 Thread.sleep(Math.max(0, startMillis + offset / 5 - System.currentTimeMillis()));
             }
         }
-    }
-
-    /** Encodes a map with the keys 1 and 1L, and a partition value of 3,000 bytes. */
-    static void appendInvalidRows() throws InterruptedException {
-        Assignment assignment = ASSIGNMENTS.take();
-        RowEncoder encoder = RowEncoder.create(assignment.layout());
-        int acceptedCount = 0;
-        List<Map<String, ?>> rows =
-                List.of(Map.of("counts", Map.of(1, "a", 1L, "b")), Map.of("depot", "x".repeat(3000)));
-        for (Map<String, ?> row : rows) {
-            try {
-                assignment.slices().get(0).append(acceptedCount, Payload.ofRow(encoder.encodeRow(row)));
-                acceptedCount++;
-            } catch (IllegalArgumentException e) {
-                printResult("refused", e.getMessage());
-            }
-        }
-        printResult("accepted", acceptedCount);
     }
 }

@@ -7,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.coordinator.table.PlannedStore;
 import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.table.api.MaintenanceSettings;
 import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.metadata.Lineage;
 import io.epochsink.table.metadata.TableLocations;
@@ -14,6 +15,8 @@ import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.Target;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
@@ -89,6 +92,40 @@ class DeletionSafetyTest extends SequencedTableTest {
 
         assertThat(fixture.listObjects(ledger + "/" + job.getState().getUuid())).hasSize(3);
         assertTableHolds(job);
+    }
+
+    @Test
+    void copyWithoutGarbageCollectionStopsTheOwnersDeletionsAndTrimming() {
+        saveEpochs(3);
+        Table copy = fixture.externalCatalog.registerTable(
+                TableIdentifier.parse("analytics.copy"),
+                getMetadata(fixture.loadTable()).metadataFileLocation());
+        enableMaintenance(copy, "gc.enabled", "false");
+        String markers = TableLocations.readFrom(getMetadata(copy)).getMarkerDirectory();
+
+        try (PlannedStore store = new PlannedStore("analytics.copy", fixture.warehouse.openTable("analytics.copy"))) {
+            Runnable loadCopy = new TestCommitter(store)::loadTable;
+            TableFixture.repeatUntil(
+                    "the copy has stored a marker",
+                    loadCopy,
+                    () -> !fixture.listObjects(markers).isEmpty());
+            enableMaintenance(fixture.loadTable(), "epochsink.orphan-removal.grace-period-ms", "2000");
+
+            TableFixture.repeatUntil(
+                    "the owner has found the copy",
+                    loadCopy,
+                    () -> Stream.of("orphan-removal", "ledger-trimming")
+                            .allMatch(
+                                    task -> node.getTaskStatus(task).getReason().contains("analytics.copy")));
+        }
+    }
+
+    @Test
+    void tableWithoutGarbageCollectionKeepsTheLedgerForItsCopies() {
+        assertThat(MaintenanceSettings.parseProperties(Map.of("gc.enabled", "false"))
+                        .cleanup()
+                        .trimsLedger())
+                .isFalse();
     }
 
     @Test

@@ -62,6 +62,39 @@ class EpochVerifierTest extends SequencedTableTest {
         }
     }
 
+    @Test
+    void youngEpochIsCheckedBeforeItsCallIsRepeated() {
+        PreparedEpoch epoch = job.prepareEpoch().toBuilder()
+                .setClosedAtUnixMs(System.currentTimeMillis())
+                .build();
+        fixture.storage.deleteObjects(job.getLastStagedLocations().subList(0, 1));
+        // The scheduler can send a request twice at once.
+        fixture.simulator.addFault(
+                Fault.error(Target.COMMIT, 500).forSubstring("epochsink.epoch.").withMaxCount(2));
+
+        node.addPreparedEpochs(job, epoch);
+
+        assertEpochIsDiscarded();
+    }
+
+    @Test
+    void requestInFlightIsFencedOnceUpsertIsEnabled() throws Exception {
+        saveEpochs(1);
+        long headId = committer.loadTable().getHeadSnapshotId();
+        try (var hold = fixture.simulator.addFault(Fault.hold(Target.COMMIT).forSubstring("epochsink.epoch."))) {
+            node.addPreparedEpochs(job, job.prepareEpoch());
+            hold.waitUntilTriggered(1, TableFixture.TIMEOUT);
+
+            fixture.loadTable()
+                    .updateProperties()
+                    .set("write.upsert.enabled", "true")
+                    .commit();
+
+            TableFixture.waitUntil("main has moved", () -> committer.loadTable().getHeadSnapshotId() != headId);
+        }
+        assertThat(committer.loadWatermark(job).epoch()).isEqualTo(1);
+    }
+
     private void assertEpochIsDiscarded() {
         TableFixture.waitUntil(
                 "the epoch is discarded",

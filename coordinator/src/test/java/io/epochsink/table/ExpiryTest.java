@@ -168,6 +168,40 @@ class ExpiryTest extends MaintainedTableTest {
     }
 
     @Test
+    void snapshotsWithErasedRowsExpireAfterTheDeletingSnapshot() {
+        TestJob job = startJobWithExpiry(
+                "epochsink.expiry.max-snapshots", "150", "epochsink.expiry.history-interval-ms", "3600000");
+        committer.commitEpochs(job, 2);
+        long erasedId = committer.loadTable().getHeadSnapshotId();
+        fixture.loadTable()
+                .newDelete()
+                .deleteFromRowFilter(Expressions.alwaysTrue())
+                .commit();
+        long deletingId = committer.loadTable().getHeadSnapshotId();
+        committer.commitFence();
+        fixture.loadTable()
+                .expireSnapshots()
+                .expireSnapshotId(deletingId)
+                .cleanExpiredFiles(false)
+                .commit();
+        replaceCommitter();
+        committer.commitFence();
+        assertThat(listSnapshotIds()).contains(erasedId).doesNotContain(deletingId);
+
+        fixture.loadTable()
+                .updateProperties()
+                .set("epochsink.expiry.history-interval-ms", "1")
+                .set("epochsink.expiry.history-retention-ms", "1")
+                .commit();
+
+        TableFixture.repeatUntil(
+                "the snapshot with the rows has expired",
+                committer::commitFence,
+                () -> !listSnapshotIds().contains(erasedId));
+        assertThat(fixture.loadTable().currentSnapshot().sequenceNumber()).isLessThan(150);
+    }
+
+    @Test
     void guardTagRetainsOnlyItsOwnSnapshot() {
         TestJob job = startJobWithExpiry();
         fixture.appendExternalRow(1);

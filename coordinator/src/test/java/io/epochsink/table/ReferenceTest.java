@@ -2,16 +2,20 @@ package io.epochsink.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CommitRequest;
 import io.epochsink.tablesim.api.Fault;
+import io.epochsink.tablesim.api.Target;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.apache.iceberg.ManageSnapshots;
 import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,6 +132,100 @@ class ReferenceTest extends MaintainedTableTest {
                 .commit();
 
         assertThat(committer.loadWatermark(job).isRolledBack()).isTrue();
+    }
+
+    @Test
+    void tagIsRestoredAfterExpiryIsTurnedOff() {
+        fixture.loadTable().updateProperties().set("gc.enabled", "false").commit();
+        loseReference((change, id) -> change.createTag(NAME, id));
+
+        assertThat(fixture.readIds(commitUntilRestored().snapshotId())).containsExactlyInAnyOrderElementsOf(targetIds);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tagIsRestoredAfterItsVersionWasUnreadableForManyCommits(boolean hasFailover) {
+        fixture.loadTable()
+                .updateProperties()
+                .remove(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED)
+                .set(TableProperties.METADATA_PREVIOUS_VERSIONS_MAX, "10")
+                .commit();
+        loseReference((change, id) -> change.createTag(NAME, id));
+        String location = Iterables.getLast(
+                        SequencedTableTest.getMetadata(fixture.loadTable()).previousFiles())
+                .file();
+        var fault = fixture.simulator.addFault(
+                Fault.error(Target.GET, 403).forSubstring(location.substring(location.lastIndexOf('/'))));
+        committer.commitEpochs(job, 12);
+        if (hasFailover) {
+            replaceCommitter();
+        }
+        fault.close();
+
+        assertThat(fixture.readIds(commitUntilRestored().snapshotId())).containsExactlyInAnyOrderElementsOf(targetIds);
+    }
+
+    @Test
+    void restoredTagHasTheSchemaOfItsSnapshot() {
+        int schemaId = fixture.loadTable().schema().schemaId();
+        loseReference((change, id) -> change.createTag(NAME, id));
+        fixture.loadTable()
+                .updateSchema()
+                .addColumn("later", Types.LongType.get())
+                .commit();
+
+        long restoredId = commitUntilRestored().snapshotId();
+
+        assertThat(fixture.loadTable().snapshot(restoredId).schemaId()).isEqualTo(schemaId);
+        assertThat(fixture.loadTable().schema().findField("later")).isNotNull();
+    }
+
+    @Test
+    void tagExpiresWithItsSnapshotAfterItsRetention() {
+        committer.sendRequest(expiringRequest);
+        long headId = committer.loadTable().getHeadSnapshotId();
+        fixture.loadTable()
+                .manageSnapshots()
+                .createTag(NAME, headId)
+                .setMaxRefAgeMs(NAME, 1)
+                .createTag("retained", headId)
+                .setMaxRefAgeMs("retained", Long.MAX_VALUE)
+                .commit();
+        committer.commitEpochs(job, 6);
+        assertThat(fixture.loadTable().refs()).containsKey("retained");
+        fixture.loadTable().manageSnapshots().removeTag("retained").commit();
+
+        committer.commitEpochs(job, 8);
+
+        assertThat(fixture.loadTable().refs()).doesNotContainKeys(NAME, "retained");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void revertedRetentionOfMainIsRestoredOnce(boolean hasFailover) {
+        fixture.loadTable()
+                .manageSnapshots()
+                .setMinSnapshotsToKeep("main", 1_000)
+                .setMaxSnapshotAgeMs("main", 5_000)
+                .commit();
+        SnapshotRef expected = fixture.loadTable().refs().get("main");
+        assertThat(committer.sendRequest(expiringRequest)).isEqualTo(new CallOutcome.Acknowledged());
+        assertThat(fixture.loadTable().refs().get("main").minSnapshotsToKeep()).isNull();
+        if (hasFailover) {
+            replaceCommitter();
+        }
+
+        TableFixture.repeatUntil(
+                "the restoration is pending", committer::loadTable, getPlanners()::hasPendingMaintenance);
+        // A new committer gets each version of the restoration as the first of those that it compares.
+        for (int index = 0; index < 12; index++) {
+            committer.commitEpoch(job);
+            SnapshotRef main = fixture.loadTable().refs().get("main");
+            assertThat(main)
+                    .isEqualTo(
+                            SnapshotRef.builderFrom(expected, main.snapshotId()).build());
+            replaceCommitter();
+        }
     }
 
     private void loseReference(BiConsumer<ManageSnapshots, Long> createReference) {

@@ -8,12 +8,14 @@ import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -44,6 +46,9 @@ final class EpochPlanner implements DataPlanner {
     private Set<String> jobsWithEpochs = Set.of();
     private String deletionBlocker = "";
     private String jobError = "";
+
+    /** The head on which the latest request with epochs was built. */
+    private OptionalLong epochBaseSnapshotId = OptionalLong.empty();
 
     /** {@code planFence} adds what the table needs although no job does. */
     EpochPlanner(CommitContext context, BiConsumer<TableView, CommitPlan> planFence, BooleanSupplier isDraining) {
@@ -98,6 +103,13 @@ final class EpochPlanner implements DataPlanner {
             }
         });
         planFence.accept(view, plan);
+        // No requirement can assert a property, so only a new head keeps a request in flight from adding its rows.
+        if (epochBaseSnapshotId.equals(OptionalLong.of(view.getHeadSnapshotId()))
+                && view.findVersion()
+                        .filter(version -> TableVersion.isUpsertEnabled(version.properties()))
+                        .isPresent()) {
+            plan.requireFence();
+        }
         new LostEpochs(jobStates, view).planRegistrations(plan);
         List<CommitIntent.Change> waiting =
                 new ArrayList<>(requests.planChanges(view, reconcilers.keySet(), plan.getLocalRequests()));
@@ -129,6 +141,9 @@ final class EpochPlanner implements DataPlanner {
         if (intent.getSnapshotCount() == 0) {
             return Optional.empty();
         }
+        if (intent instanceof CommitIntent.Epochs) {
+            epochBaseSnapshotId = OptionalLong.of(base.getHeadSnapshotId());
+        }
         changes.onCallStarted(base, intent);
         return Optional.of(intent);
     }
@@ -136,7 +151,7 @@ final class EpochPlanner implements DataPlanner {
     @Override
     public void onCallEnded(List<CommitIntent> intents, CallOutcome outcome) {
         changes.onCallEnded(intents, outcome);
-        verifier.onCallEnded(intents);
+        verifier.onCallEnded(intents, outcome);
     }
 
     /** Returns the intent that {@link #planIntent} will return for {@code view} if the only job prepares {@code next}. */

@@ -2,11 +2,13 @@ package io.epochsink.coordinator.table;
 
 import io.epochsink.coordinator.table.plan.CallSlot;
 import io.epochsink.runtime.ExponentialBackoff;
+import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.StagedFileAge;
 import io.epochsink.table.api.TableView;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +17,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps an old epoch out of a request until its staged files are known to exist.
+ * Keeps an old or retried epoch out of a request until its staged files are known to exist.
  *
  * <p>After an outage every job needs the check. Each is committed soon after its own has ended, so no job waits long
  * for another's files. A result serves the calls up to the first that ends, so the request that ends an outage has a check of its own.
@@ -46,6 +48,9 @@ final class EpochVerifier {
     private final BiConsumer<CommitIntent.JobEpochs, String> onMissingFile;
     private final Map<CommitIntent.JobEpochs, Check> checks = new LinkedHashMap<>();
 
+    /** The epochs whose call has failed. They are checked whatever their age. */
+    private final Set<CommitIntent.JobEpochs> retriedJobs = new HashSet<>();
+
     EpochVerifier(CommitContext context, BiConsumer<CommitIntent.JobEpochs, String> onMissingFile) {
         this.context = context;
         this.onMissingFile = onMissingFile;
@@ -54,15 +59,17 @@ final class EpochVerifier {
     /** Starts the checks that {@code jobs} need, and returns those that a request may hold now. If none, the alarm runs again. */
     List<CommitIntent.JobEpochs> selectVerified(TableView base, List<CommitIntent.JobEpochs> jobs) {
         checks.keySet().retainAll(jobs);
+        retriedJobs.retainAll(jobs);
         checks.values()
                 .removeIf(check -> check.passedNanos != null
                         && context.loop.getElapsed(check.passedNanos).compareTo(MAX_RESULT_AGE) >= 0);
         List<CommitIntent.JobEpochs> verified = new ArrayList<>();
         boolean isBatchComplete = true;
         for (CommitIntent.JobEpochs job : jobs) {
-            Check check = job.epochs().stream()
-                            .anyMatch(epoch ->
-                                    StagedFileAge.needsCheck(epoch.getClosedAtUnixMs(), context.loop.getUnixMillis()))
+            Check check = retriedJobs.contains(job)
+                            || job.epochs().stream()
+                                    .anyMatch(epoch -> StagedFileAge.needsCheck(
+                                            epoch.getClosedAtUnixMs(), context.loop.getUnixMillis()))
                     ? checks.computeIfAbsent(job, unused -> new Check(job.job()))
                     : null;
             if (check == null || check.passedNanos != null) {
@@ -75,9 +82,12 @@ final class EpochVerifier {
         return isBatchComplete ? verified : List.of();
     }
 
-    void onCallEnded(List<CommitIntent> intents) {
+    void onCallEnded(List<CommitIntent> intents, CallOutcome outcome) {
         for (CommitIntent intent : intents) {
             if (intent instanceof CommitIntent.Epochs epochs) {
+                if (outcome instanceof CallOutcome.Failed || outcome instanceof CallOutcome.Throttled) {
+                    retriedJobs.addAll(epochs.jobs());
+                }
                 checks.entrySet()
                         .removeIf(check -> check.getValue().passedNanos != null
                                 && epochs.jobs().contains(check.getKey()));

@@ -99,6 +99,7 @@ final class RequestComposer {
         request.sort(Comparator.comparing(CommitIntent::movesMain));
         if (request.stream().anyMatch(CommitIntent::movesMain)) {
             maintenance.planProperties(base).ifPresent(request::add);
+            maintenance.planRetention(base).ifPresent(request::add);
             maintenance.planExpiry(base).ifPresent(expiry -> insertIfAllowed(request, request.size(), expiry));
         }
         return List.copyOf(request);

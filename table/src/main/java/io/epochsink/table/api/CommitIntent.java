@@ -135,6 +135,9 @@ public sealed interface CommitIntent {
     /** Sets table properties of maintenance. */
     record Properties(Map<String, String> values) implements MetadataChange {}
 
+    /** Gives {@code main} the retention of {@code reference}, in place of that of the base. */
+    record MainRetention(TableVersion.Reference reference) implements MetadataChange {}
+
     /** Removes snapshots from the metadata, and with them any reference to them. It deletes no file. */
     record Expiry(List<Long> snapshotIds) implements MetadataChange {}
 }

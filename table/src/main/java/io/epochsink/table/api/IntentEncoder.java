@@ -77,6 +77,8 @@ public record IntentEncoder(String table, TableView base, RequestFormat format, 
             appendRewrites(chain, rewrites.rewrites());
         } else if (intent instanceof CommitIntent.Properties properties) {
             properties.values().forEach(chain::setProperty);
+        } else if (intent instanceof CommitIntent.MainRetention retention) {
+            chain.setMainRetention(retention.reference());
         } else if (intent instanceof CommitIntent.GuardTag) {
             format.addGuardTag();
         } else if (intent instanceof CommitIntent.RestoreReference reference) {

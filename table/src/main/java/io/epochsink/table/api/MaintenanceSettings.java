@@ -106,7 +106,7 @@ public record MaintenanceSettings(Expiry expiry, Rewrites rewrites, Cleanup clea
         private List<String> listFlags() {
             List<String> flags =
                     Lists.newArrayList("epochsink.maintenance.enabled", "epochsink." + getName() + ".enabled");
-            if (this == EXPIRY || this == ORPHAN_REMOVAL) {
+            if (this == EXPIRY || this == ORPHAN_REMOVAL || this == LEDGER_TRIMMING) {
                 flags.add("gc.enabled");
             }
             return flags;

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -29,6 +30,7 @@ public final class SnapshotChain {
     private final Set<Assertion> assertions = EnumSet.noneOf(Assertion.class);
     private List<ManifestInfo> headManifests;
     private List<Long> expiredSnapshotIds = List.of();
+    private Optional<TableVersion.Reference> mainRetention = Optional.empty();
     private int snapshotCount;
     private long lastSnapshotId;
 
@@ -78,6 +80,15 @@ public final class SnapshotChain {
 
     void expireSnapshots(List<Long> snapshotIds) {
         expiredSnapshotIds = snapshotIds;
+    }
+
+    void setMainRetention(TableVersion.Reference reference) {
+        mainRetention = Optional.of(reference);
+    }
+
+    /** Returns nothing if {@code main} keeps the retention that it has in the base. */
+    public Optional<TableVersion.Reference> findMainRetention() {
+        return mainRetention;
     }
 
     public int getSnapshotCount() {

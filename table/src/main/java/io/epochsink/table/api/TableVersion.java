@@ -1,5 +1,6 @@
 package io.epochsink.table.api;
 
+import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.List;
@@ -44,11 +45,32 @@ public record TableVersion(
             long snapshotId,
             boolean isTag,
             @Nullable Integer minSnapshotCount,
-            @Nullable Duration maxSnapshotAge) {}
+            @Nullable Duration maxSnapshotAge,
+            @Nullable Duration maxReferenceAge) {
+        public boolean hasSameRetention(Reference other) {
+            return Objects.equals(minSnapshotCount, other.minSnapshotCount)
+                    && Objects.equals(maxSnapshotAge, other.maxSnapshotAge)
+                    && Objects.equals(maxReferenceAge, other.maxReferenceAge);
+        }
+    }
+
+    public static boolean isUpsertEnabled(Map<String, String> properties) {
+        return Boolean.parseBoolean(
+                properties.getOrDefault("write.upsert.enabled", "").strip());
+    }
 
     /** Returns 0 if the property is absent or not a number. */
     public long getLongProperty(String key) {
         return Objects.requireNonNullElse(Longs.tryParse(properties.getOrDefault(key, "")), 0L);
+    }
+
+    /** Returns when the retention of a tag ends, which Iceberg counts from its snapshot; {@link Long#MAX_VALUE} if never, and for a branch. */
+    public long getExpiryUnixMillis(Reference reference) {
+        SnapshotInfo snapshot = snapshots.get(reference.snapshotId());
+        return reference.isTag() && reference.maxReferenceAge() != null && snapshot != null
+                ? LongMath.saturatedAdd(
+                        snapshot.timestampMillis(), reference.maxReferenceAge().toMillis())
+                : Long.MAX_VALUE;
     }
 
     public Optional<SnapshotInfo> findHead() {

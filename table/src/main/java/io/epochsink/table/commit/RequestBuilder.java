@@ -29,6 +29,7 @@ import io.epochsink.table.metadata.SnapshotPosition;
 import io.epochsink.table.metadata.Summaries;
 import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.v1.ManifestInfo;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -219,8 +220,15 @@ public final class RequestBuilder {
         summary.put(
                 Summaries.RESTORED_SEQUENCE_NUMBER,
                 Long.toString(Summaries.findRestoredSequenceNumber(original).orElse(original.sequenceNumber())));
+        // Readers of a tag use its snapshot's schema. Another client's expiry may have removed that.
+        Integer schemaId = original.schemaId();
         Snapshot copy = appendSnapshot(
-                chain.setReference(removed.name(), createSnapshotId(), removed.manifests()), original, summary);
+                chain.setReference(removed.name(), createSnapshotId(), removed.manifests()),
+                original,
+                summary,
+                schemaId != null && base.getMetadata().schemasById().containsKey(schemaId)
+                        ? schemaId
+                        : base.getMetadata().currentSchemaId());
         otherReferences.put(
                 removed.name(),
                 SnapshotRef.builderFrom(removed.reference(), copy.snapshotId()).build());
@@ -315,12 +323,20 @@ public final class RequestBuilder {
         SnapshotRef.Builder newMain = main == null
                 ? SnapshotRef.branchBuilder(last.snapshotId())
                 : SnapshotRef.builderFrom(main, last.snapshotId());
+        chain.findMainRetention()
+                .ifPresent(retention -> newMain.minSnapshotsToKeep(retention.minSnapshotCount())
+                        .maxSnapshotAgeMs(toMillis(retention.maxSnapshotAge()))
+                        .maxRefAgeMs(toMillis(retention.maxReferenceAge())));
         updates.add(createReferenceUpdate(SnapshotRef.MAIN_BRANCH, newMain.build()));
         updates.add(new MetadataUpdate.SetProperties(createProperties(last)));
         sourceTime.findPropertyRemoval().ifPresent(updates::add);
         // One id in each update, because older catalogs accept no more.
         chain.getExpiredSnapshotIds()
                 .forEach(snapshotId -> updates.add(new MetadataUpdate.RemoveSnapshots(snapshotId)));
+    }
+
+    private static @Nullable Long toMillis(@Nullable Duration age) {
+        return age == null ? null : age.toMillis();
     }
 
     /** Asserts that the reference is as in the base, or absent if the base lacks it. */
@@ -344,13 +360,18 @@ public final class RequestBuilder {
     }
 
     private Snapshot appendSnapshot(NewSnapshot next, @Nullable Snapshot parent, Map<String, String> summary) {
+        return appendSnapshot(next, parent, summary, base.getMetadata().currentSchemaId());
+    }
+
+    private Snapshot appendSnapshot(
+            NewSnapshot next, @Nullable Snapshot parent, Map<String, String> summary, int schemaId) {
         TableMetadata metadata = base.getMetadata();
         ObjectNode json = JsonUtil.mapper()
                 .createObjectNode()
                 .put("snapshot-id", next.id())
                 .put("sequence-number", next.sequenceNumber())
                 .put("timestamp-ms", timestampMillis + snapshots.size())
-                .put("schema-id", metadata.currentSchemaId())
+                .put("schema-id", schemaId)
                 .put("manifest-list", base.getLocations().createManifestListLocation(metadata.lastSequenceNumber()));
         if (parent != null) {
             json.put("parent-snapshot-id", parent.snapshotId());

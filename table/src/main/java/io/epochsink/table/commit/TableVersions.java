@@ -22,6 +22,7 @@ import org.apache.iceberg.PartitionStatisticsFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.StatisticsFile;
 import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
 
 /** Converts Iceberg's table metadata to what planners know of it. */
 public final class TableVersions {
@@ -107,8 +108,11 @@ public final class TableVersions {
                         reference.snapshotId(),
                         reference.isTag(),
                         reference.minSnapshotsToKeep(),
-                        reference.maxSnapshotAgeMs() == null
-                                ? null
-                                : Duration.ofMillis(reference.maxSnapshotAgeMs()))));
+                        toDuration(reference.maxSnapshotAgeMs()),
+                        toDuration(reference.maxRefAgeMs()))));
+    }
+
+    private static @Nullable Duration toDuration(@Nullable Long millis) {
+        return millis == null ? null : Duration.ofMillis(millis);
     }
 }

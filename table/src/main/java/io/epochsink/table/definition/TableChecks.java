@@ -3,6 +3,7 @@ package io.epochsink.table.definition;
 import com.google.common.primitives.Longs;
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.metadata.ColumnHistory;
 import io.epochsink.table.metadata.Manifests;
 import java.util.List;
@@ -143,8 +144,7 @@ public final class TableChecks {
     static void checkProperties(String table, Map<String, String> properties) {
         checkEncryption(table, properties);
         checkDataLocation(table, properties);
-        if (Boolean.parseBoolean(
-                properties.getOrDefault(TableProperties.UPSERT_ENABLED, "").strip())) {
+        if (TableVersion.isUpsertEnabled(properties)) {
             throw refuseTable(
                     table,
                     TableProperties.UPSERT_ENABLED

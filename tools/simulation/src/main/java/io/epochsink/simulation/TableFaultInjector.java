@@ -108,7 +108,10 @@ final class TableFaultInjector {
                 repairLater.accept(() -> client.setProperty(TableSettings.GC_ENABLED, "true"));
             }
             // The simulated layout has a fixed directory for dead letters.
-            case CHANGE_DATA_PATH -> tables.main().getExternalClient().changeDataPath();
+            case CHANGE_DATA_PATH -> {
+                tables.main().getExternalClient().changeDataPath();
+                client.changeMainRetention();
+            }
             case CHANGE_OWNER -> {
                 client.setProperty(TableSettings.OWNER, TableSettings.FOREIGN_OWNER);
                 repairLater.accept(() -> client.setProperty(TableSettings.OWNER, table.getName()));

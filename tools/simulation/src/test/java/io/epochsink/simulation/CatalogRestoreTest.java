@@ -82,7 +82,9 @@ class CatalogRestoreTest {
         cluster.tableProperties.putAll(
                 Map.of(TableSettings.GRACE_PERIOD, "8000", "epochsink.ledger-trimming.retention-ms", "0"));
         cluster.runEachStep(2, (scenario, step) -> {
-            scenario.getTable().getExternalClient().setProperty(TableSettings.GC_ENABLED, Boolean.toString(step == 0));
+            scenario.getTable()
+                    .getExternalClient()
+                    .setProperty("epochsink.orphan-removal.enabled", Boolean.toString(step == 0));
             scenario.runSeconds(20);
             String entry = scenario.getTable()
                     .getState()

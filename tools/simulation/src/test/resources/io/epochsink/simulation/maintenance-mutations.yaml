@@ -282,7 +282,7 @@
   violation: 'pins rows'
 
 - mechanism: only references that our commits removed are restored
-  file: ReferenceRestorer
+  file: MetadataHistory
   guard: 'head.sequenceNumber().isAfter(previous.lastSequenceNumber())'
   replacement: 'true'
   violation: 'another client dropped'

@@ -29,10 +29,15 @@ record DeletePolicy(List<TrackedManifest> data, List<TrackedManifest> deletes) {
         Duration maxAge = CompactionPolicy.scaleInterval(interval, MAX_DELETE_AGE_INTERVALS);
         return deletes.stream().allMatch(manifest -> manifest.getAge(nowNanos).compareTo(minAge) >= 0)
                 || deletes.stream()
-                        .filter(manifest -> manifest.getAge(nowNanos).compareTo(maxAge) >= 0)
-                        .anyMatch(manifest -> data.stream()
-                                .anyMatch(other ->
-                                        other.findDeleteEffect(manifest.info).isEmpty()));
+                        .filter(manifest -> manifest.getDeleteAge(nowNanos).compareTo(maxAge) >= 0)
+                        .anyMatch(this::isUnexamined);
+    }
+
+    /** Returns whether no task has compared {@code deleteManifest} with some data manifest. */
+    boolean isUnexamined(TrackedManifest deleteManifest) {
+        return data.stream()
+                .anyMatch(manifest ->
+                        manifest.findDeleteEffect(deleteManifest.info).isEmpty());
     }
 
     boolean hasUnexaminedDeletes(TrackedManifest manifest) {

@@ -130,7 +130,7 @@ record DeletionRule(CollectionMarker marker, StoredFile markerFile, Duration age
         return file.kind() instanceof MetadataFile metadata && metadata.version() < state.getOldestMetadataVersion();
     }
 
-    private static long getFirstCommitMillis(TableVersion version) {
+    static long getFirstCommitMillis(TableVersion version) {
         long recordedMillis = version.getLongProperty(FIRST_COMMIT_PROPERTY);
         return recordedMillis > 0 ? recordedMillis : version.firstCommitUnixMillis();
     }

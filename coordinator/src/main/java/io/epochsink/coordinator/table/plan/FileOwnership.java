@@ -55,6 +55,12 @@ final class FileOwnership {
         }
     }
 
+    boolean isCopy(TableVersion version) {
+        return findOwner(version)
+                .filter(owner -> !isSameTable(owner, getIdentity()))
+                .isPresent();
+    }
+
     /** Returns why this table may delete no file; nothing if it is the owner. */
     Optional<String> findBlocker(TableVersion version) {
         TableIdentity owner = findOwner(version).orElse(null);

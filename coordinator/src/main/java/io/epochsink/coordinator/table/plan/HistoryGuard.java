@@ -50,7 +50,7 @@ final class HistoryGuard {
         plannedView = view;
         plannedUnixMillis = unixMillis;
         TableVersion base = view.getVersion();
-        erasureSequenceNumber = SnapshotExpiry.findErasureSequenceNumber(base, settings, unixMillis);
+        erasureSequenceNumber = Erasures.findDueSequenceNumber(base, settings, unixMillis);
         SnapshotExpiry expiry = new SnapshotExpiry(base, settings, erasureSequenceNumber);
         removals = settings.enabled() ? expiry.selectExpiredSnapshots() : List.of();
         TableVersion.Reference tag = base.references().get(CommitIntent.GuardTag.TAG);

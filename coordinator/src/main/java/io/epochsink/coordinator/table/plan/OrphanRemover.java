@@ -99,9 +99,22 @@ final class OrphanRemover {
         calls = new CallSlot(context, "prepare the removal of orphans");
     }
 
-    /** A table that does not own its files only stores markers, by which the owner learns of it. */
-    void advanceState(TableView view, Cleanup settings, boolean isOwner) {
-        if (!settings.removesOrphans() || view.getVersion().firstCommitUnixMillis() == 0) {
+    void advanceState(TableView view, Cleanup settings) {
+        if (!settings.removesOrphans()) {
+            // No pass would update it.
+            copyBlocker = "";
+            return;
+        }
+        advancePass(view, settings, /* isOwner= */ true);
+    }
+
+    /** Only stores markers, by which the owner learns of this table. So no setting or blocker of deletion may stop it. */
+    void advanceCopy(TableView view, Cleanup settings) {
+        advancePass(view, settings, /* isOwner= */ false);
+    }
+
+    private void advancePass(TableView view, Cleanup settings, boolean isOwner) {
+        if (view.getVersion().firstCommitUnixMillis() == 0) {
             return;
         }
         isPassOutdated |= !isOwner || context.loop().getElapsed(advancedNanos).compareTo(MAX_PASS_SUSPENSION) > 0;

@@ -89,6 +89,7 @@ final class RewritePlanner {
             }
             updated.put(location, manifest);
         }
+        inheritDeleteAges(updated);
         manifests = updated;
         writableSpecIds = head.stream()
                 .filter(LiveManifest::hasWritableSpec)
@@ -205,6 +206,22 @@ final class RewritePlanner {
                         .setBacklogAgeMs(Math.max(status.getBacklogAgeMs(), age.toMillis()));
             }
         }
+    }
+
+    /** Other clients merge delete manifests and rewrite delete files, which must not postpone the purge of their rows. */
+    private void inheritDeleteAges(Map<String, TrackedManifest> updated) {
+        List<TrackedManifest> added = updated.values().stream()
+                .filter(manifest ->
+                        manifest.info.getHoldsDeleteFiles() && !manifests.containsKey(manifest.info.getLocation()))
+                .toList();
+        if (added.isEmpty()) {
+            return;
+        }
+        DeletePolicy previous = new DeletePolicy(listManifests(false), listManifests(true));
+        previous.deletes().stream()
+                .filter(replaced ->
+                        !updated.containsKey(replaced.info.getLocation()) && previous.isUnexamined(replaced))
+                .forEach(replaced -> added.forEach(manifest -> manifest.inheritDeleteAge(replaced)));
     }
 
     private static List<Batch> planBatches(

@@ -46,8 +46,9 @@ final class SnapshotExpiry {
         this.table = table;
         this.settings = settings;
         nowMillis = table.findHead().map(SnapshotInfo::timestampMillis).orElse(0L);
-        Maps.filterKeys(table.references(), name -> !name.equals(CommitIntent.GuardTag.TAG))
-                .values()
+        Maps.filterKeys(table.references(), name -> !name.equals(CommitIntent.GuardTag.TAG)).values().stream()
+                // The catalog removes a tag with its snapshot.
+                .filter(reference -> nowMillis <= table.getExpiryUnixMillis(reference))
                 .forEach(this::retainReference);
         Lists.reverse(table.snapshots().values().stream()
                         .filter(SnapshotInfo::hasStatistics)
@@ -55,23 +56,6 @@ final class SnapshotExpiry {
                 .stream()
                 .limit(MAX_ANALYZED_COUNT)
                 .forEach(snapshot -> referencedIds.add(snapshot.id()));
-    }
-
-    /**
-     * Returns the sequence number of the latest snapshot that removed deleted rows from data files, longer ago than the
-     * history goes back; 0 if there is none. Earlier snapshots still have those rows, and expire even if the table has few commits.
-     */
-    static long findErasureSequenceNumber(TableVersion table, Expiry settings, long unixMillis) {
-        long maxTimestampMillis = unixMillis
-                - Comparators.max(settings.historyRetention(), settings.historyInterval())
-                        .toMillis();
-        return table.listAncestors(table.headSnapshotId()).stream()
-                .filter(snapshot -> snapshot.timestampMillis() <= maxTimestampMillis
-                        && snapshot.summary()
-                                .containsKey(snapshot.isOwnCommit() ? "removed-delete-files" : "deleted-records"))
-                .mapToLong(info -> info.sequenceNumber().value())
-                .findFirst()
-                .orElse(0);
     }
 
     /** Returns them oldest first. Never selects another client's snapshot, or one that a reference retains. */

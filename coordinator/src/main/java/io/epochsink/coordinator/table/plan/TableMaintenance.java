@@ -116,8 +116,16 @@ public final class TableMaintenance {
         return intents;
     }
 
+    /** The expiry is planned by the retention in {@code base}, so it waits while that is being restored. */
     public Optional<CommitIntent> planExpiry(TableView base) {
-        return isPlannable(base) ? planners.history().findExpiry() : Optional.empty();
+        return isPlannable(base) && planRetention(base).isEmpty()
+                ? planners.history().findExpiry()
+                : Optional.empty();
+    }
+
+    /** Returns the retention of {@code main} that the next request on {@code base} should restore. */
+    public Optional<CommitIntent> planRetention(TableView base) {
+        return isPlannable(base) ? planners.references().findRetentionIntent(base.getVersion()) : Optional.empty();
     }
 
     /** Returns the changes of table properties that the next request on {@code base} should hold. */
@@ -130,13 +138,15 @@ public final class TableMaintenance {
         changes.putAll(planners.leases().planProperties(version));
         changes.putAll(planners.orphans().planProperties(version));
         changes.putAll(MarkedSnapshots.recordRestoration(version));
+        changes.putAll(planners.references().planProperties(version));
+        changes.putAll(Erasures.planProperties(version, settings.expiry()));
         changes.entrySet().removeIf(version.properties().entrySet()::contains);
         return changes.isEmpty() ? Optional.empty() : Optional.of(new CommitIntent.Properties(changes));
     }
 
-    /** Returns whether the deletion of files waits for a commit, even an empty one. */
+    /** Returns whether the deletion of files or the retention of {@code main} waits for a commit, even an empty one. */
     public boolean needsCommit(TableView base) {
-        return isPlannable(base) && needsCommit;
+        return isPlannable(base) && (needsCommit || planRetention(base).isPresent());
     }
 
     public void recordFailedRestoration(BuildResult.Unrestorable reference) {
@@ -157,11 +167,9 @@ public final class TableMaintenance {
         report.addCompleteness(view);
         report.addTask(Task.EXPIRY, expiryBlocker, planners.references().getError());
         report.addTask(Task.COMPACTION, "", planners.rewrites().getError());
-        report.addTask(
-                Task.ORPHAN_REMOVAL,
-                deletionBlocker.isEmpty() ? planners.orphans().getBlocker() : deletionBlocker,
-                planners.orphans().getError());
-        report.addTask(Task.LEDGER_TRIMMING, deletionBlocker, planners.ledger().getError());
+        String blocker = deletionBlocker.isEmpty() ? planners.orphans().getBlocker() : deletionBlocker;
+        report.addTask(Task.ORPHAN_REMOVAL, blocker, planners.orphans().getError());
+        report.addTask(Task.LEDGER_TRIMMING, blocker, planners.ledger().getError());
     }
 
     private boolean isPlannable(TableView base) {
@@ -201,19 +209,25 @@ public final class TableMaintenance {
         deletionBlocker = !showsHistory && version.lastSequenceNumber().value() > 1 && damage.isEmpty()
                 ? "The catalog does not return earlier snapshots, so the files that it may retain are unknown"
                 : damage;
-        if (showsHistory && deletionBlocker.isEmpty()) {
-            planners.orphans().advanceState(view, settings.cleanup(), ownerBlocker.isEmpty());
+        boolean mayDelete = showsHistory && deletionBlocker.isEmpty();
+        if (planners.ownership().isCopy(version)) {
+            planners.orphans().advanceCopy(view, settings.cleanup());
+        }
+        if (mayDelete) {
             deletionBlocker = ownerBlocker.orElse("");
-            if (ownerBlocker.isEmpty()) {
+        }
+        if (mayDelete && ownerBlocker.isEmpty()) {
+            planners.orphans().advanceState(view, settings.cleanup());
+            if (planners.orphans().getBlocker().isEmpty()) {
                 planners.ledger()
                         .advanceState(
                                 version,
                                 settings.cleanup(),
                                 jobs.retainedEpochs(),
                                 planners.orphans().getMarkedEpochs());
-                planners.leases()
-                        .planRevocation(version, settings, planners.rewrites().getLowestLease());
             }
+            planners.leases()
+                    .planRevocation(version, settings, planners.rewrites().getLowestLease());
         }
         // A catalog may refuse the expiry or hide the history for ever, so those cause at most one commit in a pass
         // interval.

@@ -35,6 +35,7 @@ final class TrackedManifest {
     ManifestAnalysis analysis;
 
     private final long firstSeenNanos;
+    private long firstDeleteNanos;
     private long retryNanos;
     private int failureCount;
 
@@ -45,11 +46,23 @@ final class TrackedManifest {
         // The task that wrote a pending manifest has not examined its files.
         this.analysis = stage == CompactionStage.PENDING ? ManifestAnalysis.NONE : analysis;
         firstSeenNanos = nowNanos;
+        firstDeleteNanos = nowNanos;
         retryNanos = nowNanos;
     }
 
     Duration getAge(long nowNanos) {
         return Duration.ofNanos(nowNanos - firstSeenNanos);
+    }
+
+    /** Returns the age of the oldest unexamined delete that this delete manifest may hold. */
+    Duration getDeleteAge(long nowNanos) {
+        return Duration.ofNanos(nowNanos - firstDeleteNanos);
+    }
+
+    void inheritDeleteAge(TrackedManifest replaced) {
+        if (replaced.firstDeleteNanos - firstDeleteNanos < 0) {
+            firstDeleteNanos = replaced.firstDeleteNanos;
+        }
     }
 
     long getFileCount() {

@@ -97,7 +97,7 @@ class OrphanRemoverTest {
         OrphanRemover remover = new OrphanRemover(
                 context, jobs, new FileOwnership(context, jobs), new FilePrefixes(context), new RewriteLeases(loop));
         for (int step = 0; step < 60; step++) {
-            remover.advanceState(view, SETTINGS, true);
+            remover.advanceState(view, SETTINGS);
             loop.advance(Duration.ofSeconds(1));
         }
     }

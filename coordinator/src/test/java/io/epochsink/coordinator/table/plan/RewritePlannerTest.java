@@ -116,6 +116,21 @@ class RewritePlannerTest {
     }
 
     @Test
+    void mergeOfDeleteManifestsDoesNotPostponeThePurge() {
+        addManifest(CompactionStage.FINAL.getLevel(), 10);
+        addDeleteManifest();
+        assertThat(planAfter(Duration.ZERO)).isEmpty();
+
+        for (int index = 1; index <= 40; index++) {
+            head.removeIf(manifest -> manifest.info().getHoldsDeleteFiles());
+            addDeleteManifest();
+            assertThat(planAfter(Duration.ofSeconds(30)))
+                    .as("tasks after %d s", 30 * index)
+                    .hasSize(index / 40);
+        }
+    }
+
+    @Test
     void resultMustAccountForEveryRow() {
         RewriteTask task = RewriteTask.newBuilder()
                 .addInputs(addManifest(CompactionStage.NEW.getLevel(), 5))

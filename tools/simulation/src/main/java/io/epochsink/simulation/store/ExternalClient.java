@@ -3,6 +3,7 @@ package io.epochsink.simulation.store;
 import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.table.api.MaintenanceStore.CommitAttempt;
 import io.epochsink.table.api.SnapshotInfo.Origin;
+import io.epochsink.table.api.TableVersion.Reference;
 import io.epochsink.table.v1.ManifestInfo;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -109,6 +110,14 @@ public final class ExternalClient {
         }
     }
 
+    /** Makes {@code main} retain one snapshot, or removes that retention. No request can assert it. */
+    public void changeMainRetention() {
+        table.updateState(next -> next.references.computeIfPresent(
+                TableState.MAIN,
+                (name, main) -> new Reference(
+                        main.snapshotId(), false, main.minSnapshotCount() == null ? 1 : null, null, null)));
+    }
+
     public void dropReference(String name) {
         table.updateState(next -> next.references.remove(name));
     }
@@ -205,7 +214,7 @@ public final class ExternalClient {
         objects.putObject(snapshot.manifestList(), base.name, null, snapshot);
         table.updateState(next -> {
             next.addSnapshot(snapshot);
-            next.references.put(branch, TableState.createReference(snapshot, false));
+            next.references.put(branch, TableState.moveBranch(base.references.get(branch), snapshot));
         });
     }
 }

@@ -8,7 +8,6 @@ import io.epochsink.table.api.TableVersion.Reference;
 import io.epochsink.table.api.Watermark;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -36,7 +35,9 @@ public record SimulatedRequest(
                 && (!chain.getAssertions().contains(SnapshotChain.Assertion.SCHEMA_ID)
                         || state.schemaId == base.schemaId)
                 && chain.getAssertedReferences().stream()
-                        .allMatch(name -> Objects.equals(state.references.get(name), base.references.get(name)));
+                        .allMatch(name -> state.findSnapshot(name)
+                                .map(Snapshot::id)
+                                .equals(base.findSnapshot(name).map(Snapshot::id)));
     }
 
     public List<Long> expiredSnapshotIds() {

@@ -88,6 +88,9 @@ final class SimulatedRequestFormat implements RequestFormat {
 
     @Override
     public BuildResult finishRequest() {
+        if (head != null && head.id() != base.getHeadSnapshotId()) {
+            request.references().put(TableState.MAIN, TableState.moveBranch(request.chain().findMainRetention().orElse(base.references.get(TableState.MAIN)), head));
+        }
         return new BuildResult.Built(request, request.chain().getResultSnapshotId());
     }
 
@@ -323,7 +326,6 @@ final class SimulatedRequestFormat implements RequestFormat {
         request.watermarks().forEach((job, watermark) -> lastEpochs.put(job, watermark.epoch()));
         Snapshot snapshot = addSnapshot(
                 request.chain().extendMain(objects.createId(), added, removed), head, Origin.OWN, lastEpochs);
-        request.references().put(TableState.MAIN, TableState.createReference(snapshot, false));
         head = snapshot;
         return snapshot;
     }

@@ -176,7 +176,12 @@ public final class TableState implements TableView {
     }
 
     static Reference createReference(Snapshot snapshot, boolean isTag) {
-        return new Reference(snapshot.id(), isTag, null, null);
+        return new Reference(snapshot.id(), isTag, null, null, null);
+    }
+
+    /** Returns a branch at {@code snapshot} with the retention of {@code previous}. */
+    static Reference moveBranch(@Nullable Reference previous, Snapshot snapshot) {
+        return new Reference(snapshot.id(), false, previous == null ? null : previous.minSnapshotCount(), null, null);
     }
 
     private TableVersion describeVersion() {

@@ -3,6 +3,7 @@ package io.epochsink.parquet;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
+import io.airlift.compress.lz4.Lz4Decompressor;
 import io.airlift.compress.snappy.SnappyCompressor;
 import io.airlift.compress.snappy.SnappyDecompressor;
 import io.epochsink.storage.ByteSink;
@@ -101,6 +102,7 @@ public record PageCodec(CompressionCodec thriftCodec, int level, int smallPageLe
                 yield ZSTD_DECOMPRESSOR.get().decompressByteArray(page, 0, page.length, source, offset, length);
             }
             case SNAPPY -> new SnappyDecompressor().decompress(source, offset, length, page, 0, page.length);
+            case LZ4_RAW -> new Lz4Decompressor().decompress(source, offset, length, page, 0, page.length);
             case GZIP -> {
                 try (InputStream stream = new GZIPInputStream(new ByteArrayInputStream(source, offset, length))) {
                     yield stream.readNBytes(page, 0, page.length);

@@ -11,11 +11,21 @@ import org.apache.iceberg.types.Types;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.Util;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ChunkCodecTest {
     private static final Schema SCHEMA = new Schema(Types.NestedField.required(1, "id", Types.LongType.get()));
+
+    @Test
+    void decompressesRawLz4Page() throws IOException {
+        // One sequence of three literals.
+        byte[] page = {0x30, 1, 2, 3};
+
+        assertThat(PageCodec.decompressPage(CompressionCodec.LZ4_RAW, page, 0, page.length, 3))
+                .containsExactly(1, 2, 3);
+    }
 
     @ParameterizedTest
     @CsvSource({

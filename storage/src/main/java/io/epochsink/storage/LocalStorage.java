@@ -1,5 +1,6 @@
 package io.epochsink.storage;
 
+import com.google.common.collect.Iterators;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -75,6 +76,12 @@ final class LocalStorage implements ObjectStorage {
 
     @Override
     public Iterator<StoredObject> listObjects(String prefix, String startAfter) {
+        return Iterators.filter(
+                listObjectsAndUploads(prefix, startAfter), object -> !ObjectStorage.isTemporaryFile(object.location()));
+    }
+
+    @Override
+    public Iterator<StoredObject> listObjectsAndUploads(String prefix, String startAfter) {
         String directoryLocation = prefix.substring(0, prefix.lastIndexOf('/') + 1);
         Path directory = convertToPath(directoryLocation);
         List<StoredObject> objects = new ArrayList<>();
@@ -91,9 +98,7 @@ final class LocalStorage implements ObjectStorage {
                 @Override
                 public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
                     String location = directoryLocation + directory.relativize(file);
-                    if (location.startsWith(prefix)
-                            && location.compareTo(startAfter) > 0
-                            && !location.endsWith(LocalUpload.TEMPORARY_SUFFIX)) {
+                    if (location.startsWith(prefix) && location.compareTo(startAfter) > 0) {
                         objects.add(new StoredObject(
                                 location,
                                 attributes.size(),

@@ -67,6 +67,15 @@ public interface ObjectStorage extends AutoCloseable {
     /** Lists only the objects after the location {@code startAfter}, which is empty or starts with {@code prefix}. */
     Iterator<StoredObject> listObjects(String prefix, String startAfter);
 
+    /** Like {@link #listObjects(String, String)}, but includes the temporary files of uploads to a file system. */
+    default Iterator<StoredObject> listObjectsAndUploads(String prefix, String startAfter) {
+        return listObjects(prefix, startAfter);
+    }
+
+    static boolean isTemporaryFile(String location) {
+        return location.endsWith(LocalUpload.TEMPORARY_SUFFIX);
+    }
+
     /** Deletes the objects in as few requests as possible. A missing object is not an error. */
     void deleteObjects(Collection<String> locations);
 

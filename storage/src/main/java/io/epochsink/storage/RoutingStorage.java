@@ -84,6 +84,11 @@ final class RoutingStorage implements ObjectStorage {
     }
 
     @Override
+    public Iterator<StoredObject> listObjectsAndUploads(String prefix, String startAfter) {
+        return selectStorage(prefix).listObjectsAndUploads(prefix, startAfter);
+    }
+
+    @Override
     public void deleteObjects(Collection<String> locations) {
         if (allowsDeletion()) {
             locations.stream()

@@ -49,6 +49,10 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
 
     private final CatalogClient catalog;
     private final ObjectStorage storage;
+
+    /** It has its own connections, because one merge can hold all of a pool while storage hangs. */
+    private final ObjectStorage rewriteStorage;
+
     private final BlockingCalls calls = new BlockingCalls();
     private final EpochWriter epochWriter;
     private final SharedResources resources;
@@ -58,7 +62,9 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
             Map<String, String> catalogProperties, Function<ObjectStorage, RewriteExecutor> createExecutor) {
         catalog = new CatalogClient(catalogProperties);
         storage = ObjectStorage.create(catalogProperties);
-        resources = new SharedResources(storage, new MetadataUploader(storage), calls, createExecutor.apply(storage));
+        rewriteStorage = ObjectStorage.create(catalogProperties);
+        resources = new SharedResources(
+                storage, new MetadataUploader(storage), calls, createExecutor.apply(rewriteStorage));
         storeVerifier = new StoreVerifier(catalog, storage, calls);
         epochWriter = new EpochWriter(resources.uploader());
     }
@@ -196,6 +202,7 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
         resources.uploader().close();
         catalog.close();
         storage.close();
+        rewriteStorage.close();
     }
 
     /** The sequencer commits its refusals, and so cannot refuse a request while the head stays damaged. */

@@ -36,6 +36,11 @@ final class TableCreator {
     /** Returns the request for the settings that the table lacks. */
     Optional<TableRequest> createOrValidateTables(JobSpec job, ObjectStorage storage) {
         TableDefinition definition = TableDefinition.parse(job);
+        if (job.getTable().contains("#")
+                && catalog.loadTable(definition.identifier(), null).isEmpty()) {
+            throw new InvalidJobException(
+                    "Cannot create table " + job.getTable() + ": Spark cannot read a table whose name has '#'");
+        }
         CatalogTable loaded = loadOrCreateTable(definition);
         loaded.storageConfig().checkApplicable(job.getTable(), storage);
         TableMetadata table = loaded.metadata();

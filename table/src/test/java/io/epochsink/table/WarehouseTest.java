@@ -13,11 +13,14 @@ import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitRequest;
 import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.api.MaintenanceStore;
 import io.epochsink.table.api.TableStore;
 import io.epochsink.table.audit.TableAuditor;
 import io.epochsink.table.catalog.CatalogClient;
 import io.epochsink.table.catalog.CatalogException;
 import io.epochsink.table.definition.TableDefinition;
+import io.epochsink.table.maintenance.TableFiles;
+import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.Target;
 import java.io.IOException;
@@ -31,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,6 +49,34 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class WarehouseTest extends SimulatedTableTest {
+    @Test
+    void createsNoTableWhoseNameSparkCannotRead() {
+        assertThat(fixture.warehouse.createOrValidateTable(TestJob.createSpec("parcels").toBuilder()
+                        .setTable("analytics.events#1")
+                        .build()))
+                .failsWithin(TableFixture.TIMEOUT)
+                .withThrowableThat()
+                .withMessageContaining("has '#'");
+    }
+
+    @Test
+    void listingForOrphanRemovalHasTheIncompleteUploadsOfItsTable(@TempDir Path directory) {
+        String root = "file:" + directory;
+        TableLocations own = new TableLocations(UUID.randomUUID().toString(), root, root, root + "/ledger");
+        TableLocations other = new TableLocations(UUID.randomUUID().toString(), root, root, root + "/ledger");
+        try (var ownUpload = fixture.storage.startUpload(own.createFinalFileLocation(1));
+                var otherUpload = fixture.storage.startUpload(other.createFinalFileLocation(1))) {
+            ownUpload.writePart(new byte[1]);
+            otherUpload.writePart(new byte[1]);
+
+            assertThat(new TableFiles(fixture.storage, own)
+                            .listPage(new MaintenanceStore.FileRange(own.getOwnDataDirectory(), ""))
+                            .files())
+                    .singleElement()
+                    .matches(file -> file.location().contains(own.tableUuid()));
+        }
+    }
+
     @Test
     void commitsThroughJdbcCatalogOnLocalFiles(@TempDir Path directory) {
         Map<String, String> properties = Map.of(

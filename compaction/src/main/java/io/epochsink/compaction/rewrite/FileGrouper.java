@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import io.epochsink.table.api.CompactionStage;
 import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.v1.RewriteTask;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Function;
@@ -94,11 +95,26 @@ final class FileGrouper {
         }
         boolean isActive =
                 files.stream().anyMatch(file -> file.getDataSequenceNumber() > task.getInactiveSequenceNumber());
-        return Stream.concat(
-                packFiles(plain, this::estimateFinalBytes),
-                groupSmallFiles(files.stream().filter(file -> !file.isPlain()).toList())
-                        .map(group -> isActive ? restrictActiveGroup(group) : group)
-                        .filter(group -> group.size() > 1));
+        return splitByEncoding(files).stream()
+                .flatMap(run -> run.get(0).isPlain()
+                        ? packFiles(run, this::estimateFinalBytes)
+                        : groupSmallFiles(run)
+                                .map(group -> isActive ? restrictActiveGroup(group) : group)
+                                .filter(group -> group.size() > 1));
+    }
+
+    /** A merge that omits deleted rows leaves a final file among plain ones. A group that spanned it would reorder the epochs. */
+    private static List<List<LiveFile>> splitByEncoding(List<LiveFile> files) {
+        List<List<LiveFile>> runs = new ArrayList<>();
+        int startIndex = 0;
+        for (int index = 1; index <= files.size(); index++) {
+            if (index == files.size()
+                    || files.get(index).isPlain() != files.get(startIndex).isPlain()) {
+                runs.add(files.subList(startIndex, index));
+                startIndex = index;
+            }
+        }
+        return runs;
     }
 
     /** It decides for all files of a partition, because a merge of some would put their rows after later rows of the others. */

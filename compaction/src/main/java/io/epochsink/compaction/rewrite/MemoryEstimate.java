@@ -3,6 +3,7 @@ package io.epochsink.compaction.rewrite;
 import com.google.common.primitives.Longs;
 import io.epochsink.compaction.rewrite.columns.ColumnRewriter;
 import io.epochsink.compaction.rewrite.columns.OutputFormat;
+import io.epochsink.table.rows.DeleteFiles;
 import io.epochsink.table.rows.DeletedRows;
 import java.util.List;
 import org.apache.iceberg.DataFile;
@@ -87,9 +88,16 @@ record MemoryEstimate(int columnCount, int fileCount, long rowCount, long stored
 
     /** Returns the heap that is needed to find the rows that {@code deletes} name in {@code file}. */
     static long estimateResolutionBytes(DataFile file, List<DeleteFile> deletes) {
-        long keyCount = deletes.stream().mapToLong(DeleteFile::recordCount).sum();
-        return Math.min(file.fileSizeInBytes(), MAX_INPUT_BYTES)
-                + Math.min(keyCount, DeletedRows.MAX_KEYS_PER_FILE) * BYTES_PER_DELETE_KEY;
+        long keyBytes = deletes.stream()
+                .mapToLong(delete -> Math.max(
+                        delete.fileSizeInBytes(),
+                        delete.recordCount()
+                                * BYTES_PER_DELETE_KEY
+                                * (DeleteFiles.isEqualityDelete(delete)
+                                        ? delete.equalityFieldIds().size()
+                                        : 1)))
+                .sum();
+        return Math.min(file.fileSizeInBytes(), MAX_INPUT_BYTES) + Math.min(keyBytes, DeletedRows.MAX_KEY_BYTES);
     }
 
     private long estimateTransferBytes() {

@@ -45,6 +45,7 @@ import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.parquet.Parquet;
 import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -80,6 +81,21 @@ class EqualityDeleteTest {
     @ParameterizedTest
     @MethodSource("listCases")
     void rewriteOmitsTheRowsWithDeletedKeys(KeyType type, String format, @TempDir Path directory) throws IOException {
+        assertDeletedKeysArePurged(type, format, directory, 0, 1, 3);
+    }
+
+    @Test
+    void keysBeyondTheMemoryLimitAreAppliedInBatches(@TempDir Path directory) throws IOException {
+        KeyType type = new KeyType("string", index -> "k".repeat(1_000_000) + index);
+        int[] keyIndexes = IntStream.rangeClosed(2, 110).toArray();
+        keyIndexes[0] = 0;
+        keyIndexes[keyIndexes.length - 1] = 1;
+
+        assertDeletedKeysArePurged(type, "avro", directory, keyIndexes);
+    }
+
+    private static void assertDeletedKeysArePurged(
+            KeyType type, String format, Path directory, int... deletedKeyIndexes) throws IOException {
         Schema schema = new Schema(optional(
                 1,
                 "parent",
@@ -100,7 +116,7 @@ class EqualityDeleteTest {
                     deletes) {
                 // Key i has 2^i rows, so the purged row count identifies the purged keys.
                 data.write(createRows(schema, type, 0, 1, 1, 2, 2, 2, 2));
-                deletes.write(createRows(schema, type, 0, 1, 3));
+                deletes.write(createRows(schema, type, deletedKeyIndexes));
             }
 
             RewriteResult result = rewriter.rewrite(RewriteTask.newBuilder()

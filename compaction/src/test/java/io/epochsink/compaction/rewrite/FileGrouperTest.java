@@ -28,6 +28,17 @@ class FileGrouperTest {
     private static final PartitionSpec SPEC = PartitionSpec.unpartitioned();
 
     @Test
+    void groupOfPlainFilesEndsAtAFinalFile() {
+        List<LiveFile> files = storeFiles(1, 2, 3, 4, 5).stream()
+                .map(file -> new LiveFile(
+                        file, file.fileSizeInBytes() == 3 ? LiveFile.Encoding.FINAL : LiveFile.Encoding.PLAIN, 1))
+                .toList();
+
+        assertThat(new FileGrouper(TASK, 10).groupFiles(files, SPEC))
+                .containsExactly(files.subList(0, 2), files.subList(3, 5));
+    }
+
+    @Test
     void packsNeighboursUpToTheTargetSize() {
         assertThat(groupSizes(200_000, 200_001, 200_002, 200_003, 200_004))
                 .containsExactly(List.of(200_000L, 200_001L), List.of(200_002L, 200_003L));

@@ -41,6 +41,9 @@ public record StoredFile(String location, Instant modifiedAt, String tableUuid, 
         }
     }
 
+    /** An incomplete upload to a file system. Its deletion makes that upload fail. */
+    public record TemporaryFile() implements Kind {}
+
     /** A marker of orphan removal. */
     public record MarkerFile() implements Kind {}
 }

@@ -113,8 +113,8 @@ public record TableFiles(ObjectStorage storage, TableLocations locations) {
     }
 
     public FilePage listPage(FileRange range) {
-        List<StoredObject> page =
-                Lists.newArrayList(Iterators.limit(storage.listObjects(range.prefix(), range.startAfter()), PAGE_SIZE));
+        List<StoredObject> page = Lists.newArrayList(
+                Iterators.limit(storage.listObjectsAndUploads(range.prefix(), range.startAfter()), PAGE_SIZE));
         return new FilePage(
                 page.stream()
                         .flatMap(object -> describeFile(range, object).stream())
@@ -149,6 +149,10 @@ public record TableFiles(ObjectStorage storage, TableLocations locations) {
     /** Omits a staged file without a table UUID in its location, whose owner only its manifest can prove. */
     private Optional<StoredFile> describeFile(FileRange range, StoredObject object) {
         String location = object.location();
+        if (ObjectStorage.isTemporaryFile(location) && location.contains(locations.tableUuid())) {
+            return Optional.of(new StoredFile(
+                    location, object.modifiedAt(), locations.tableUuid(), new StoredFile.TemporaryFile()));
+        }
         Optional<String> jobUuid = findLedgerOwner(location);
         if (jobUuid.isPresent()) {
             return Optional.of(new StoredFile(

@@ -3,7 +3,6 @@ package io.epochsink.table.rows;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.ListMultimap;
 import io.epochsink.storage.ObjectStorage;
@@ -11,13 +10,16 @@ import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.table.metadata.DamagedFileException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
@@ -36,6 +38,7 @@ import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.util.BinPacking;
 import org.apache.iceberg.util.CharSequenceMap;
 import org.apache.iceberg.util.StructLikeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the positions of the rows that delete files remove from data files. Thread-safe. */
 public final class DeletedRows {
@@ -45,8 +48,16 @@ public final class DeletedRows {
     /** A larger equality delete file is not supported. */
     public static final long MAX_KEYS_PER_FILE = 500_000;
 
+    /** The most heap for the keys of one pass. */
+    public static final long MAX_KEY_BYTES = 100_000_000;
+
+    private static final long BYTES_PER_KEY = 100;
+    private static final long BYTES_PER_VALUE = 48;
+
     private static final Schema POSITION_SCHEMA =
             new Schema(MetadataColumns.DELETE_FILE_PATH, MetadataColumns.DELETE_FILE_POS);
+
+    private record KeySet(@Nullable StructLikeSet keys) {}
 
     private final ObjectStorage storage;
     private final Schema schema;
@@ -55,8 +66,8 @@ public final class DeletedRows {
     /** By the locations of the delete file and of the data file. A position takes about one byte. */
     private final Map<String, CharSequenceMap<PositionDeleteIndex>> positionIndexes = new ConcurrentHashMap<>();
 
-    /** Consecutive data files mostly have the same equality deletes. No memory is reserved for a set between two uses. */
-    private final Cache<List<DeleteFile>, StructLikeSet> keySets =
+    /** Consecutive data files mostly have the same equality deletes. No memory is reserved for a set between two uses. Keys beyond {@link #MAX_KEY_BYTES} have no set. */
+    private final Cache<List<DeleteFile>, KeySet> keySets =
             CacheBuilder.newBuilder().maximumSize(1).softValues().build();
 
     /** {@code schema} is the table's current one. */
@@ -100,11 +111,11 @@ public final class DeletedRows {
             Schema keySchema = TypeUtil.select(schema, fieldIds);
             for (List<DeleteFile> pass : new BinPacking.ListPacker<DeleteFile>(MAX_KEYS_PER_PASS, 1, false)
                     .pack(files, DeleteFile::recordCount)) {
-                addMatchingRows(
-                        file,
-                        keySchema,
-                        keySets.asMap().computeIfAbsent(pass, unused -> readKeys(pass, keySchema)),
-                        positions);
+                Consumer<StructLikeSet> matcher = keys -> addMatchingRows(file, keySchema, keys, positions);
+                StructLikeSet cached = keySets.asMap()
+                        .computeIfAbsent(pass, unused -> readKeySet(pass, keySchema))
+                        .keys();
+                matcher.accept(cached == null ? readKeys(pass, keySchema, matcher) : cached);
             }
         });
         return positions;
@@ -138,12 +149,43 @@ public final class DeletedRows {
                 .get(file.location()));
     }
 
-    private StructLikeSet readKeys(List<DeleteFile> files, Schema keySchema) {
+    private KeySet readKeySet(List<DeleteFile> files, Schema keySchema) {
+        AtomicBoolean isSplit = new AtomicBoolean();
+        StructLikeSet keys = readKeys(files, keySchema, batch -> isSplit.set(true));
+        return new KeySet(isSplit.get() ? null : keys);
+    }
+
+    /** Passes each batch of {@link #MAX_KEY_BYTES} to {@code onFullBatch}, and returns the remaining keys. */
+    private StructLikeSet readKeys(List<DeleteFile> files, Schema keySchema, Consumer<StructLikeSet> onFullBatch) {
+        AtomicLong keyBytes = new AtomicLong();
         StructLikeSet keys = StructLikeSet.create(keySchema.asStruct());
         for (DeleteFile delete : files) {
-            var unused = readDeleteFile(delete, keySchema, rows -> Iterables.addAll(keys, rows));
+            var unused = readDeleteFile(delete, keySchema, rows -> {
+                for (StructLike key : rows) {
+                    if (keys.add(key) && keyBytes.addAndGet(estimateHeapBytes(key)) > MAX_KEY_BYTES) {
+                        onFullBatch.accept(keys);
+                        keys.clear();
+                        keyBytes.set(0);
+                    }
+                }
+                return keys;
+            });
         }
         return keys;
+    }
+
+    private static long estimateHeapBytes(@Nullable Object value) {
+        if (value instanceof StructLike struct) {
+            long byteCount = BYTES_PER_KEY;
+            for (int index = 0; index < struct.size(); index++) {
+                byteCount += estimateHeapBytes(struct.get(index, Object.class));
+            }
+            return byteCount;
+        }
+        if (value instanceof CharSequence text) {
+            return BYTES_PER_VALUE + text.length();
+        }
+        return BYTES_PER_VALUE + (value instanceof ByteBuffer buffer ? buffer.remaining() : 0);
     }
 
     /** {@code reader} consumes all rows. A truncated Avro file ends early without an error, so they are counted. */

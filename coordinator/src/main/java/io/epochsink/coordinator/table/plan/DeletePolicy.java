@@ -47,16 +47,18 @@ record DeletePolicy(List<TrackedManifest> data, List<TrackedManifest> deletes) {
 
     /**
      * Returns tasks that drop the available delete manifests that are known to delete no live row. A task verifies that, and a
-     * rewrite of a data manifest that it reads voids its result. So those must be available too.
+     * rewrite of a data manifest that it reads voids its result. So those must be available too. No other task examines a manifest that is not rewritable.
      */
-    List<RewriteTask.Builder> planDrops(Predicate<TrackedManifest> isAvailable) {
+    List<RewriteTask.Builder> planDrops(
+            Predicate<TrackedManifest> isAvailable, Predicate<TrackedManifest> isRewritable) {
         Map<Integer, List<ManifestInfo>> unusedBySpec = deletes.stream()
                 .filter(isAvailable)
                 .map(manifest -> manifest.info)
                 .filter(info -> data.stream()
-                        .noneMatch(manifest -> manifest.findDeleteEffect(info).orElse(true)))
+                        .noneMatch(manifest -> manifest.findDeleteEffect(info).orElse(isRewritable.test(manifest))))
                 .filter(info -> data.stream()
                         .filter(manifest -> Rewrite.mayDeleteFrom(info, manifest.info))
+                        .filter(isRewritable)
                         .allMatch(isAvailable))
                 .limit(MAX_DROPPED_MANIFEST_COUNT)
                 .collect(Collectors.groupingBy(ManifestInfo::getSpecId, TreeMap::new, Collectors.toList()));

@@ -112,6 +112,9 @@ record DeletionRule(CollectionMarker marker, StoredFile markerFile, Duration age
 
     /** A job that {@code state} does not know can commit no epoch. */
     private static boolean isSettled(StoredFile file, CollectionMarker state) {
+        if (file.kind() instanceof StoredFile.TemporaryFile) {
+            return true;
+        }
         if (file.kind() instanceof StoredFile.LedgerFile ledgerFile) {
             return !state.containsCommittedEpochs(ledgerFile.jobUuid());
         }

@@ -104,15 +104,15 @@ final class RewritePlanner {
     List<RewriteTask.Builder> planTasks(TableVersion table, Set<String> claimed, Rewrites settings, long nowNanos) {
         Predicate<TrackedManifest> isAvailable = manifest -> !claimed.contains(manifest.info.getLocation())
                 && !manifest.isBackingOff(nowNanos)
-                && writableSpecIds.contains(manifest.info.getSpecId());
+                && isRewritable(manifest);
         DeletePolicy deletes = new DeletePolicy(listManifests(false), listManifests(true));
         boolean isPurgeDue = settings.compactsFiles() && deletes.isPurgeDue(settings.interval(), nowNanos);
         Predicate<TrackedManifest> needsPurge = manifest -> manifest.stage == CompactionStage.PENDING
                 || (isPurgeDue && !manifest.isTransient() && deletes.hasUnexaminedDeletes(manifest));
         CompactionPolicy policy = advancePolicy(table, settings, nowNanos);
 
-        List<RewriteTask.Builder> tasks =
-                new ArrayList<>(settings.compactsFiles() ? deletes.planDrops(isAvailable) : List.of());
+        List<RewriteTask.Builder> tasks = new ArrayList<>(
+                settings.compactsFiles() ? deletes.planDrops(isAvailable, this::isRewritable) : List.of());
         Set<String> verified = Rewrite.getLocations(tasks.stream()
                 .flatMap(drop -> drop.getUnaffectedManifestsList().stream())
                 .toList());
@@ -172,12 +172,18 @@ final class RewritePlanner {
                         .toList()));
     }
 
-    /** Causes another purge of the manifests at {@code locations}. */
+    /** Causes another purge of the manifests at {@code locations}. One that is not rewritable counts as affected by every present delete. */
     void discardAnalyses(List<String> locations) {
         locations.stream()
                 .map(manifests::get)
                 .filter(Objects::nonNull)
-                .forEach(manifest -> manifest.analysis = ManifestAnalysis.NONE);
+                .forEach(manifest -> manifest.analysis = isRewritable(manifest)
+                        ? ManifestAnalysis.NONE
+                        : new ManifestAnalysis(
+                                0,
+                                listManifests(true).stream()
+                                        .collect(Collectors.toMap(
+                                                deletes -> deletes.info.getLocation(), deletes -> true))));
     }
 
     /** A task with outputs has succeeded only once they are verified. */
@@ -201,7 +207,7 @@ final class RewritePlanner {
         for (TrackedManifest manifest : listManifests(false)) {
             Duration age = manifest.getAge(nowNanos)
                     .minus(manifest.stage == CompactionStage.NEW ? Duration.ZERO : maxMergedAge);
-            if (manifest.hasNewData() && !age.isNegative() && writableSpecIds.contains(manifest.info.getSpecId())) {
+            if (manifest.hasNewData() && !age.isNegative() && isRewritable(manifest)) {
                 status.setBacklogFileCount(status.getBacklogFileCount() + manifest.getFileCount())
                         .setBacklogAgeMs(Math.max(status.getBacklogAgeMs(), age.toMillis()));
             }
@@ -255,9 +261,8 @@ final class RewritePlanner {
         boolean isSettled =
                 idleTime.compareTo(CompactionPolicy.scaleInterval(interval, CompactionPolicy.IDLE_INTERVALS)) >= 0
                         && listManifests(false).stream()
-                                .noneMatch(manifest -> manifest.isTransient()
-                                        && !manifest.isIsolated()
-                                        && writableSpecIds.contains(manifest.info.getSpecId()));
+                                .noneMatch(manifest ->
+                                        manifest.isTransient() && !manifest.isIsolated() && isRewritable(manifest));
         if (isSettled) {
             inactiveSequenceNumber = lastDataSequenceNumber;
             startActivityPeriod(nowNanos);
@@ -274,6 +279,10 @@ final class RewritePlanner {
                 (long) (settings.targetFileBytes() / estimateBytesPerRow(table)),
                 settings.compactsFiles() ? inactiveSequenceNumber : 0,
                 nowNanos);
+    }
+
+    private boolean isRewritable(TrackedManifest manifest) {
+        return writableSpecIds.contains(manifest.info.getSpecId());
     }
 
     private void startActivityPeriod(long nowNanos) {

@@ -40,6 +40,13 @@ class DeletionRuleTest {
             location -> false);
 
     @Test
+    void temporaryFileIsSettledIfItPrecedesTheMarker() {
+        assertThat(createSettlementTest(later))
+                .accepts(createFile(new StoredFile.TemporaryFile(), FILE_TIME))
+                .rejects(createFile(new StoredFile.TemporaryFile(), MARKER_TIME));
+    }
+
+    @Test
     void markerIsValidOnlyAfterTheGracePeriod() {
         assertThat(rule.isValidFor(later, AGE)).isTrue();
         assertThat(rule.isValidFor(later, AGE.plusMillis(1))).isFalse();

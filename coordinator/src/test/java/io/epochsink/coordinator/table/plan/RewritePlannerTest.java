@@ -40,6 +40,20 @@ class RewritePlannerTest {
     private long nowNanos;
 
     @Test
+    void manifestWithoutWritableSpecIsExaminedOnceByTheDropOfADeleteManifest() {
+        ManifestInfo data = addManifest(CompactionStage.FINAL.getLevel(), 10);
+        head.set(0, new LiveManifest(data, CompactionStage.FINAL.getLevel(), false));
+        ManifestInfo deletes = addDeleteManifest();
+
+        assertThat(planAfter(Duration.ZERO)).singleElement().satisfies(task -> {
+            assertThat(task.getInputsList()).containsExactly(deletes);
+            assertThat(task.getUnaffectedManifestsList()).containsExactly(data);
+        });
+        planner.discardAnalyses(List.of(data.getLocation()));
+        assertThat(planAfter(Duration.ofHours(1))).isEmpty();
+    }
+
+    @Test
     void mergedFilesWaitUntilTheyFillAFinalFile() {
         List<ManifestInfo> merged = Stream.generate(() -> addManifest(CompactionStage.MERGED.getLevel(), 100))
                 .limit(9)

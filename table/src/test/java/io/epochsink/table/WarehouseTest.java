@@ -14,6 +14,7 @@ import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitRequest;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.MaintenanceStore;
+import io.epochsink.table.api.RewriteExecutor;
 import io.epochsink.table.api.TableStore;
 import io.epochsink.table.audit.TableAuditor;
 import io.epochsink.table.catalog.CatalogClient;
@@ -28,6 +29,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,6 +38,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.SortOrder;
@@ -102,6 +106,31 @@ class WarehouseTest extends SimulatedTableTest {
             assertThat(new TableAuditor(catalog, storage, report::add).auditTable(TableFixture.TABLE))
                     .isEmpty();
             assertThat(report).anyMatch(line -> line.contains("18 rows in 6 data files"));
+        }
+    }
+
+    @Test
+    void hungReadsOfRewritesLeaveConnectionsForCommits() throws Exception {
+        int connectionCount = 512;
+        TestJob job = startJob();
+        CompletableFuture<ObjectStorage> rewriteStorage = new CompletableFuture<>();
+        ExecutorService threads = Executors.newCachedThreadPool();
+        try (IcebergWarehouse warehouse = IcebergWarehouse.open(fixture.properties, storage -> {
+                    rewriteStorage.complete(storage);
+                    return RewriteExecutor.NONE;
+                });
+                TableStore store = warehouse.openTable(TableFixture.TABLE);
+                var hold = fixture.simulator.addFault(Fault.hold(Target.GET).forSubstring("hung"))) {
+            String location = fixture.loadTable().location() + "/hung";
+            for (int index = 0; index < connectionCount; index++) {
+                var unused = threads.submit(() -> rewriteStorage.join().getObject(location));
+            }
+            hold.waitUntilTriggered(connectionCount, TableFixture.TIMEOUT);
+
+            assertThat(CompletableFuture.runAsync(() -> new TestCommitter(store).commitEpoch(job), threads))
+                    .succeedsWithin(Duration.ofSeconds(5));
+        } finally {
+            threads.shutdownNow();
         }
     }
 

@@ -15,6 +15,7 @@ import io.epochsink.table.v1.RewriteTask;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -85,13 +86,25 @@ class EqualityDeleteTest {
     }
 
     @Test
-    void keysBeyondTheMemoryLimitAreAppliedInBatches(@TempDir Path directory) throws IOException {
-        KeyType type = new KeyType("string", index -> "k".repeat(1_000_000) + index);
-        int[] keyIndexes = IntStream.rangeClosed(2, 110).toArray();
-        keyIndexes[0] = 0;
-        keyIndexes[keyIndexes.length - 1] = 1;
+    void keysOfOneFileMayExceedTheHeap(@TempDir Path directory) throws IOException, InterruptedException {
+        RewriteMemoryTest.assertWorkerSucceeds(
+                WideKeyWorker.class, 300, directory.toString().getBytes(StandardCharsets.UTF_8), directory);
+    }
 
-        assertDeletedKeysArePurged(type, "avro", directory, keyIndexes);
+    /** Applies 400 MB of keys, of which the first and the last match rows. Its standard input names a directory. */
+    static final class WideKeyWorker {
+        private WideKeyWorker() {}
+
+        public static void main(String[] arguments) throws IOException {
+            int[] keyIndexes = IntStream.range(2, 4_000).toArray();
+            keyIndexes[0] = 0;
+            keyIndexes[keyIndexes.length - 1] = 1;
+            assertDeletedKeysArePurged(
+                    new KeyType("string", index -> index + "k".repeat(100_000)),
+                    "avro",
+                    Path.of(new String(System.in.readAllBytes(), StandardCharsets.UTF_8)),
+                    keyIndexes);
+        }
     }
 
     private static void assertDeletedKeysArePurged(
@@ -116,7 +129,7 @@ class EqualityDeleteTest {
                     deletes) {
                 // Key i has 2^i rows, so the purged row count identifies the purged keys.
                 data.write(createRows(schema, type, 0, 1, 1, 2, 2, 2, 2));
-                deletes.write(createRows(schema, type, deletedKeyIndexes));
+                IntStream.of(deletedKeyIndexes).forEach(index -> deletes.write(createRows(schema, type, index)));
             }
 
             RewriteResult result = rewriter.rewrite(RewriteTask.newBuilder()

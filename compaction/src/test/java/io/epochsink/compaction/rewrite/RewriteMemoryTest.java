@@ -75,6 +75,11 @@ class RewriteMemoryTest {
                         directory)
                 .setLevel(level)
                 .build();
+        assertWorkerSucceeds(Worker.class, heapMegabytes, task.toByteArray(), directory);
+    }
+
+    static void assertWorkerSucceeds(Class<?> mainClass, int heapMegabytes, byte[] input, Path directory)
+            throws IOException, InterruptedException {
         Path log = directory.resolve("worker.log");
         Process worker = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -84,17 +89,14 @@ class RewriteMemoryTest {
                         "-XX:+ExitOnOutOfMemoryError",
                         "-cp",
                         System.getProperty("java.class.path"),
-                        Worker.class.getName())
-                .redirectInput(Files.write(directory.resolve("task"), task.toByteArray())
-                        .toFile())
+                        mainClass.getName())
+                .redirectInput(Files.write(directory.resolve("task"), input).toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile())
                 .start();
         try {
             assertThat(worker.waitFor(5, TimeUnit.MINUTES)).isTrue();
-            assertThat(worker.exitValue())
-                    .as("%s: %s", name, Files.readString(log))
-                    .isZero();
+            assertThat(worker.exitValue()).as("%s", Files.readString(log)).isZero();
         } finally {
             worker.destroyForcibly();
         }

@@ -41,7 +41,8 @@ class RewritePlannerTest {
 
     @Test
     void manifestWithoutWritableSpecIsExaminedOnceByTheDropOfADeleteManifest() {
-        ManifestInfo data = addManifest(CompactionStage.FINAL.getLevel(), 10);
+        ManifestInfo data = addManifest(
+                CompactionStage.FINAL.getLevel(), ManifestInfo.newBuilder().setSpecId(1));
         head.set(0, new LiveManifest(data, CompactionStage.FINAL.getLevel(), false));
         ManifestInfo deletes = addDeleteManifest();
 

@@ -89,7 +89,12 @@ final class SimulatedRequestFormat implements RequestFormat {
     @Override
     public BuildResult finishRequest() {
         if (head != null && head.id() != base.getHeadSnapshotId()) {
-            request.references().put(TableState.MAIN, TableState.moveBranch(request.chain().findMainRetention().orElse(base.references.get(TableState.MAIN)), head));
+            request.references()
+                    .put(
+                            TableState.MAIN,
+                            TableState.moveBranch(
+                                    request.chain().findMainRetention().orElse(base.references.get(TableState.MAIN)),
+                                    head));
         }
         return new BuildResult.Built(request, request.chain().getResultSnapshotId());
     }

@@ -107,8 +107,10 @@ Each entry records one design decision: the problem, the options with their figu
 - [`close` returned true with unsaved records](bug-close-reports-unsaved-records-as-saved.md)
 - [A failover to a less compacted replica stopped its job as truncated](bug-compacted-failover-reported-truncated.md)
 - [Compaction changed saved values](bug-compaction-changes-values.md)
+- [Compaction crashed, stalled or reordered rows on unusual inputs](bug-compaction-of-unusual-inputs.md)
 - [Compressed requests exhausted a coordinator's heap](bug-compressed-requests-exhausted-heap.md)
 - [A coordinator with another environment's catalog lost saved rows](bug-coordinator-with-another-catalog.md)
+- [The owner deleted the files of a copy that had a job](bug-copy-without-garbage-collection.md)
 - [Two corrections on Nessie counted as a rollback](bug-corrections-count-as-rollback.md)
 - [A damaged base offset skipped Kafka records](bug-damaged-base-offset.md)
 - [A damaged ledger entry of a retired job blocked the table's other jobs](bug-damaged-entry-of-another-job.md)
@@ -120,6 +122,8 @@ Each entry records one design decision: the problem, the options with their figu
 - [A job that started on a table with rows doubted columns that were added later](bug-earlier-rows-in-later-column.md)
 - [An edit in the middle of a source file went unnoticed](bug-edit-in-the-middle-of-a-file.md)
 - [`RowEncoder` accepted rows that became dead letters](bug-encoder-accepts-bad-rows.md)
+- [An epoch in flight landed after `write.upsert.enabled` was set](bug-epoch-lands-after-upsert.md)
+- [Erased rows stayed in a paused table, under a tag, and during steady deletes](bug-erased-rows-stay.md)
 - [A slice was idle during a transaction or an outage](bug-false-idleness.md)
 - [A writer's fast clock carried the saved-through time past unsaved records](bug-fast-writer-clock.md)
 - [Files of a writer in another language were never merged](bug-foreign-staged-files-never-merged.md)
@@ -167,6 +171,8 @@ Each entry records one design decision: the problem, the options with their figu
 - [The procedure for a restored catalog omitted deleted jobs](bug-restore-omits-deleted-job.md)
 - [After a restore of the catalog, a resubmitted job skipped saved records](bug-restore-skips-saved-records.md)
 - [Restored coordinator state brought back a replaced job](bug-restored-state-repeats-successor.md)
+- [The next commit reverted the retention of `main`](bug-retention-of-main-is-reverted.md)
+- [A retried epoch was committed without its staged file](bug-retried-epoch-is-not-checked.md)
 - [A rewrite that was written below the mount point was committed when the mount returned](bug-rewrite-below-mount-point.md)
 - [A rewrite was committed after another engine had deleted its output](bug-rewrite-commits-deleted-output.md)
 - [A rollback named epochs that the table had](bug-rollback-names-too-many-epochs.md)
@@ -185,6 +191,9 @@ Each entry records one design decision: the problem, the options with their figu
 - [A Protobuf rename that the job had already saved became ambiguous after the upgrade](bug-stored-rename-is-doubted.md)
 - [A Spark stream committed a batch twice on Nessie](bug-stream-commits-twice-on-nessie.md)
 - [Two JSON keys shared a suffixed column](bug-suffixed-column-shared.md)
+- [Spark could not read a table whose name has `#`](bug-table-name-with-hash.md)
+- [A tag that expiry removed was not restored, or got another schema](bug-tag-is-not-restored.md)
+- [The temporary file of a killed upload was never deleted](bug-temporary-file-stays.md)
 - [Token requests used the proxy of the catalog's host](bug-token-requests-ignore-no-proxy.md)
 - [Dead letters that were cut to 64 KiB](bug-truncated-dead-letters.md)
 - [Two jobs saved one file twice](bug-two-jobs-save-one-file.md)

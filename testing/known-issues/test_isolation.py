@@ -22,9 +22,7 @@ from harness.records import (
     format_lines,
     get_source_file,
     save_sequences,
-    start_job,
 )
-from harness.tables import NO_COMPACTION
 
 
 @pytest.fixture
@@ -104,27 +102,6 @@ def test_comparison_of_large_copy_delays_no_other_job(cluster, start_other_job):
     for name in names:
         (directory / name).rename(directory / f"{name}.jsonl.gz")
     assert producer.measure_longest_wait(20, 10) <= 10
-
-
-@known_issue(seconds=60, strict=False)
-def test_hung_reads_of_compaction_delay_no_other_table(cluster):
-    """Compaction of db.noisy is turned on only with the fault, so that a merge of 800 files is due."""
-    start_job(cluster, "b", record_count=0)
-    start_job(
-        cluster,
-        "a",
-        "db.noisy",
-        partition_by=["bucket(8, sequence)"],
-        epoch_interval="50ms",
-        table_properties=NO_COMPACTION | {"epochsink.rewrite.interval-ms": "600000"},
-    )
-    Producer(cluster, "a", file_count=1, batch_size=40, interval_seconds=0.03)
-    producer = Producer(cluster, "b")
-    cluster.require_epochs("a", 130)
-    cluster.simulator.set_latency("commit_latency", 300, 2000)
-    cluster.simulator.add_fault("data", "STORAGE", "HOLD", substring="noisy/data/")
-    cluster.simulator.remove_properties(*NO_COMPACTION, table="noisy")
-    assert producer.measure_longest_wait(45, 10) <= 10
 
 
 @known_issue(seconds=100, strict=False)

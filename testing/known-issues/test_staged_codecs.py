@@ -15,11 +15,11 @@ PROTO_DIRECTORY = Path(__file__).resolve().parents[2] / "protocol/src/main/proto
 
 
 @known_issue(seconds=45, strict=False)
-def test_lz4_files_are_compacted(cluster, tmp_path, monkeypatch):
+def test_brotli_files_are_compacted(cluster, tmp_path, monkeypatch):
     arguments = [f"--proto_path={PROTO_DIRECTORY}", f"--python_out={tmp_path}"]
     subprocess.run(["protoc", *arguments, "epochsink/v1/job.proto", "epochsink/v1/session.proto"], check=True)
     monkeypatch.syspath_prepend(tmp_path)
-    monkeypatch.setattr(pq, "write_table", functools.partial(pq.write_table, compression="lz4"))
+    monkeypatch.setattr(pq, "write_table", functools.partial(pq.write_table, compression="brotli"))
     cluster.submit_job(
         "a",
         columns={"slice": "long", "source_offset": "long"},

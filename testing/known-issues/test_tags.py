@@ -1,6 +1,5 @@
 """Tags that are created while the request that expires their snapshot is in flight, and the retention of tags."""
 
-import signal
 import time
 
 import pytest
@@ -8,7 +7,7 @@ import pytest
 from harness.conditions import known_issue, wait_until
 from harness.records import Producer, start_job
 from harness.spark import EVENTS, EXPIRE_SNAPSHOTS, run_sql
-from harness.tables import SHORT_HISTORY, commit_with_retries, count_rows
+from harness.tables import SHORT_HISTORY, count_rows
 
 TAG = "billed"
 
@@ -52,24 +51,6 @@ def is_tag_readable(cluster):
     return reference and count_rows(cluster, snapshot_id=reference.snapshot_id) is not None
 
 
-@known_issue(seconds=50, strict=False)
-def test_tag_is_restored_after_expiry_is_turned_off(cluster, producer):
-    tag_expiring_snapshot(cluster, lambda: cluster.simulator.set_properties({"gc.enabled": "false"}))
-    assert is_tag_readable(cluster)
-
-
-@known_issue(seconds=60, strict=False)
-def test_tag_is_restored_after_read_errors_and_restart(cluster, producer):
-    cluster.simulator.add_fault("reads", "GET", "ERROR", 503, substring=".metadata.json")
-    tag_expiring_snapshot(cluster)
-    time.sleep(8)
-    cluster.kill_process("c0", signal.SIGTERM)
-    cluster.simulator.remove_fault("reads")
-    cluster.restart_process("c0")
-    cluster.wait_for_ready_nodes()
-    assert is_tag_readable(cluster)
-
-
 @known_issue(seconds=60, strict=False)
 def test_restored_tag_has_its_files_after_other_expiry(cluster, spark, producer):
     run_sql(spark, f"SELECT count(*) FROM {EVENTS}.all_files")
@@ -85,21 +66,3 @@ def test_restored_tag_has_its_files_after_other_expiry(cluster, spark, producer)
     time.sleep(1)
     cluster.resume_process("c0")
     assert is_tag_readable(cluster)
-
-
-@known_issue(seconds=40, strict=False)
-def test_restored_tag_has_its_own_schema(cluster, producer):
-    producer.loop.stop()
-    time.sleep(1)
-    commit_with_retries(lambda: cluster.load_table().update_schema().delete_column("amount").commit())
-    time.sleep(2)
-    tag_expiring_snapshot(cluster)
-    assert is_tag_readable(cluster)
-    table = cluster.load_table()
-    assert "amount" in table.schemas()[table.snapshot_by_name(TAG).schema_id].column_names
-
-
-@known_issue(seconds=50, strict=True)
-def test_tag_expires_after_its_retention(cluster, producer):
-    cluster.simulator.set_reference(TAG, cluster.simulator.get_head_id(), **{"max-ref-age-ms": 5000})
-    assert wait_until(lambda: TAG not in cluster.load_table().refs(), 20)

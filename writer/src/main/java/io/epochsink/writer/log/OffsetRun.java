@@ -1,6 +1,6 @@
 package io.epochsink.writer.log;
 
-/** Contiguous entries of one slice in one segment. With these in memory, a rewind reads nothing from disk. */
+/** Contiguous entries of one slice in one segment. A rewind follows these instead of the entries. */
 final class OffsetRun {
     final long segmentId;
     final int slice;

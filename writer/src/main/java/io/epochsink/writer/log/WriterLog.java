@@ -92,8 +92,13 @@ public final class WriterLog {
 
         Map<LogIdentity, Boolean> compatibility = new HashMap<>(Map.of(identity, true));
         SliceOffsets endOffsets = resumeOffsets.copy();
-        store.deleteSegments(segment ->
-                !isCompatible(segment.header.identity(), align, compatibility) || !followRuns(segment, endOffsets));
+        store.deleteSegments(segment -> !isCompatible(segment.header.identity(), align, compatibility));
+        if (!store.getSegments().stream()
+                .allMatch(segment -> ResumeCheck.matchesSegment(disk, segment, resumeOffsets))) {
+            LOG.info("{} reads its source again, because its log lacks the fingerprint of a saved offset", writerName);
+            store.deleteSegments(segment -> true);
+        }
+        store.deleteSegments(segment -> !followRuns(segment, endOffsets));
 
         NavigableMap<Integer, SliceAppender> previous = new TreeMap<>(appenders);
         List<SliceAppender> created = new ArrayList<>();
@@ -108,6 +113,13 @@ public final class WriterLog {
             }
             if (appender != null) {
                 appender.markSaved(resumeOffsets.getOffset(index));
+            }
+            long fingerprint = endOffsets.getFingerprint(index);
+            if (appender != null
+                    && appender.fingerprint != 0
+                    && fingerprint != 0
+                    && appender.fingerprint != fingerprint) {
+                appender = null;
             }
             if (appender != null && appender.nextOffset == endOffsets.getOffset(index)) {
                 previous.remove(slices[index]);

@@ -54,6 +54,9 @@ final class TimestampSearch {
      */
     private final Map<TopicPartition, Long> unprovenLogStarts = new HashMap<>();
 
+    /** Where the search continues once it has found a record before the time. */
+    private final Map<TopicPartition, Long> deferredCandidates = new HashMap<>();
+
     TimestampSearch(Instant time, KafkaCluster cluster) {
         this.timestampMillis = Math.max(0, time.plusNanos(999_999).toEpochMilli());
         this.cluster = cluster;
@@ -102,13 +105,19 @@ final class TimestampSearch {
                 .toList());
         searchEnds.putAll(ends);
         unprovenLogStarts.clear();
+        deferredCandidates.clear();
         ends.forEach((partition, end) -> {
             long candidate = candidates.getOrDefault(partition, -1L);
             long logStart = Objects.requireNonNull(logStarts.get(partition));
             long maxTimestamp = maxTimestamps.getOrDefault(partition, -1L);
             boolean isAllEarlier = maxTimestamp >= 0 && maxTimestamp < timestampMillis;
-            if (logStart > 0 && !isAllEarlier && candidate <= firstRecords.getOrDefault(partition, -1L)) {
+            long firstRecord = firstRecords.getOrDefault(partition, -1L);
+            if (logStart > 0 && !isAllEarlier && (firstRecord < 0 || candidate <= firstRecord)) {
                 unprovenLogStarts.put(partition, logStart);
+                if (firstRecord < 0) {
+                    deferredCandidates.put(partition, candidate);
+                    candidate = logStart;
+                }
             }
             advanceSearch(partition, isAllEarlier ? end : candidate < 0 ? logStart : candidate, false);
         });
@@ -126,10 +135,15 @@ final class TimestampSearch {
                         .filter(record -> record.timestamp() >= timestampMillis)
                         .map(ConsumerRecord::offset)
                         .findFirst();
+                long nextOffset = next.offset();
                 if (match.isEmpty() && !records.records(partition).isEmpty()) {
                     unprovenLogStarts.remove(partition);
+                    nextOffset = Math.max(nextOffset, deferredCandidates.getOrDefault(partition, -1L));
                 }
-                advanceSearch(partition, match.orElse(next.offset()), match.isPresent());
+                if (nextOffset > next.offset()) {
+                    consumer.seek(partition, nextOffset);
+                }
+                advanceSearch(partition, match.orElse(nextOffset), match.isPresent());
             });
             if (searchEnds.size() < unfinishedCount) {
                 consumer.assign(Set.copyOf(searchEnds.keySet()));

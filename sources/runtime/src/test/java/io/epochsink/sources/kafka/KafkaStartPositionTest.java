@@ -91,20 +91,7 @@ class KafkaStartPositionTest extends SingleBrokerTest {
     /** The broker searches only the first segment with a later time, and finds no retained match in it. */
     @Test
     void findsTheFirstRecordAfterASegmentWhoseLaterRecordIsDeleted() throws Exception {
-        var topic = new ConfigResource(ConfigResource.Type.TOPIC, kafka.topic);
-        var rollAfterASecond = new AlterConfigOp(new ConfigEntry("segment.ms", "1000"), AlterConfigOp.OpType.SET);
-        broker.getAdmin()
-                .incrementalAlterConfigs(Map.of(topic, List.of(rollAfterASecond)))
-                .all()
-                .get();
-        waitUntil(() -> broker.getAdmin()
-                .describeConfigs(List.of(topic))
-                .all()
-                .get()
-                .get(topic)
-                .get("segment.ms")
-                .value()
-                .equals("1000"));
+        rollSegmentsAfterASecond();
         produceAt(10, -20, -10, 20, 30);
         kafka.deleteRecordsBefore(1);
 
@@ -147,6 +134,40 @@ class KafkaStartPositionTest extends SingleBrokerTest {
 
         assertThat(writer.discoverSlices(openSourceAt(startTime), 1).get(0).getNextOffset())
                 .isEqualTo(lastSeconds < 0 ? 3 : 2);
+    }
+
+    /** The first segment is below the log start offset, so the broker finds no first record. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 4})
+    void checksDeletedRecordsBeforeTheirSegmentsAreRemoved(long logStartOffset) throws Exception {
+        rollSegmentsAfterASecond();
+        produceAt(-30, -20, -10, 10, 10, 10);
+        kafka.deleteRecordsBefore(logStartOffset);
+
+        if (logStartOffset == 1) {
+            assertThat(writer.discoverSlices(openSourceAt(startTime), 1).get(0).getNextOffset())
+                    .isEqualTo(3);
+        } else {
+            writer.assignSlices(openSourceAt(startTime), List.of());
+            assertThat(waitForRefusal()).contains("starts at offset 4");
+        }
+    }
+
+    private void rollSegmentsAfterASecond() throws Exception {
+        var topic = new ConfigResource(ConfigResource.Type.TOPIC, kafka.topic);
+        var rollAfterASecond = new AlterConfigOp(new ConfigEntry("segment.ms", "1000"), AlterConfigOp.OpType.SET);
+        broker.getAdmin()
+                .incrementalAlterConfigs(Map.of(topic, List.of(rollAfterASecond)))
+                .all()
+                .get();
+        waitUntil(() -> broker.getAdmin()
+                .describeConfigs(List.of(topic))
+                .all()
+                .get()
+                .get(topic)
+                .get("segment.ms")
+                .value()
+                .equals("1000"));
     }
 
     private String waitForRefusal() {

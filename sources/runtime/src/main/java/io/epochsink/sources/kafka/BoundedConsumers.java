@@ -41,6 +41,7 @@ final class BoundedConsumers {
     private static final Field PARTITION_DATA = openField(CompletedFetch.class, "partitionData");
     private static final Field FETCH_OFFSET = openField(CompletedFetch.class, "nextFetchOffset");
     private static final Field METADATA = openField(ClassicKafkaConsumer.class, "metadata");
+    private static final Field NETWORK_CLIENT = openField(ClassicKafkaConsumer.class, "client");
     private static final Field OFFSET_FETCHER = openField(ClassicKafkaConsumer.class, "offsetFetcher");
     private static final Field VALIDATOR = openField(OffsetFetcher.class, "offsetsForLeaderEpochClient");
     private static final Field VALIDATOR_CLIENT = openField(AsyncClient.class, "client");
@@ -71,10 +72,22 @@ final class BoundedConsumers {
 
     /** Returns, by topic name, the ids with which {@code consumer} fetches at present. */
     static Map<String, Uuid> getTopicIds(KafkaConsumer<?, ?> consumer) {
+        return getMetadata(consumer).topicIds();
+    }
+
+    static Metadata getMetadata(KafkaConsumer<?, ?> consumer) {
+        return (Metadata) readDelegateField(consumer, METADATA);
+    }
+
+    static ConsumerNetworkClient getNetworkClient(KafkaConsumer<?, ?> consumer) {
+        return (ConsumerNetworkClient) readDelegateField(consumer, NETWORK_CLIENT);
+    }
+
+    private static Object readDelegateField(KafkaConsumer<?, ?> consumer, Field field) {
         try {
-            return ((Metadata) METADATA.get(DELEGATE.get(consumer))).topicIds();
+            return field.get(DELEGATE.get(consumer));
         } catch (IllegalAccessException e) {
-            throw new LinkageError("Cannot read " + METADATA, e);
+            throw new LinkageError("Cannot read " + field, e);
         }
     }
 

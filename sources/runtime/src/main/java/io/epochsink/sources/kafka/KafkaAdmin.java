@@ -2,6 +2,7 @@ package io.epochsink.sources.kafka;
 
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochsink.runtime.DaemonThreads;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.AlterConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
@@ -23,9 +25,11 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,21 +38,42 @@ import org.jspecify.annotations.Nullable;
  */
 final class KafkaAdmin {
     private static final int TIMEOUT_MS = 5_000;
+    private static final Duration MIN_REPLACEMENT_INTERVAL = Duration.ofSeconds(10);
 
     private final Map<String, Object> config;
     private @Nullable Admin client;
     private boolean isClosed;
+    private List<String> replacedServers = List.of();
+    private long nextReplacementNanos = System.nanoTime();
 
     KafkaAdmin(Map<String, Object> config) {
         this.config = config;
     }
 
     /** Blocks, and throws the {@link KafkaException} with which the request failed. */
-    int fetchBrokerCount() {
+    Collection<Node> fetchBrokers() {
         return awaitResult(getClient()
-                        .describeCluster(new DescribeClusterOptions().timeoutMs(TIMEOUT_MS))
-                        .nodes())
-                .size();
+                .describeCluster(new DescribeClusterOptions().timeoutMs(TIMEOUT_MS))
+                .nodes());
+    }
+
+    /** Continues with a client that knows only {@code brokers}, since the present one stays with a deposed leader. */
+    synchronized void replaceBootstrapServers(Collection<Node> brokers) {
+        if (!brokers.isEmpty() && System.nanoTime() - nextReplacementNanos >= 0) {
+            nextReplacementNanos = System.nanoTime() + MIN_REPLACEMENT_INTERVAL.toNanos();
+            replacedServers = brokers.stream()
+                    .map(broker -> Utils.formatAddress(broker.host(), broker.port()))
+                    .toList();
+            retireClient();
+        }
+    }
+
+    /** Undoes {@link #replaceBootstrapServers}, whose brokers may have been removed since. */
+    synchronized void restoreBootstrapServers() {
+        if (!replacedServers.isEmpty()) {
+            replacedServers = List.of();
+            retireClient();
+        }
     }
 
     /** Blocks, and throws the {@link KafkaException} with which the request failed. */
@@ -137,12 +162,27 @@ final class KafkaAdmin {
         }
     }
 
+    /** Lets the requests in flight finish. The caller may be the client's own thread. */
+    private void retireClient() {
+        Admin retired = client;
+        client = null;
+        if (retired != null) {
+            DaemonThreads.createFactory("kafka-admin-close")
+                    .newThread(() -> retired.close(Duration.ofMillis(TIMEOUT_MS)))
+                    .start();
+        }
+    }
+
     private synchronized Admin getClient() {
         if (isClosed) {
             throw new TimeoutException("The Kafka admin client is closed");
         }
         if (client == null) {
-            client = Admin.create(config);
+            Map<String, Object> clientConfig = new HashMap<>(config);
+            if (!replacedServers.isEmpty()) {
+                clientConfig.put(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, replacedServers);
+            }
+            client = Admin.create(clientConfig);
         }
         return client;
     }

@@ -29,6 +29,7 @@ final class KafkaCluster implements AutoCloseable {
     private final int maxConsumerCount;
     private final LongSupplier consumerMemory;
     private final KafkaAdmin admin;
+    private final MetadataProbe probe;
     private final ScheduledExecutorService scheduler =
             Executors.newSingleThreadScheduledExecutor(DaemonThreads.createFactory("kafka-monitor"));
     private final List<PartitionFetcher> fetchers = new ArrayList<>();
@@ -42,11 +43,16 @@ final class KafkaCluster implements AutoCloseable {
         this.properties = properties;
         this.maxConsumerCount = maxConsumerCount;
         this.admin = new KafkaAdmin(properties.createAdminConfig(bootstrapServers));
+        this.probe = new MetadataProbe(this::createSearchConsumer, admin);
         scheduler.execute(KafkaCluster::loadSnappyLibrary);
     }
 
     KafkaAdmin getAdmin() {
         return admin;
+    }
+
+    MetadataProbe getProbe() {
+        return probe;
     }
 
     /** Returns a consumer for a short read of one record per poll. The caller closes it. */
@@ -81,6 +87,7 @@ final class KafkaCluster implements AutoCloseable {
     @Override
     public void close() {
         scheduler.shutdownNow();
+        probe.close();
         fetchers.forEach(fetcher -> fetcher.close(CLOSE_TIMEOUT));
         admin.close(CLOSE_TIMEOUT);
     }

@@ -3,6 +3,7 @@ package io.epochsink.sources.kafka;
 import com.google.common.collect.Maps;
 import io.epochsink.protocol.v1.SliceRange;
 import io.epochsink.sources.format.RecordFormats;
+import io.epochsink.sources.options.KafkaFingerprintLayout;
 import io.epochsink.sources.options.KafkaOptions;
 import io.epochsink.sources.spi.LatestRound;
 import io.epochsink.sources.spi.SliceDiscovery;
@@ -17,11 +18,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
+import org.apache.kafka.common.KafkaException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +34,7 @@ final class KafkaSource implements Source {
     private static final Duration MONITOR_INTERVAL = Duration.ofSeconds(2);
 
     private final KafkaOptions options;
+    private final String groupId;
     private final KafkaCluster cluster;
     private final RecordFormats formats;
     private final Map<String, PartitionFetcher> fetchersByTopic;
@@ -41,10 +45,14 @@ final class KafkaSource implements Source {
     private final SliceDiscovery discovery;
     private final Map<Integer, PartitionSlice> slicesByIndex = new ConcurrentHashMap<>();
     private final AtomicBoolean isMonitorRequested = new AtomicBoolean();
+    private final AtomicBoolean isScanRequested = new AtomicBoolean();
     private final Future<?> monitorTask;
+    private volatile boolean hasJobSlices;
+    private volatile int stateVersion;
 
     KafkaSource(String jobName, String jobUuid, KafkaOptions options, KafkaCluster cluster, RecordFormats formats) {
         this.options = options;
+        this.groupId = options.resolveGroupId(jobName);
         this.cluster = cluster;
         this.formats = formats;
         this.fetchersByTopic = Maps.toMap(options.topics(), topic -> cluster.selectFetcher(jobName, topic));
@@ -52,7 +60,7 @@ final class KafkaSource implements Source {
                 .map(topic -> new PartitionScanner(topic, new StartOffsets(options, cluster), cluster.getAdmin()))
                 .toList();
         this.discovery = new SliceDiscovery(scanners);
-        this.mirror = new OffsetMirror(options.resolveGroupId(jobName), jobUuid, cluster.getAdmin());
+        this.mirror = new OffsetMirror(groupId, jobUuid, cluster.getAdmin());
         this.positionLoader = new PositionLoader(mirror, this::startFetching);
         long intervalMs = MONITOR_INTERVAL.toMillis();
         this.monitorTask = cluster.getScheduler()
@@ -64,6 +72,8 @@ final class KafkaSource implements Source {
         if (!latestRound.tryAdvance(assignment.round())) {
             return;
         }
+        stateVersion = assignment.stateVersion();
+        hasJobSlices = !assignment.jobSlices().isEmpty();
         scanners.forEach(
                 scanner -> scanner.setPoolJob(!assignment.spec().getPool().isEmpty()));
         for (SliceWriter slice : assignment.slices()) {
@@ -75,7 +85,12 @@ final class KafkaSource implements Source {
                 previous.stop();
             }
             PartitionSlice added = new PartitionSlice(
-                    writer, slice, options, mirror, formats.createEncoder(options, assignment.layout()));
+                    writer,
+                    slice,
+                    options,
+                    mirror,
+                    formats.createEncoder(options, assignment.layout()),
+                    this::convertFingerprint);
             slicesByIndex.put(slice.getSlice(), added);
             if (added.tryInheritPosition(previous)) {
                 startFetching(added);
@@ -130,6 +145,11 @@ final class KafkaSource implements Source {
         var unused = mirror.sendOffsets();
     }
 
+    /** Before state version 4, a coordinator may pass a fingerprint unconverted to a writer of an earlier release. */
+    private long convertFingerprint(long fingerprint) {
+        return stateVersion >= 4 ? fingerprint : KafkaFingerprintLayout.convertToLegacyLayout(fingerprint, groupId);
+    }
+
     private void startFetching(PartitionSlice slice) {
         Objects.requireNonNull(fetchersByTopic.get(slice.getPartition().topic()))
                 .addSlices(List.of(slice));
@@ -138,14 +158,33 @@ final class KafkaSource implements Source {
     private void monitorTopic() {
         isMonitorRequested.set(false);
         positionLoader.requestPositions();
+        Instant time = Instant.now();
+        if (!hasJobSlices) {
+            discoverPartitions(time, Optional.empty());
+            return;
+        }
+        CompletableFuture<BrokerViews> views = cluster.getProbe().requestViews(options.topics());
+        var unused = views.thenAccept(
+                result -> fetchersByTopic.forEach((topic, fetcher) -> fetcher.offerViews(topic, result)));
         try {
-
-            sampleEndOffsets();
+            sampleEndOffsets(time, views);
             mirror.sendOffsetsIfIdle();
         } catch (RuntimeException e) {
             LOG.warn("Cannot request the offsets of Kafka topics {}: {}", options.topics(), e.toString());
         }
-        discovery.discoverSlices();
+        if (!isScanRequested.getAndSet(true)) {
+            unused = views.thenAcceptAsync(
+                    result -> {
+                        isScanRequested.set(false);
+                        discoverPartitions(time, Optional.of(result));
+                    },
+                    cluster.getScheduler());
+        }
+    }
+
+    private void discoverPartitions(Instant time, Optional<BrokerViews> views) {
+        scanners.forEach(scanner -> scanner.setViews(views));
+        discovery.discoverSlices(time);
     }
 
     /**
@@ -153,7 +192,7 @@ final class KafkaSource implements Source {
      * become idle for the source-time watermark, so this asks the brokers. A partition whose records wait behind an open
      * transaction is not idle either.
      */
-    private void sampleEndOffsets() {
+    private void sampleEndOffsets(Instant time, CompletableFuture<BrokerViews> views) {
         List<PartitionSlice> slices =
                 slicesByIndex.values().stream().filter(PartitionSlice::isActive).toList();
         if (slices.isEmpty()) {
@@ -161,17 +200,33 @@ final class KafkaSource implements Source {
         }
         Map<PartitionSlice, Long> readOffsets =
                 Maps.toMap(slices, slice -> slice.getSlice().getNextOffset());
-        Instant time = Instant.now();
         ListOffsetsResult endOffsets = cluster.getAdmin()
                 .requestHighWatermarks(
                         slices.stream().map(PartitionSlice::getPartition).toList());
         for (PartitionSlice slice : slices) {
             var unused = endOffsets.partitionResult(slice.getPartition()).whenComplete((end, error) -> {
-                slice.setRequestError(error);
-                if (error == null) {
-                    slice.recordEndSample(time, Objects.requireNonNull(readOffsets.get(slice)), end.offset());
+                if (error != null) {
+                    slice.setRequestError(error);
+                    return;
                 }
+                slice.getTruncationCheck().recordContact();
+                var unusedResult = views.thenAccept(result -> {
+                    if (checkLeader(slice, end.leaderEpoch(), result)) {
+                        slice.recordEndSample(time, Objects.requireNonNull(readOffsets.get(slice)), end.offset());
+                    }
+                });
             });
         }
+    }
+
+    /** Returns whether the broker that answered in {@code leaderEpoch} has all of the partition's records. */
+    private boolean checkLeader(PartitionSlice slice, Optional<Integer> leaderEpoch, BrokerViews views) {
+        String topicId = slice.getSlice().getIdentity();
+        boolean isConfirmed = views.confirmsLeader(topicId, slice.getPartition(), leaderEpoch);
+        slice.setRequestError(isConfirmed ? null : new KafkaException("the other brokers do not confirm its leader"));
+        views.findLaterView(topicId, slice.getPartition(), leaderEpoch)
+                .ifPresent(view -> cluster.getAdmin()
+                        .replaceBootstrapServers(view.response().brokers()));
+        return isConfirmed;
     }
 }

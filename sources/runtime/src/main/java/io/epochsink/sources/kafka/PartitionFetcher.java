@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +21,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -56,6 +58,9 @@ final class PartitionFetcher {
 
     private static final Duration CORRUPTION_WINDOW = Duration.ofMinutes(1);
 
+    /** Fewer consecutive views with a lower leader epoch may be from just before an election. */
+    private static final int MAX_REGRESSION_COUNT = 3;
+
     private static final int MIN_FETCH_BYTES = 64 << 10;
     private static final int MAX_FETCH_BYTES = 4 << 20;
 
@@ -69,6 +74,8 @@ final class PartitionFetcher {
     private final Map<TopicPartition, PartitionSlice> fetchedSlices = new HashMap<>();
     private final Map<PartitionSlice, CompletableFuture<Void>> pausedSlices = new HashMap<>();
     private final Map<String, PartitionFetcher> fetchersByMovedTopic = new ConcurrentHashMap<>();
+    private final Map<String, BrokerViews> offeredViewsByTopic = new ConcurrentHashMap<>();
+    private final Map<PartitionSlice, Integer> regressionCounts = new HashMap<>();
     private final Queue<EpochEnd> epochEnds = new ArrayDeque<>();
     private boolean hasStaleAssignment;
     private int corruptionCount;
@@ -91,6 +98,16 @@ final class PartitionFetcher {
     void addSlices(List<PartitionSlice> slices) {
         addedSlices.addAll(slices);
         LockSupport.unpark(thread);
+    }
+
+    /** Lets the consumer leave a broker whose metadata of {@code topic} is stale. */
+    void offerViews(String topic, BrokerViews views) {
+        PartitionFetcher successor = fetchersByMovedTopic.get(topic);
+        if (successor != null) {
+            successor.offerViews(topic, views);
+        } else {
+            offeredViewsByTopic.put(topic, views);
+        }
     }
 
     void close(Duration timeout) {
@@ -138,6 +155,13 @@ final class PartitionFetcher {
             LockSupport.parkNanos(POLL_TIMEOUT.toNanos());
             return;
         }
+        if (!applyOfferedViews(client)) {
+            consumer = null;
+            client.close(CloseOptions.timeout(Duration.ZERO));
+            regressionCounts.clear();
+            epochEnds.clear();
+            throw new KafkaException("the brokers have a lower leader epoch than the consumer, as after a restore");
+        }
         ConsumerRecords<ByteBuffer, ByteBuffer> records;
         try {
             deserializer.startPoll();
@@ -149,6 +173,38 @@ final class PartitionFetcher {
         }
         checkEpochEnds();
         appendRecords(client, records);
+    }
+
+    /** Returns false if the consumer must be replaced: it ignores metadata below the highest leader epoch that it has seen. */
+    private boolean applyOfferedViews(KafkaConsumer<?, ?> client) {
+        for (String topic : List.copyOf(offeredViewsByTopic.keySet())) {
+            BrokerViews views = Objects.requireNonNull(offeredViewsByTopic.remove(topic));
+            regressionCounts.keySet().removeIf(slice -> !slice.isActive());
+            fetchedSlices.values().stream()
+                    .filter(slice -> slice.getPartition().topic().equals(topic))
+                    .forEach(slice -> applyViews(BoundedConsumers.getMetadata(client), slice, views));
+        }
+        return !regressionCounts.containsValue(MAX_REGRESSION_COUNT);
+    }
+
+    private void applyViews(Metadata metadata, PartitionSlice slice, BrokerViews views) {
+        String topicId = slice.getSlice().getIdentity();
+        TopicPartition partition = slice.getPartition();
+        views.findNewestView(topicId, partition).ifPresent(view -> {
+            int seenEpoch = metadata.lastSeenLeaderEpoch(partition).orElse(-1);
+            if (view.getLeaderEpoch() < seenEpoch
+                    && views.confirmsLeader(topicId, partition, view.partition().leaderEpoch)) {
+                regressionCounts.merge(slice, 1, Integer::sum);
+                return;
+            }
+            regressionCounts.remove(slice);
+            if (view.getLeaderEpoch() > metadata.currentLeader(partition).epoch.orElse(-1)
+                    && topicId.equals(String.valueOf(metadata.topicIds().get(partition.topic())))) {
+                // The newer metadata does not list a fenced broker, so the consumer also stops asking that one.
+                metadata.updateWithCurrentRequestVersion(
+                        view.response(), /* isPartialUpdate= */ true, System.currentTimeMillis());
+            }
+        });
     }
 
     /** The consumer calls this during a poll, after it has replaced its metadata. */
@@ -169,7 +225,8 @@ final class PartitionFetcher {
 
     /** The consumer holds up to two responses of each broker: one that is being read, and one that is arriving. */
     private KafkaConsumer<ByteBuffer, ByteBuffer> createConsumer() {
-        long responseBytes = memoryBytes * 3 / 4 / (2L * Math.max(1, admin.fetchBrokerCount()));
+        long responseBytes =
+                memoryBytes * 3 / 4 / (2L * Math.max(1, admin.fetchBrokers().size()));
         Map<String, Object> limitedConfig = new HashMap<>(config);
         limitedConfig.putIfAbsent(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, (int)
                 Longs.constrainToRange(responseBytes, MIN_FETCH_BYTES, MAX_FETCH_BYTES));

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -30,6 +31,7 @@ final class PartitionScanner implements SliceDiscovery.Scanner {
 
     private volatile Optional<String> lastError = Optional.empty();
     private volatile boolean isPoolJob;
+    private Optional<BrokerViews> views = Optional.empty();
 
     PartitionScanner(String topicName, StartOffsets startOffsets, KafkaAdmin admin) {
         this.topicName = topicName;
@@ -40,6 +42,11 @@ final class PartitionScanner implements SliceDiscovery.Scanner {
     /** A pool moves a job to another process, whose settings may be right, so an error of this one does not stop the job. */
     void setPoolJob(boolean isPoolJob) {
         this.isPoolJob = isPoolJob;
+    }
+
+    /** Takes what all brokers know, for the next scan. The admin client asks only one, whose metadata may be stale. */
+    void setViews(Optional<BrokerViews> views) {
+        this.views = views;
     }
 
     /** Returns why the latest scan failed. */
@@ -58,7 +65,9 @@ final class PartitionScanner implements SliceDiscovery.Scanner {
             missingPeriod.reset();
             List<Slice> newSlices = createNewSlices(topic, topicSlices);
             lastError = Optional.empty();
-            return new Scan(newSlices, Map.of(), true);
+            boolean isComplete = views.map(known -> known.getPartitionCount(TopicIdCheck.getTopicId(topic)) > 0)
+                    .orElse(true);
+            return new Scan(newSlices, Map.of(), isComplete);
         } catch (TimestampSearch.UnfinishedException e) {
             lastError = Optional.ofNullable(e.getMessage());
         } catch (UnknownTopicOrPartitionException e) {
@@ -84,8 +93,11 @@ final class PartitionScanner implements SliceDiscovery.Scanner {
         String topicId = TopicIdCheck.getTopicId(topic);
         topicSlices.forEach(slice -> TopicIdCheck.checkTopicId(topic.name(), slice.getIdentity(), topicId));
         Set<String> knownNames = topicSlices.stream().map(Slice::getName).collect(Collectors.toSet());
-        List<TopicPartition> newPartitions = topic.partitions().stream()
-                .map(info -> new TopicPartition(topic.name(), info.partition()))
+        int partitionCount = Math.max(
+                topic.partitions().size(),
+                views.map(known -> known.getPartitionCount(topicId)).orElse(0));
+        List<TopicPartition> newPartitions = IntStream.range(0, partitionCount)
+                .mapToObj(index -> new TopicPartition(topic.name(), index))
                 .filter(partition -> !knownNames.contains(PartitionSlice.formatSliceName(partition)))
                 .toList();
         // A partition that is added to a running job starts at 0, so that records already deleted from it are noticed.

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -46,6 +47,7 @@ final class PartitionSlice {
     private final OffsetMirror mirror;
     private final TruncationCheck truncationCheck;
     private final PayloadEncoder payloads;
+    private final LongUnaryOperator fingerprintConverter;
     private boolean isWaitingForSchema;
     private volatile boolean isStopped;
     private volatile long stableOffsetExpiryNanos = System.nanoTime();
@@ -58,7 +60,13 @@ final class PartitionSlice {
     private volatile String truncationError = "";
 
     PartitionSlice(
-            Writer writer, SliceWriter slice, KafkaOptions options, OffsetMirror mirror, PayloadEncoder payloads) {
+            Writer writer,
+            SliceWriter slice,
+            KafkaOptions options,
+            OffsetMirror mirror,
+            PayloadEncoder payloads,
+            LongUnaryOperator fingerprintConverter) {
+        this.fingerprintConverter = fingerprintConverter;
         this.payloads = payloads;
         this.writer = writer;
         this.slice = slice;
@@ -182,11 +190,10 @@ final class PartitionSlice {
     }
 
     /**
-     * Takes the partition's high watermark. One below {@code readOffset}, which was the slice's next offset at {@code
-     * time}, is of a truncated log or a former leader, and proves nothing.
+     * Takes the partition's high watermark. One below {@code readOffset}, which was the slice's next offset before the
+     * request, is of a truncated log or a former leader, and proves nothing.
      */
     void recordEndSample(Instant time, long readOffset, long endOffset) {
-        truncationCheck.recordContact();
         if (endOffset < readOffset || !truncationError.isEmpty()) {
             return;
         }
@@ -223,12 +230,14 @@ final class PartitionSlice {
             Payload payload = record.value() == null ? rejectMissingValue(record) : payloads.tryEncodeRecord(record);
             isWaitingForSchema = payload == null;
             if (payload == null
-                    || slice.tryAppend(record.offset(), endOffset, fingerprint, payload) != AppendResult.APPENDED) {
+                    || slice.tryAppend(
+                                    record.offset(), endOffset, fingerprintConverter.applyAsLong(fingerprint), payload)
+                            != AppendResult.APPENDED) {
                 return false;
             }
         }
         fingerprint = KafkaFingerprints.encodeAdvance(fingerprint, next.offset() - endOffset, next.leaderEpoch());
-        if (slice.tryAdvance(next.offset(), fingerprint) != AppendResult.APPENDED) {
+        if (slice.tryAdvance(next.offset(), fingerprintConverter.applyAsLong(fingerprint)) != AppendResult.APPENDED) {
             return false;
         }
         if (truncationCheck.recordConsumerPosition(next) && slice.getSavedOffset() >= next.offset()) {

@@ -93,20 +93,24 @@ public final class SliceDiscovery {
 
     /** Adds the slices that the scanners find, or else tells the writer that the job has them all. */
     public void discoverSlices() {
+        discoverSlices(Instant.now());
+    }
+
+    /** Like {@link #discoverSlices()}, for scanners that also use what was requested at {@code time}. */
+    public void discoverSlices(Instant time) {
         Member member = firstMember;
         if (member == null || !member.writer.getStatistics().isMember()) {
             return;
         }
         try {
-            scanSource(member);
+            scanSource(member, time);
         } catch (RuntimeException e) {
             JobFailures.failJob(member.writer, e);
         }
     }
 
-    private void scanSource(Member member) {
+    private void scanSource(Member member, Instant time) {
         scanners.forEach(scanner -> scanner.reportKnownSlices(member.writer, member.assignment));
-        Instant time = Instant.now();
         List<Slice> jobSlices = member.assignment.jobSlices();
         List<Scan> scans =
                 scanners.stream().map(scanner -> scanner.scanSlices(jobSlices)).toList();

@@ -52,7 +52,8 @@ class ForeignRecordsTest extends SingleBrokerTest {
                         slice,
                         options,
                         new OffsetMirror("group", "uuid", admin),
-                        new RecordFormats(Map.of()).createEncoder(options, TableLayout.getDefaultInstance()))));
+                        new RecordFormats(Map.of()).createEncoder(options, TableLayout.getDefaultInstance()),
+                        fingerprint -> fingerprint)));
 
                 waitUntil(() -> !writer.getFailures().isEmpty() || slice.getNextOffset() > 5);
                 assertThat(slice.getRecords()).isEmpty();

@@ -1,0 +1,126 @@
+package io.epochsink.sources.kafka;
+
+import io.epochsink.runtime.DaemonThreads;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.internals.ConsumerNetworkClient;
+import org.apache.kafka.clients.consumer.internals.RequestFuture;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.Timer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Asks every broker of a cluster for its metadata, on a thread of its own. The admin client can neither choose the broker
+ * nor return leader epochs, so this uses the connections of a consumer that reads nothing. It is thread-safe.
+ */
+final class MetadataProbe implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(MetadataProbe.class);
+    private static final int TIMEOUT_MS = 5_000;
+    /** How long a probe waits for further brokers once two have answered. */
+    private static final Duration SLOW_BROKER_TIMEOUT = Duration.ofSeconds(1);
+
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(50);
+
+    private record Request(Set<String> topics, CompletableFuture<BrokerViews> result) {}
+
+    private final Supplier<KafkaConsumer<?, ?>> consumerFactory;
+    private final KafkaAdmin admin;
+    private final ExecutorService executor =
+            Executors.newSingleThreadExecutor(DaemonThreads.createFactory("kafka-probe"));
+    private final Map<Integer, Node> brokersById = new HashMap<>();
+    private @Nullable KafkaConsumer<?, ?> consumer;
+    private @Nullable Request queuedRequest;
+
+    MetadataProbe(Supplier<KafkaConsumer<?, ?>> consumerFactory, KafkaAdmin admin) {
+        this.consumerFactory = consumerFactory;
+        this.admin = admin;
+    }
+
+    /** Every view of the result is requested after this call. It lacks the brokers that fail, and is never an error. */
+    synchronized CompletableFuture<BrokerViews> requestViews(Collection<String> topics) {
+        if (queuedRequest == null) {
+            Request request = new Request(new HashSet<>(), new CompletableFuture<>());
+            queuedRequest = request;
+            executor.execute(() -> runRequest(request));
+        }
+        queuedRequest.topics.addAll(topics);
+        return queuedRequest.result;
+    }
+
+    @Override
+    public void close() {
+        executor.execute(() -> {
+            if (consumer != null) {
+                consumer.close(CloseOptions.timeout(Duration.ZERO));
+            }
+        });
+        executor.shutdown();
+    }
+
+    private void runRequest(Request request) {
+        synchronized (this) {
+            queuedRequest = null;
+        }
+        Map<Integer, MetadataResponse> responses = Map.of();
+        try {
+            responses = fetchResponses(List.copyOf(request.topics));
+        } catch (RuntimeException e) {
+            LOG.debug("Cannot request the metadata of the topics {}: {}", request.topics, KafkaErrors.describeCause(e));
+        }
+        brokersById.clear();
+        responses.values().forEach(response -> brokersById.putAll(response.brokersById()));
+        if (responses.isEmpty()) {
+            admin.restoreBootstrapServers();
+        }
+        request.result.complete(new BrokerViews(responses));
+    }
+
+    private Map<Integer, MetadataResponse> fetchResponses(List<String> topics) {
+        if (brokersById.isEmpty()) {
+            admin.fetchBrokers().forEach(broker -> brokersById.put(broker.id(), broker));
+        }
+        if (consumer == null) {
+            consumer = consumerFactory.get();
+        }
+        ConsumerNetworkClient client = BoundedConsumers.getNetworkClient(consumer);
+        Map<Integer, RequestFuture<ClientResponse>> futures = new HashMap<>();
+        brokersById.forEach((id, broker) -> futures.put(
+                id,
+                client.send(
+                        broker, new MetadataRequest.Builder(topics, /* allowAutoTopicCreation= */ false), TIMEOUT_MS)));
+        Timer timer = Time.SYSTEM.timer(TIMEOUT_MS);
+        Map<Integer, MetadataResponse> responses = new HashMap<>();
+        while (!futures.isEmpty()
+                && timer.notExpired()
+                && (responses.size() < 2 || timer.elapsedMs() < SLOW_BROKER_TIMEOUT.toMillis())) {
+            client.poll(Time.SYSTEM.timer(POLL_TIMEOUT));
+            futures.forEach((id, future) -> {
+                if (future.succeeded()) {
+                    responses.put(id, (MetadataResponse) future.value().responseBody());
+                }
+            });
+            futures.entrySet()
+                    .removeIf(entry -> responses.containsKey(entry.getKey())
+                            || entry.getValue().failed());
+            timer.update();
+        }
+        return responses;
+    }
+}

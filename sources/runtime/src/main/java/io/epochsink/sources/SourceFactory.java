@@ -23,7 +23,7 @@ import java.util.Map;
 /** Opens the source that a job names, and owns the threads and clients that the sources of a process share. */
 final class SourceFactory implements AutoCloseable {
     private final PollLoop generatorLoop;
-    private final PollLoop fileLoop;
+    private final int threadCount;
     private final SourceFiles files;
     private final PollLoop statusLoop = new PollLoop("source-status", 1, Duration.ofSeconds(1));
     private final KafkaClusters kafkaClusters;
@@ -32,7 +32,7 @@ final class SourceFactory implements AutoCloseable {
     SourceFactory(Map<String, String> kafkaProperties, int threadCount, SourceFiles files) {
         this.files = files;
         this.generatorLoop = new PollLoop("generator", threadCount, GeneratorSource.POLL_INTERVAL);
-        this.fileLoop = new PollLoop("jsonl", threadCount, JsonlSource.POLL_INTERVAL);
+        this.threadCount = threadCount;
         this.formats = new RecordFormats(kafkaProperties);
         this.kafkaClusters = new KafkaClusters(
                 kafkaProperties, threadCount, MemoryBudget.ofProcess().getFetchBytes(), formats);
@@ -54,7 +54,7 @@ final class SourceFactory implements AutoCloseable {
             return new GeneratorSource(assignment, generatorLoop, InstantSource.system());
         }
         if (options instanceof JsonlOptions jsonl) {
-            return new JsonlSource(jsonl, fileLoop, JsonlSource.DEFAULT_GRACE_PERIOD, files);
+            return JsonlSource.openSource(jsonl, threadCount, files);
         }
         if (options instanceof KafkaOptions kafka) {
             return kafkaClusters.openSource(spec.getName(), assignment.jobUuid(), kafka);
@@ -67,7 +67,6 @@ final class SourceFactory implements AutoCloseable {
     public synchronized void close() {
         statusLoop.close();
         generatorLoop.close();
-        fileLoop.close();
         kafkaClusters.close();
     }
 }

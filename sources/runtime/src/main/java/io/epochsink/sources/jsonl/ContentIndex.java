@@ -1,10 +1,13 @@
 package io.epochsink.sources.jsonl;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimap;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import io.epochsink.protocol.FileIdentities;
 import java.io.EOFException;
 import java.io.IOException;
@@ -33,6 +36,7 @@ final class ContentIndex {
     private static final int HEAD_BYTES = 256;
     private static final int CHUNK_BYTES = 64 << 10;
     private static final int MAX_FIRST_LINES_BYTES = 1 << 20;
+    private static final Pattern BLANK_CONTENT = Pattern.compile("\\x{FEFF}?[ \\t\\r\\n]*");
     /** What file managers and operators add to the name of a copy. */
     private static final Pattern BACKUP_MARK = Pattern.compile("(?i)^(copy of |(copy|bak|backup|old|orig)[._-])"
             + "|[ ._-]+(copy|bak|backup|old|orig|original)([ ._-]*[0-9][0-9_-]*| \\([0-9]+\\))?(?=\\.|$)"
@@ -63,10 +67,13 @@ final class ContentIndex {
     /** By pair of copies, so that each scan does not read them again. */
     private final Map<List<Path>, Match> matches = new HashMap<>();
 
-    /** Returns false for a gzip file that is valid so far but has yielded no byte, since it may become a copy. */
+    /** Returns false for a file that is valid so far but has only blank content, since it may become a copy. */
     static boolean isComparable(Path path) throws IOException {
         try (InputStream content = FileBytes.openContent(path)) {
-            return content.read(new byte[HEAD_BYTES]) > 0;
+            int firstByte = content.read();
+            return firstByte >= 0
+                    && !isBlankContent(
+                            Bytes.concat(new byte[] {(byte) firstByte}, readChunk(content, 0, HEAD_BYTES - 1)));
         } catch (EOFException | ZipException e) {
             return e instanceof ZipException;
         }
@@ -95,7 +102,7 @@ final class ContentIndex {
         }
         try {
             Entry entry = new Entry(path);
-            if (entry.head.length == 0) {
+            if (isBlankContent(entry.head)) {
                 return Optional.empty();
             }
             Path original = pathsByContent.putIfAbsent(entry, path);
@@ -202,6 +209,11 @@ final class ContentIndex {
     /** Returns nothing while the file has no more lines than a header may have. */
     static Optional<HashCode> hashFirstLines(Path path) throws IOException {
         return hashFirstLines(path, FileIdentities.DISTINCTIVE_LINE_COUNT);
+    }
+
+    private static boolean isBlankContent(byte[] head) {
+        return head.length < HEAD_BYTES
+                && BLANK_CONTENT.matcher(new String(head, UTF_8)).matches();
     }
 
     private static List<Path> listNamedOriginals(Path path) {

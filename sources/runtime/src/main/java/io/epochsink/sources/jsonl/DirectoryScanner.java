@@ -14,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -176,8 +177,10 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
             }
         }
         lastError = error;
-        if (!newSlices.isEmpty() && !haveTheirIdentities(jobSlices, pathsByName)) {
+        if (!newSlices.isEmpty() && !haveTheirIdentities(jobSlices, pathsByName, newSlices)) {
             contentIndex = new ContentIndex();
+            lastError = Optional.of("New files such as " + newSlices.get(0).getName()
+                    + " are not read while a file of the job has lost its first bytes, as after a rotation");
             return Scan.FAILED;
         }
         return new Scan(newSlices, filePrefixes, linkTargets, firstLinesHashes, !hasOmittedLines);
@@ -185,6 +188,9 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
 
     /** Returns why {@code path} is not read, unless it cannot stand for records: it is deleted, or an ordinary subdirectory. */
     private static Optional<String> describeSkippedPath(Path path) {
+        if (!hasDecodableName(path)) {
+            return Optional.of(path + " is not read, because its name is not UTF-8. Rename it");
+        }
         if (Files.isDirectory(path)) {
             return DATA_FILE_NAME.matcher(String.valueOf(path.getFileName())).matches()
                     ? Optional.of(
@@ -196,6 +202,15 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
                 ? Optional.empty()
                 : Optional.of(path + " is not read, because it is not a regular file, or is a link whose target is"
                         + " unavailable. Make it readable, or remove it");
+    }
+
+    /** A slice's file is opened by its name as a string. */
+    private static boolean hasDecodableName(Path path) {
+        try {
+            return path.resolveSibling(String.valueOf(path.getFileName())).equals(path);
+        } catch (InvalidPathException e) {
+            return false;
+        }
     }
 
     /** Of the files NAME and NAME.gz only one is read: the one that is a slice, or else NAME. Returns it for the other. */
@@ -222,7 +237,7 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
         List<ListedFile> files = new ArrayList<>();
         for (Map.Entry<String, Path> entry : pathsByName.entrySet()) {
             Path path = entry.getValue();
-            if (Files.isRegularFile(path)) {
+            if (Files.isRegularFile(path) && hasDecodableName(path)) {
                 BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
                 files.add(new ListedFile(
                         path,
@@ -248,16 +263,31 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
     }
 
     /** After a log rotation, a new name holds the lines of a slice, whose own name holds a new file. */
-    private static boolean haveTheirIdentities(List<Slice> jobSlices, Map<String, Path> pathsByName)
-            throws IOException {
+    private static boolean haveTheirIdentities(
+            List<Slice> jobSlices, Map<String, Path> pathsByName, List<Slice> newSlices) throws IOException {
         for (Slice slice : jobSlices) {
             try (FileChannel file = FileChannel.open(Objects.requireNonNull(pathsByName.get(slice.getName())))) {
-                if (!FileIdentity.hasIdentity(file, slice.getIdentity())) {
+                if (file.size() == 0
+                        ? mayIncludeContent(newSlices, pathsByName, slice.getIdentity())
+                        : !FileIdentity.hasIdentity(file, slice.getIdentity())) {
                     return false;
                 }
             }
         }
         return true;
+    }
+
+    /** An emptied file may have been repaired or rotated. Returns whether a new file starts as it did. */
+    private static boolean mayIncludeContent(List<Slice> newSlices, Map<String, Path> pathsByName, String identity)
+            throws IOException {
+        for (Slice slice : newSlices) {
+            try (FileChannel file = FileChannel.open(Objects.requireNonNull(pathsByName.get(slice.getName())))) {
+                if (FileIdentity.hasIdentity(file, identity)) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** A job cannot lose a slice, so {@code knownNames} stay selected after a resubmission with a narrower pattern. */

@@ -19,7 +19,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +34,7 @@ final class FileFollower implements PolledSlices.SliceReader {
     record Context(
             Duration gracePeriod,
             LinePayloads payloads,
-            Semaphore gzipPermits,
+            GzipReader.Permits gzipPermits,
             Supplier<List<Slice>> jobSlices,
             CopiedSlices copies,
             SourceFiles files,
@@ -158,6 +157,13 @@ final class FileFollower implements PolledSlices.SliceReader {
                 + found.original().getFileName() + ". Keep it, because it is a slice of the job");
         if (copy.isPresent()) {
             return skipCopy(copy.get(), time);
+        }
+        if (version.size() == 0 && slice.getNextOffset() == 0) {
+            // A repair has removed the only lines. Later content gets a new identity.
+            appender = null;
+            close();
+            slice.markEndOffset(time, 0);
+            return ReadResult.CAUGHT_UP;
         }
         if (!version.equals(finishedVersion)) {
             ReadResult result = appendBatch(version, time);

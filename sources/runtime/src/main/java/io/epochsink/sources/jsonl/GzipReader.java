@@ -29,20 +29,25 @@ import org.jspecify.annotations.Nullable;
 final class GzipReader {
     private static final int BUFFER_BYTES = 64 << 10;
     private static final int READS_PER_VERIFIED_BATCH = 8;
+    private static final int MAX_SMALL_CONTENT_BYTES = 4 << 20;
+
+    /** A file that finds no {@code general} permit uses one of {@code smallFiles}, until it turns out to be large. */
+    record Permits(Semaphore general, Semaphore smallFiles) {}
 
     private final Path path;
     private final SliceWriter slice;
     private final LinePayloads payloads;
     /** Limits the open streams, each of which holds a descriptor, buffers and a line. */
-    private final Semaphore permits;
+    private final Permits permits;
 
     private final IdentityUpdater identityUpdater;
     private @Nullable OpenStream stream;
+    private boolean hasGeneralPermit;
+    private boolean isLarge;
     private long contentLength;
     private long finalLength = -1;
 
-    GzipReader(
-            Path path, SliceWriter slice, LinePayloads payloads, Semaphore permits, IdentityUpdater identityUpdater) {
+    GzipReader(Path path, SliceWriter slice, LinePayloads payloads, Permits permits, IdentityUpdater identityUpdater) {
         this.path = path;
         this.slice = slice;
         this.payloads = payloads;
@@ -71,7 +76,7 @@ final class GzipReader {
 
     /** Throws {@link EOFException} after the last complete member of a file that is still being written. */
     ReadResult appendBatch() throws IOException {
-        if (stream == null && !permits.tryAcquire()) {
+        if (stream == null && !tryAcquirePermit()) {
             return ReadResult.UNAVAILABLE;
         }
         ReadResult result = ReadResult.CAUGHT_UP;
@@ -85,8 +90,8 @@ final class GzipReader {
             throw new SourceException("File " + path + " is not valid gzip, " + e.getMessage());
         } finally {
             if (stream == null) {
-                permits.release();
-            } else if (result == ReadResult.CAUGHT_UP) {
+                releasePermit();
+            } else if (result == ReadResult.CAUGHT_UP || (isLarge && !hasGeneralPermit)) {
                 closeStream();
             }
         }
@@ -98,8 +103,17 @@ final class GzipReader {
             Closeables.closeQuietly(stream.content);
             Closeables.closeQuietly(Channels.newInputStream(stream.file));
             stream = null;
-            permits.release();
+            releasePermit();
         }
+    }
+
+    private boolean tryAcquirePermit() {
+        hasGeneralPermit = permits.general.tryAcquire();
+        return hasGeneralPermit || (!isLarge && permits.smallFiles.tryAcquire());
+    }
+
+    private void releasePermit() {
+        (hasGeneralPermit ? permits.general : permits.smallFiles).release();
     }
 
     private final class OpenStream {
@@ -115,6 +129,7 @@ final class GzipReader {
         int start;
         int end;
         long offset;
+        long decompressedBytes;
         boolean isVerifying = true;
         /** Present if the file ends inside a member. */
         @Nullable
@@ -133,7 +148,10 @@ final class GzipReader {
         ReadResult verifyBatch() throws IOException {
             try {
                 for (int count = 0; isVerifying && count < READS_PER_VERIFIED_BATCH; count++) {
-                    isVerifying = verifiedContent.read(buffer) >= 0;
+                    int length = verifiedContent.read(buffer);
+                    isVerifying = length >= 0;
+                    decompressedBytes += Math.max(0, length);
+                    isLarge |= decompressedBytes > MAX_SMALL_CONTENT_BYTES;
                 }
             } catch (EOFException e) {
                 isVerifying = false;

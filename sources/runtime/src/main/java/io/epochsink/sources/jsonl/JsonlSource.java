@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /** The JSON Lines source of one job. */
 public final class JsonlSource implements Source {
@@ -43,6 +44,7 @@ public final class JsonlSource implements Source {
     private volatile long nextScanNanos = System.nanoTime();
     private volatile boolean savesBlockSums;
     private volatile boolean isClosed;
+    private @Nullable PollLoop ownedLoop;
 
     JsonlSource(JsonlOptions options, PollLoop loop, Duration gracePeriod) {
         this(options, loop, gracePeriod, new SourceFiles(List.of(), /* isPoolProcess= */ false));
@@ -57,13 +59,21 @@ public final class JsonlSource implements Source {
         this.followerContext = new FileFollower.Context(
                 gracePeriod,
                 payloads,
-                new Semaphore(MAX_OPEN_GZIP_COUNT),
+                new GzipReader.Permits(new Semaphore(MAX_OPEN_GZIP_COUNT), new Semaphore(1)),
                 () -> jobSlices,
                 new CopiedSlices(directory),
                 files,
                 RateLimiter.create(ContentVerifier.MAX_BYTES_PER_SECOND),
                 () -> savesBlockSums);
         loop.addTask(this::scanIfDue);
+    }
+
+    /** Opens a source with threads of its own, so that a hung file or a long comparison delays no other job. */
+    public static JsonlSource openSource(JsonlOptions options, int maxThreadCount, SourceFiles files) {
+        PollLoop loop = new PollLoop("jsonl", maxThreadCount, POLL_INTERVAL);
+        JsonlSource source = new JsonlSource(options, loop, DEFAULT_GRACE_PERIOD, files);
+        source.ownedLoop = loop;
+        return source;
     }
 
     @Override
@@ -110,6 +120,9 @@ public final class JsonlSource implements Source {
     public void close() {
         isClosed = true;
         slices.close();
+        if (ownedLoop != null) {
+            ownedLoop.stopThreads();
+        }
     }
 
     private PollResult scanIfDue() {

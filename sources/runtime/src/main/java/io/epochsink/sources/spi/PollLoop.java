@@ -52,9 +52,14 @@ public final class PollLoop implements AutoCloseable {
         LockSupport.unpark(worker.thread);
     }
 
+    /** Makes each thread exit within an interval after its current tasks, and does not wait for that. */
+    public void stopThreads() {
+        isClosed = true;
+    }
+
     @Override
     public synchronized void close() {
-        isClosed = true;
+        stopThreads();
         for (Worker worker : workers) {
             LockSupport.unpark(worker.thread);
             Uninterruptibles.joinUninterruptibly(worker.thread, Duration.ofSeconds(5));

@@ -68,6 +68,22 @@ class GzipSourceTest {
     }
 
     @Test
+    void smallFileIsReadWhileFourOthersHaveABacklog() throws IOException {
+        for (int index = 0; index < 5; index++) {
+            Files.write(file.resolveSibling(index + ".jsonl.gz"), storeLines(10 * index, 10 * index + 10));
+        }
+        List<FakeSliceWriter> slices = writer.discoverSlices(source, 5);
+        List<FakeSliceWriter> fullSlices = slices.subList(0, 4);
+        fullSlices.forEach(slice -> slice.setCapacity(1));
+        writer.assignSlices(source, fullSlices);
+        waitUntil(() -> fullSlices.stream().allMatch(slice -> slice.getRefusalCount() > 0));
+
+        writer.assignSlices(source, slices);
+
+        waitUntil(() -> slices.get(4).getRecords().size() == 10);
+    }
+
+    @Test
     void appendsNoLineOfAMemberWithAWrongChecksum() throws IOException {
         FakeSliceWriter slice = followFile(flipDigit(storeLines(0, 50_000), 1_008));
 

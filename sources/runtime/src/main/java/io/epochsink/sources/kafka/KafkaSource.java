@@ -73,7 +73,7 @@ final class KafkaSource implements Source {
             return;
         }
         stateVersion = assignment.stateVersion();
-        hasJobSlices = !assignment.jobSlices().isEmpty();
+        hasJobSlices = !assignment.jobSlices().isEmpty() || !assignment.slices().isEmpty();
         scanners.forEach(
                 scanner -> scanner.setPoolJob(!assignment.spec().getPool().isEmpty()));
         for (SliceWriter slice : assignment.slices()) {

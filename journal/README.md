@@ -117,6 +117,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Encryption of the dead-letter table was ignored under a running job](bug-dead-letter-encryption-ignored.md)
 - [A deeply nested schema made the table unreadable, or blocked its job](bug-deeply-nested-schema.md)
 - [A deleted row returned in a table that was upgraded from format version 1](bug-deleted-row-returns-after-format-upgrade.md)
+- [A Kafka broker without its controller was trusted](bug-deposed-kafka-leader.md)
 - [A drain during a role change removed the node](bug-drain-during-role-change.md)
 - [Beside one coordinator of 0.3.0, a dropped table never stopped its job](bug-drop-unconfirmed-beside-previous-release.md)
 - [A job that started on a table with rows doubted columns that were added later](bug-earlier-rows-in-later-column.md)
@@ -170,6 +171,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [The least privileged certificates could exhaust a coordinator's heap](bug-requests-exhaust-the-heap.md)
 - [The procedure for a restored catalog omitted deleted jobs](bug-restore-omits-deleted-job.md)
 - [After a restore of the catalog, a resubmitted job skipped saved records](bug-restore-skips-saved-records.md)
+- [A resumed job hung after a broker's restore](bug-restored-broker-hangs-job.md)
 - [Restored coordinator state brought back a replaced job](bug-restored-state-repeats-successor.md)
 - [The next commit reverted the retention of `main`](bug-retention-of-main-is-reverted.md)
 - [A retried epoch was committed without its staged file](bug-retried-epoch-is-not-checked.md)
@@ -185,7 +187,9 @@ Each entry records one design decision: the problem, the options with their figu
 - [With commit calls of over 5 s, finished rewrites missed request after request](bug-slow-catalog-starves-compaction.md)
 - [Hours counted as complete after a restore or a rollback](bug-source-time-after-lost-epochs.md)
 - [A late copy of a command undid later commands](bug-stale-commands.md)
+- [A writer's stale log was continued after a Kafka truncation](bug-stale-log-after-truncation.md)
 - [A cached or incomplete history of a subject](bug-stale-schema-history.md)
+- [A start time skipped deleted records whose segments still existed](bug-start-time-before-segment-removal.md)
 - [`start_from` a time skipped records](bug-start-time-skips-records.md)
 - [A stopped node stayed `disk stalled`](bug-stopped-node-stayed-disk-stalled.md)
 - [A Protobuf rename that the job had already saved became ambiguous after the upgrade](bug-stored-rename-is-doubted.md)
@@ -202,6 +206,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [An entry of `column_timestamp_units` after another column took its name](bug-unit-of-replaced-column.md)
 - [JSON times got another alternative's unit, or none](bug-units-of-json-alternatives.md)
 - [A union of two time units conflicted with itself](bug-units-of-union-branches.md)
+- [Unusual source files stopped or delayed jobs](bug-unusual-source-files.md)
 - [Storage replies were trusted without proof](bug-unverified-storage-replies.md)
 - [Commands without effect starved `job update`](bug-update-starved-by-other-commands.md)
 - [A usage error printed a secret from an `@FILE`](bug-usage-error-prints-secret-of-argument-file.md)

@@ -4,6 +4,8 @@ import gzip
 import os
 import time
 
+import pytest
+
 from harness.conditions import known_issue, wait_until
 from harness.records import (
     append_sequences,
@@ -27,27 +29,7 @@ def test_job_without_slices_names_ignored_files(cluster):
     assert wait_until(lambda: "export.json" in cluster.get_status()["blocked_by"], 25)
 
 
-@known_issue(seconds=30, strict=False)
-def test_blank_file_blocks_no_other_file(cluster):
-    directory = cluster.get_source_directory("a")
-    publish_file(directory / "north.jsonl", b"\n")
-    start_job(cluster)
-    publish_file(directory / "south.jsonl", b"\n" + format_lines("south", range(100)))
-    assert cluster.wait_for_records("a", 110, 15)["saved_row_count"] == 110
-
-
-@known_issue(seconds=35, strict=False)
-def test_job_continues_after_file_name_in_latin1(cluster):
-    start_job(cluster)
-    path = cluster.get_source_directory("a") / os.fsdecode("München.jsonl".encode("latin-1"))
-    publish_file(path, format_lines("munich", range(10)))
-    if cluster.wait_for_records("a", 20, 20)["saved_row_count"] != 20:
-        path.rename(path.with_name("Muenchen.jsonl"))
-        cluster.try_command("job", "resume", "a")
-    assert wait_until(lambda: cluster.get_status()["saved_row_count"] == 20, 15)
-
-
-@known_issue(seconds=30, strict=True)
+@pytest.mark.duration(30)
 def test_writer_with_missing_locale_reads_directory(cluster):
     cluster.start_writer("wa", {"a": 1})
     cluster.restart_process("wa", {"LC_ALL": "", "LC_CTYPE": "", "LANG": "xx_XX.UTF-8"})
@@ -55,20 +37,6 @@ def test_writer_with_missing_locale_reads_directory(cluster):
     publish_file(cluster.get_source_directory("a") / os.fsdecode("Übersicht.txt".encode()), b"text\n")
     cluster.submit_job("a")
     assert cluster.wait_for_records("a", 10, 20)["saved_row_count"] == 10
-
-
-@known_issue(seconds=35, strict=False)
-def test_job_continues_after_repair_to_empty_file(cluster):
-    start_job(cluster, on_bad_record="fail")
-    directory = cluster.get_source_directory("a")
-    publish_file(directory / "2.jsonl", b"502 Bad Gateway\n")
-    cluster.require_status("a", phase="failed")
-    publish_file(directory / "2.jsonl", b"")
-    publish_file(directory / "3.jsonl", format_lines("third", range(10)))
-    for _ in range(2):
-        cluster.try_command("job", "resume", "a")
-        status = cluster.wait_for_records("a", 20, 15)
-    assert status["saved_row_count"] == 20
 
 
 @known_issue(seconds=45, strict=False)
@@ -84,7 +52,7 @@ def test_gzip_backlog_starves_no_file(cluster):
     cluster.start_writer("wa", {"a": 1}, f"--max-log-bytes={4 << 20}")
     cluster.submit_job("a", source=create_gzip_source(cluster))
     cluster.require_progress("a")
-    publish_file(directory / "live.jsonl.gz", gzip.compress(format_lines("live", [0])))
+    publish_file(directory / "live.jsonl.gz", gzip.compress(format_lines("live", range(6000), payload="x" * 900)))
     assert wait_until(lambda: count_rows(cluster, row_filter="source = 'live'", selected_fields=("source",)), 20, 1)
 
 

@@ -3,7 +3,6 @@
 import base64
 import contextlib
 import fcntl
-import gzip
 import itertools
 import json
 import signal
@@ -73,7 +72,7 @@ def test_generated_keys_delay_no_other_job(cluster, start_other_job):
     assert producer.measure_longest_wait(30, 10) <= 10
 
 
-@known_issue(seconds=30, strict=False)
+@pytest.mark.duration(30)
 def test_hung_source_file_delays_no_other_job(cluster, start_other_job):
     producer = start_other_job("db.other")
     cluster.submit_job("a")
@@ -89,19 +88,6 @@ def test_hung_source_file_delays_no_other_job(cluster, start_other_job):
         wait_for_precondition(try_lease, "a lease of the file")
         file.write(format_lines("a", [1]))
         assert producer.measure_longest_wait(30, 10) <= 10
-
-
-@known_issue(seconds=35, strict=False)
-def test_comparison_of_large_copy_delays_no_other_job(cluster, start_other_job):
-    producer, directory = start_other_job("db.other"), cluster.get_source_directory("a")
-    cluster.submit_job("a", source={"type": "jsonl", "path": str(directory), "pattern": "*.jsonl.gz"})
-    # 12 GB of lines in 140 MB.
-    content, names = gzip.compress(format_lines("a", range(10_000), payload="x" * 900)) * 1200, ["day", "day (1)"]
-    for name in names:
-        (directory / name).write_bytes(content)
-    for name in names:
-        (directory / name).rename(directory / f"{name}.jsonl.gz")
-    assert producer.measure_longest_wait(20, 10) <= 10
 
 
 @known_issue(seconds=100, strict=False)

@@ -4,6 +4,8 @@ import itertools
 import subprocess
 import time
 
+import pytest
+
 from harness.conditions import known_issue, wait_until
 from harness.kafka import Kafka
 from harness.records import create_records, format_time
@@ -33,7 +35,7 @@ def has_saved_through_passed_rows(cluster, row_count, timeout_seconds):
     return is_passed
 
 
-@known_issue(seconds=55, strict=False)
+@pytest.mark.duration(55)
 def test_deposed_leader_does_not_advance_saved_through_time(cluster):
     kafka = Kafka(cluster, 3)
     kafka.create_topic("t", [[1, 2, 3]], {"min.insync.replicas": 2})
@@ -43,7 +45,7 @@ def test_deposed_leader_does_not_advance_saved_through_time(cluster):
     assert not has_saved_through_passed_rows(cluster, 100, 30)
 
 
-@known_issue(seconds=70, strict=False)
+@pytest.mark.duration(70)
 def test_consumer_leaves_deposed_leader(cluster):
     kafka = Kafka(cluster, 3)
     kafka.create_topic("t", [[1, 2, 3]], {"min.insync.replicas": 2})
@@ -55,7 +57,7 @@ def test_consumer_leaves_deposed_leader(cluster):
     assert cluster.wait_for_records("a", 100, 30)["saved_row_count"] == 100
 
 
-@known_issue(seconds=60, strict=False)
+@pytest.mark.duration(60)
 def test_added_partition_holds_saved_through_time_beside_stale_broker(cluster):
     kafka = Kafka(cluster, 3)
     kafka.create_topic("t", [[2]])

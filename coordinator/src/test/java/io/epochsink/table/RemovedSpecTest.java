@@ -1,14 +1,28 @@
 package io.epochsink.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitRequest;
+import io.epochsink.table.catalog.CatalogClient;
+import io.epochsink.table.commit.LoadedTable;
+import io.epochsink.table.commit.ReplayAppender;
+import io.epochsink.table.commit.RequestAppender;
+import io.epochsink.table.commit.TableClient;
+import io.epochsink.table.ledger.Ledger;
+import io.epochsink.table.ledger.ReplayLedger;
+import io.epochsink.table.metadata.TableLocations;
+import io.epochsink.table.v1.LedgerEntry;
+import io.epochsink.table.v1.ReplayEntry;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.expressions.Expressions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,6 +63,37 @@ class RemovedSpecTest extends SequencedTableTest {
         assertThat(committer.loadWatermark(job).epoch()).isEqualTo(1);
         assertThat(getJobState().getLayout().getPartitionSpecJson())
                 .isEqualTo(PartitionSpecParser.toJson(fixture.loadTable().spec()));
+    }
+
+    @Test
+    void replayedBatchIsRefusedOnceItsSpecIdIsReused() {
+        Checkpoint checkpoint = prepareEpochInNewSpec().getCheckpoint();
+        LedgerEntry staged = Ledger.openAt(fixture.storage, Ledger.getEntryLocation(checkpoint))
+                .readEntry(Ledger.createReference(checkpoint.getEpoch(), checkpoint.getDigest()));
+        TableRequest request = TableRequest.newBuilder()
+                .setReplay(new ReplayLedger(fixture.storage)
+                        .writeEntry(
+                                TableLocations.readFrom(getMetadata(fixture.loadTable())),
+                                job.getName(),
+                                ReplayEntry.newBuilder()
+                                        .setJobUuid(job.getState().getUuid())
+                                        .setBatch(1)
+                                        .setData(staged.getData())))
+                .build();
+        applyRequest(request);
+
+        removeSpec(/* reusesId= */ true);
+
+        assertThatThrownBy(() -> applyRequest(request)).hasMessageContaining("was replaced during this replay");
+    }
+
+    private void applyRequest(TableRequest request) {
+        try (CatalogClient catalog = new CatalogClient(fixture.properties)) {
+            TableClient client = new TableClient(catalog, fixture.storage, TableFixture.TABLE);
+            var unused = new RequestAppender(client, new ReplayAppender(fixture.storage, Runnable::run), (LoadedTable)
+                            client.loadTable())
+                    .applyChange(request);
+        }
     }
 
     /** The node is stopped. The new spec has one field of the old one's type, so the job's files fit it. */

@@ -2,11 +2,13 @@ package io.epochsink.table.commit;
 
 import io.epochsink.protocol.v1.ReplayBatch;
 import io.epochsink.storage.ObjectStorage;
+import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.ReplayFiles;
 import io.epochsink.table.ledger.ReplayLedger;
 import io.epochsink.table.metadata.ReplayWatermark;
 import io.epochsink.table.metadata.Summaries;
+import io.epochsink.table.metadata.VerifiedManifest;
 import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.ReplayEntry;
 import java.util.HexFormat;
@@ -31,6 +33,7 @@ public record ReplayAppender(ObjectStorage storage, Executor executor) {
                     throw new InvalidJobException(
                             "The coordinator's object storage lacks the replayed file " + location);
                 });
+        checkPartitionSpec(base, manifest);
         ReplayWatermark previous = ReplayWatermark.parseProperty(job, entry.getJobUuid(), entry.getPreviousProperty());
         Snapshot snapshot = request.addSnapshot(SnapshotChange.createAppend(
                 List.of(entry.getData()),
@@ -48,6 +51,16 @@ public record ReplayAppender(ObjectStorage storage, Executor executor) {
                         .toJson());
         request.setProperty(ReplayFiles.getBatchProperty(entry.getJobUuid()), Long.toString(entry.getBatch()));
         request.addReplayedRows(manifest.getAddedRowCount());
+    }
+
+    /** Another client can remove an unused partition spec, and give its id to a new one. */
+    private void checkPartitionSpec(LoadedTable base, ManifestInfo manifest) {
+        if (!VerifiedManifest.download(manifest, new ObjectStorageFileIO(storage))
+                .hasPartitionFieldsOf(base.getMetadata().spec(manifest.getSpecId()))) {
+            throw new InvalidJobException(
+                    "Partition spec %d of table %s was replaced during this replay; it is safe to repeat the command"
+                            .formatted(manifest.getSpecId(), base.getName()));
+        }
     }
 
     /** The batch number does not show a replay by release 0.2.0, or that a rollback was undone. */

@@ -1,5 +1,6 @@
 package io.epochsink.table.metadata;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.epochsink.table.api.ManifestCounts;
 import io.epochsink.table.v1.ManifestInfo;
 import java.io.ByteArrayInputStream;
@@ -11,16 +12,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.avro.file.DataFileStream;
+import org.apache.avro.generic.GenericDatumReader;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestReader;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.util.JsonUtil;
 
 /**
  * The content of a manifest. Every method throws {@link DamagedFileException} unless its length, file count and row count
@@ -46,6 +52,18 @@ public final class VerifiedManifest {
                         "it has %d bytes, expected %d".formatted(content.length, info.getSizeBytes()));
             }
             return new VerifiedManifest(info, content);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot read manifest " + info.getLocation(), e);
+        }
+    }
+
+    /** Compares the partition spec in the manifest's header with {@code spec}, except for the names of its fields. */
+    public boolean hasPartitionFieldsOf(PartitionSpec spec) {
+        try (DataFileStream<Object> entries = new DataFileStream<>(openStream(), new GenericDatumReader<>())) {
+            JsonNode written = JsonUtil.mapper().readTree(entries.getMetaString("partition-spec"));
+            JsonNode expected = JsonUtil.mapper().readTree(PartitionSpecParser.toJson(spec));
+            return Stream.of("field-id", "source-id", "transform")
+                    .allMatch(key -> written.findValues(key).equals(expected.findValues(key)));
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot read manifest " + info.getLocation(), e);
         }

@@ -151,6 +151,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [`node add` accepted a node of an earlier release, or a wrong address](bug-node-add-accepts-an-unusable-node.md)
 - [A voter with a disk from the single-node time led alone](bug-old-disk-of-a-single-voter.md)
 - [A writer of 0.3.0 missed a truncation after a writer of 0.4.0](bug-old-writer-misses-truncation.md)
+- [Open: the uncommitted files of a deleted job stay](bug-open-files-of-deleted-job.md)
 - [Open: an aborted transaction hides a broker's restore](bug-open-restore-beside-aborted-transaction.md)
 - [An open Kafka transaction moved a healthy pool job](bug-open-transaction-moves-pool-job.md)
 - [Ordinary records became dead letters](bug-ordinary-records-were-dead-letters.md)

@@ -16,5 +16,7 @@ head of `main`, which they assert, keeps the spec in use.
 
 **Cost.** A change of the partition spec delays unsaved records by about two epochs.
 
-**Not fixed.** A replay's batch records only its spec's id, so one that is staged across a replacement and a cleanup is still exposed. So is a delayed
-request if the spec that takes the id consists only of fields of other retained specs, which no requirement of the REST protocol can detect.
+**Replays.** A replay's batch records only its spec's id. The committer now compares the spec in the manifest's header with the table's, at the cost of one read, and refuses
+the batch if they differ. `RemovedSpecTest.replayedBatchIsRefusedOnceItsSpecIdIsReused` failed without that check.
+
+**Not fixed.** A delayed request is still exposed if the spec that takes the id consists only of fields of other retained specs, which no requirement of the REST protocol can detect.

@@ -23,5 +23,11 @@ a sample is reached long after it was taken. `scheduled_close_unix_ms` needs no 
 ## Cost and limits
 
 `Progress` has one more field. A message that is delayed by over 0.5 s makes that epoch's saved-through time earlier by the excess.
-The correction needs a writer and a coordinator of 0.4.0. A sample from before a backward step of the writer's clock is not corrected;
-the slice's next sample removes it.
+The correction needs a writer and a coordinator of 0.4.0.
+
+## A backward step
+
+That fix left a sample from before a backward step of the writer's clock uncorrected, so in a source outage it followed the closes again.
+Each sample and listing now keeps its monotonic time, and is also limited by the coordinator's time less its age, plus the same 0.5 s.
+Both corrections only lower a time, so the bound of 0.3.0, a writer's clock error, still holds.
+`WriterClockTest.sampleFromBeforeABackwardStepDoesNotFollowTheCloses` fails without it. The step was not run on real processes.

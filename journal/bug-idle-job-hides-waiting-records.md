@@ -17,5 +17,6 @@ would appear and vanish with each probe. Both tests of `IdleProbeTest` fail with
 ## Cost and limits
 
 A job closes an epoch per interval while a transaction is open, and an extra one when a probe takes longer than the interval. A source
-that hangs without an error or a sample is still named only by the writer's watchdog, after up to 25 s. "Not caught up" cannot be
+that hung without an error or a sample was at first named only by the writer's watchdog, after up to 25 s. Now a built-in source whose latest end sample
+is 6 s old also ends the idle state; `IdleProbeTest.groupRequestsAnEpochIfABuiltInSourceStopsSampling` fails without that. "Not caught up" cannot be
 the test, because an application need not call `markCaughtUp`.

@@ -6,6 +6,6 @@
 
 **Fix.** Such a fetch is recorded separately, and the watchdog asks the source for it (`Source.isWaitingForProducer`).
 
-**Still open.** If no partition of the consumer returns a record, a poll reports no position, so the job moves, as in 0.3.0. The consumer's cached lag was rejected as evidence, because it stays 0 on a consumer that is stuck.
+**Second fix.** If no partition of the consumer returns a record, a poll reports no position, so the job still moved. A partition that has not advanced since an end sample found it behind now also gets a `read_committed` ListOffsets request with each sample, and counts as read if it is at that offset. `KafkaSourceTest.onlyPartitionOfAConsumerWaitsForAnOpenTransaction` fails without it. The consumer's cached lag was rejected as evidence, because it stays 0 on a consumer that is stuck.
 
 **Tests.** `KafkaSourceTest.partitionIsNotCaughtUpWhileAnOpenTransactionGrows` now also waits for that sign, and timed out without it. The tester's case on real processes failed 2 of 2 before the fix, and passes now.

@@ -20,5 +20,9 @@ the minimum, for active slices; their loads are multiplied by 100.
 
 ## Cost
 
-The numbers of quiet slices per member can be uneven until they become active. A job whose rounds keep gaining members still moves
-quiet slices.
+The numbers of quiet slices per member can be uneven until they become active.
+
+## New members
+
+A job whose rounds kept gaining members still moved quiet slices. They now move only if a new member would otherwise have no slice, which
+remains open. `LoadAssignerTest.newMemberThatGetsAnActiveSliceTakesNoQuietOne` fails without that.

@@ -26,5 +26,7 @@ A source whose files hold one record each has only lone first records, and one o
 of a new slice would stop its source time for ever, and the first record of an export looks the same until the second arrives. So
 that record still counts if no other slice is active. Half or more of the records being wrong also cannot be told from the rest being late.
 
-**Open regression.** A model tester of this fix found that ordered bursts of eight equal times make every distance that the trimmed mean keeps 0, so the source time trails by three bursts. 0.3.0 did that from about eleven.
-The fix stays, because it errs late where the old rule erred early. No further fix was attempted; `test_burst_times.py` is its expected failure.
+**A regression.** A model tester of this fix found that ordered bursts of eight equal times make every distance that the trimmed mean keeps 0, so the source time trails by three bursts. 0.3.0 did that from about eleven.
+A distance is now limited to the largest one that recurs, more than once in 16, instead of being omitted. `RecentTimesTest.regularBurstsAreNotDelayed` fails without that,
+and the row of `SourceTimeTest` has its first expectation again. The first attempt also limited the only distance of six times, and failed `EventTimeTrackerTest`.
+Bursts of about 14 or more look like pauses, and still trail.

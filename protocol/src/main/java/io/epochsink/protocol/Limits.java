@@ -1,9 +1,13 @@
 package io.epochsink.protocol;
 
+import java.time.Duration;
 import java.util.regex.Pattern;
 
 /** The protocol version, and the limits beyond which a coordinator refuses input. */
 public final class Limits {
+    /** A built-in source samples the end of each slice more often than this, unless it hangs. */
+    public static final Duration MAX_END_SAMPLE_AGE = Duration.ofSeconds(6);
+
     public static final int PROTOCOL_VERSION = 1;
     /** The {@code Hello.feature_version} of this release's writers. */
     public static final int WRITER_FEATURE_VERSION = 4;

@@ -27,7 +27,7 @@ class SourceTimeTest {
         "a spike alone in its epoch, 550 | 1510 | 551 551 551, 550 | 550 | 551",
         "one clock that is 30 minutes fast, 10 10 10 10 40 11 11 11 | 12 12 42 | 13, 11 | 12 | 13",
         "two fast clocks do not confirm each other, 10 10 10 10 10 11 11 11 11 11 | 300 300 | 12 12 12, 11 | 11 | 12",
-        "a gap counts once a quarter of the records follow it, 10 10 10 10 10 11 11 11 | 40 40 | 41, 11 | 11 | 40",
+        "a gap counts once a quarter of the records follow it, 10 10 10 10 10 11 11 11 | 40 40 | 41, 11 | 11 | 41",
         "evenly spaced records count at once, 10 20 30 40 50 60 70 80 | 90 | 100, 80 | 90 | 100",
         "a spike at the end of an epoch, 548 549 550 1510 | 551, 550 | 551",
         "a spike before the last record of an epoch, 550 1510 551 | 552 | 1511, 551 | 552 | 552",

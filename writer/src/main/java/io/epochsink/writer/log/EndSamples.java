@@ -10,18 +10,18 @@ final class EndSamples {
     static final int MAX_SAMPLE_COUNT = 32;
 
     /** Every record that had reached the slice by {@code unixMillis} is before {@code endOffset}. */
-    private record Sample(long unixMillis, long endOffset) {}
+    private record Sample(long unixMillis, long endOffset, long receiptNanos) {}
 
-    /** Ordered by both fields. */
+    /** Ordered by every field. */
     private final List<Sample> samples = new ArrayList<>();
 
-    void addSample(long unixMillis, long endOffset) {
+    void addSample(long unixMillis, long endOffset, long receiptNanos) {
         // A sample implies each earlier one whose end is not lower. A later time is from before a step back of the
         // clock.
         while (!samples.isEmpty() && (getLast().endOffset >= endOffset || getLast().unixMillis > unixMillis)) {
             samples.remove(samples.size() - 1);
         }
-        samples.add(new Sample(unixMillis, endOffset));
+        samples.add(new Sample(unixMillis, endOffset, receiptNanos));
         if (samples.size() > MAX_SAMPLE_COUNT) {
             samples.remove(findDensestIndex());
         }
@@ -36,12 +36,17 @@ final class EndSamples {
         return !samples.isEmpty() && getLast().endOffset > offset;
     }
 
+    boolean isLatestReceivedBy(long nanos) {
+        return !samples.isEmpty() && nanos - getLast().receiptNanos >= 0;
+    }
+
     SliceCoverage getCoverage(int slice, long offset) {
         int index = findReachedIndex(offset);
         return new SliceCoverage(
                 slice,
                 !samples.isEmpty(),
                 index < 0 ? SliceCoverage.NO_TIME : samples.get(index).unixMillis,
+                index < 0 ? 0 : samples.get(index).receiptNanos,
                 samples.isEmpty() ? 0 : Math.max(0, getLast().endOffset - offset));
     }
 

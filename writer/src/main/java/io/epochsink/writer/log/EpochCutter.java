@@ -142,6 +142,13 @@ public final class EpochCutter {
         }
     }
 
+    /** Returns whether the source has stopped sampling the end of any slice. */
+    public boolean isEndSampleOverdue() {
+        synchronized (log) {
+            return appenders.stream().anyMatch(SliceAppender::isEndSampleOverdue);
+        }
+    }
+
     private Snapshot takeSnapshot(Duration idleTimeout) {
         BitSet idleIndexes = new BitSet();
         synchronized (log) {

@@ -1,5 +1,6 @@
 package io.epochsink.writer.log;
 
+import io.epochsink.protocol.Limits;
 import io.epochsink.writer.record.RecordLimits;
 import io.epochsink.writer.staging.RecordEncoding;
 import java.time.Duration;
@@ -175,7 +176,7 @@ public final class SliceAppender {
             if (endOffset > nextOffset && endSamples.isLatestEndAfter(nextOffset)) {
                 isCaughtUp = false;
             }
-            endSamples.addSample(unixMillis, endOffset);
+            endSamples.addSample(unixMillis, endOffset, log.getNanoTime());
         }
     }
 
@@ -231,6 +232,10 @@ public final class SliceAppender {
 
     boolean hasUnreadOffsets() {
         return endSamples.isLatestEndAfter(nextOffset);
+    }
+
+    boolean isEndSampleOverdue() {
+        return endSamples.isLatestReceivedBy(log.getNanoTime() - Limits.MAX_END_SAMPLE_AGE.toNanos());
     }
 
     boolean isIdle(Duration timeout) {

@@ -1,6 +1,7 @@
 package io.epochsink.writer.session;
 
 import com.google.common.math.LongMath;
+import io.epochsink.protocol.SourceTypes;
 import io.epochsink.protocol.v1.SourceCoverage;
 import io.epochsink.protocol.v1.SourceSpec;
 import io.epochsink.writer.log.LogEpoch;
@@ -8,6 +9,7 @@ import io.epochsink.writer.log.SliceCoverage;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Computes {@code Report.coverage} for one writer in one round. */
@@ -15,25 +17,29 @@ final class CoverageReporter {
     /** This much of a lead is taken for the delay of a message. */
     private static final long MAX_IGNORED_LEAD_MILLIS = 500;
 
+    /** When a message was sent, on the coordinator's clock, and when it was received, on this process's clocks. */
+    private record Clocks(long sentUnixMillis, long receiptUnixMillis, long receiptNanos) {}
+
     /** A built-in source supplies end offsets, even if its first request for them has not returned yet. */
     private final boolean isBuiltInSource;
 
     private OptionalLong listedUnixMillis = OptionalLong.empty();
-    private long clockLeadMillis;
+    private long listedNanos;
+    private @Nullable Clocks clocks;
     private @Nullable LogEpoch lastEpoch;
     private Optional<SourceCoverage> lastCoverage = Optional.empty();
 
     CoverageReporter(SourceSpec source) {
-        isBuiltInSource = !source.getType().isEmpty() && !source.getType().equals("application");
+        isBuiltInSource = SourceTypes.isBuiltIn(source);
     }
 
-    void markSlicesListed(long unixMillis) {
+    void markSlicesListed(long unixMillis, long nowNanos) {
         listedUnixMillis = OptionalLong.of(unixMillis);
+        listedNanos = nowNanos;
     }
 
-    /** {@code leadMillis} is an upper bound of how far this process's clock is ahead of the coordinator's. */
-    void setClockLead(long leadMillis) {
-        clockLeadMillis = Math.max(0, leadMillis - MAX_IGNORED_LEAD_MILLIS);
+    void setClocks(long sentUnixMillis, long receiptUnixMillis, long receiptNanos) {
+        clocks = new Clocks(sentUnixMillis, receiptUnixMillis, receiptNanos);
     }
 
     /** The result for one epoch is computed once, so that a later sample does not make a report differ from its draft. */
@@ -51,18 +57,31 @@ final class CoverageReporter {
         }
         SourceCoverage.Builder coverage = SourceCoverage.newBuilder().setCoveredUnixMs(Long.MAX_VALUE);
         for (SliceCoverage slice : slices) {
-            if (slice.coveredUnixMillis() < coverage.getCoveredUnixMs()) {
-                coverage.setCoveredUnixMs(slice.coveredUnixMillis()).setSlowestSlice(slice.slice());
+            long coveredMillis = correctTime(slice.coveredUnixMillis(), slice.receiptNanos());
+            if (coveredMillis < coverage.getCoveredUnixMs()) {
+                coverage.setCoveredUnixMs(coveredMillis).setSlowestSlice(slice.slice());
             }
             coverage.setRemainingOffsetCount(
                     LongMath.saturatedAdd(coverage.getRemainingOffsetCount(), slice.remainingOffsetCount()));
         }
         if (coverage.getCoveredUnixMs() == SliceCoverage.NO_TIME) {
             coverage.clearCoveredUnixMs();
-        } else if (!slices.isEmpty()) {
-            coverage.setCoveredUnixMs(coverage.getCoveredUnixMs() - clockLeadMillis);
         }
-        listedUnixMillis.ifPresent(millis -> coverage.setListedUnixMs(millis - clockLeadMillis));
+        listedUnixMillis.ifPresent(millis -> coverage.setListedUnixMs(correctTime(millis, listedNanos)));
         return Optional.of(coverage.build());
+    }
+
+    /**
+     * Subtracts this process's lead over the coordinator's clock from a time that it had at {@code nanos}. The lead was
+     * larger then if its clock has stepped back since, so the time's age on the monotonic clock is a second limit.
+     */
+    private long correctTime(long unixMillis, long nanos) {
+        if (clocks == null || unixMillis == SliceCoverage.NO_TIME) {
+            return unixMillis;
+        }
+        long latestSendMillis = clocks.sentUnixMillis() + MAX_IGNORED_LEAD_MILLIS;
+        return Math.min(
+                unixMillis - Math.max(0, clocks.receiptUnixMillis() - latestSendMillis),
+                latestSendMillis - TimeUnit.NANOSECONDS.toMillis(clocks.receiptNanos() - nanos));
     }
 }

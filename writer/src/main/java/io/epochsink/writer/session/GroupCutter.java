@@ -92,6 +92,10 @@ final class GroupCutter {
         return cutters.stream().anyMatch(EpochCutter::hasUnreadOffsets);
     }
 
+    boolean isEndSampleOverdue() {
+        return cutters.stream().anyMatch(EpochCutter::isEndSampleOverdue);
+    }
+
     /** Cuts the next epoch. {@link FairShares} divides its bytes among the logs. A deferred group's epoch is empty. */
     List<LogEpoch> cutEpoch(int maxFileCount, boolean isDeferred) {
         if (maxFileCount >= shortenedFileCount * 3L / 2) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochsink.protocol.Limits;
+import io.epochsink.protocol.SourceTypes;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.EpochLimit;
 import io.epochsink.protocol.v1.FileBudget;
@@ -144,8 +145,8 @@ final class StagingGroup {
             return;
         }
         if (progress.getSentUnixMs() > 0) {
-            long leadMillis = loop.getUnixMillis() - progress.getSentUnixMs();
-            members.forEach(member -> member.coverage.setClockLead(leadMillis));
+            members.forEach(member ->
+                    member.coverage.setClocks(progress.getSentUnixMs(), loop.getUnixMillis(), loop.getNanoTime()));
         }
         while (!unsaved.isEmpty() && unsaved.getFirst().number() <= progress.getSavedEpoch()) {
             ReportedEpoch epoch = unsaved.removeFirst();
@@ -321,7 +322,10 @@ final class StagingGroup {
             return false;
         }
         members.forEach(member -> member.session.beforeEpochClose());
-        return getCutter().hasPendingBytes() || getCutter().hasUnreadOffsets();
+        return getCutter().hasPendingBytes()
+                || getCutter().hasUnreadOffsets()
+                || (SourceTypes.isBuiltIn(align.getSpec().getSource())
+                        && getCutter().isEndSampleOverdue());
     }
 
     private void reportEpoch(List<LogEpoch> offered, List<LogEpoch> records, StagedEpoch staged) {

@@ -94,7 +94,8 @@ public final class WriterSession {
 
     public void markSlicesListed(RoundId listedRound, long unixMillis) {
         if (membership != null && isCurrentRound(listedRound)) {
-            membership.member.coverage.markSlicesListed(unixMillis);
+            membership.member.coverage.markSlicesListed(
+                    unixMillis, context.loop().getNanoTime());
         }
     }
 

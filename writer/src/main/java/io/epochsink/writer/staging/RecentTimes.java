@@ -1,8 +1,12 @@
 package io.epochsink.writer.staging;
 
+import com.google.common.math.IntMath;
 import com.google.common.math.LongMath;
+import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 
 /** The event times of a slice's latest records, among which a small minority cannot lead. See journal/source-time.md. */
 final class RecentTimes {
@@ -14,8 +18,8 @@ final class RecentTimes {
     /** A gap is at least this many times the usual distance between two times. */
     private static final int GAP_FACTOR = 10;
 
-    /** The largest of each this many distances is a possible pause, and does not count towards the usual distance. */
-    private static final int DISTANCES_PER_PAUSE = 8;
+    /** One of each this many distances can be a pause. A distance that recurs more often is part of the usual pattern. */
+    private static final int DISTANCES_PER_PAUSE = 16;
 
     /** A ring, once it has {@link #CAPACITY} elements. */
     private long[] micros = new long[INITIAL_CAPACITY];
@@ -78,15 +82,28 @@ final class RecentTimes {
         return sorted[index];
     }
 
-    /** A trimmed mean. The median would be 0 for records that arrive in small bursts. */
+    /**
+     * The mean distance from {@code firstIndex} to {@code lastIndex}, in which a pause counts only as much as the largest
+     * distance that recurs up to {@code lastIndex}. The median would be 0 for records that arrive in bursts.
+     */
     private static double computeUsualDistance(long[] sorted, int firstIndex, int lastIndex) {
-        int count = lastIndex - firstIndex;
-        double[] distances = new double[count];
-        Arrays.setAll(
-                distances, index -> (double) sorted[firstIndex + index + 1] - (double) sorted[firstIndex + index]);
-        Arrays.sort(distances);
-        int keptCount = Math.max(1, count * (DISTANCES_PER_PAUSE - 1) / DISTANCES_PER_PAUSE);
-        return Arrays.stream(distances).limit(keptCount).average().orElse(0);
+        if (lastIndex - firstIndex <= 1) {
+            // Fewer than eight times have no pattern.
+            return (double) sorted[lastIndex] - (double) sorted[firstIndex];
+        }
+        double[] distances = streamDistances(sorted, 0, lastIndex).sorted().toArray();
+        int pauseCount = IntMath.divide(distances.length, DISTANCES_PER_PAUSE, RoundingMode.UP);
+        double maxDistance = distances[Math.max(0, distances.length - 1 - pauseCount)];
+        return streamDistances(sorted, firstIndex, lastIndex)
+                .map(distance -> Math.min(distance, maxDistance))
+                .average()
+                .orElseThrow();
+    }
+
+    private static DoubleStream streamDistances(long[] sorted, int firstIndex, int lastIndex) {
+        return IntStream.range(firstIndex, lastIndex)
+                .filter(index -> sorted[index] != NO_TIME)
+                .mapToDouble(index -> (double) sorted[index + 1] - (double) sorted[index]);
     }
 
     /**

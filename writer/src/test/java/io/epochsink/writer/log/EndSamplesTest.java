@@ -11,7 +11,7 @@ class EndSamplesTest {
     void sliceThatAlwaysLagsKeepsAdvancing() {
         int lag = 100 * EndSamples.MAX_SAMPLE_COUNT;
         for (long time = 0; time < 20L * lag; time++) {
-            samples.addSample(time, time);
+            samples.addSample(time, time, 0);
             long savedOffset = time - lag;
             samples.removeSuperseded(savedOffset);
             if (savedOffset >= 0) {
@@ -23,19 +23,19 @@ class EndSamplesTest {
 
     @Test
     void laterSampleWithALowerEndReplacesEarlierOnes() {
-        samples.addSample(1_000, 10);
-        samples.addSample(2_000, 25);
-        samples.addSample(3_000, 20);
+        samples.addSample(1_000, 10, 0);
+        samples.addSample(2_000, 25, 0);
+        samples.addSample(3_000, 20, 0);
 
-        assertThat(samples.getCoverage(0, 9)).isEqualTo(new SliceCoverage(0, true, SliceCoverage.NO_TIME, 11));
-        assertThat(samples.getCoverage(0, 19)).isEqualTo(new SliceCoverage(0, true, 1_000, 1));
-        assertThat(samples.getCoverage(0, 20)).isEqualTo(new SliceCoverage(0, true, 3_000, 0));
+        assertThat(samples.getCoverage(0, 9)).isEqualTo(new SliceCoverage(0, true, SliceCoverage.NO_TIME, 0, 11));
+        assertThat(samples.getCoverage(0, 19)).isEqualTo(new SliceCoverage(0, true, 1_000, 0, 1));
+        assertThat(samples.getCoverage(0, 20)).isEqualTo(new SliceCoverage(0, true, 3_000, 0, 0));
     }
 
     @Test
     void stepBackOfTheClockRemovesTheLaterTimes() {
-        samples.addSample(9_000, 10);
-        samples.addSample(2_000, 20);
+        samples.addSample(9_000, 10, 0);
+        samples.addSample(2_000, 20, 0);
 
         assertThat(samples.getCoverage(0, 15).coveredUnixMillis()).isEqualTo(SliceCoverage.NO_TIME);
     }

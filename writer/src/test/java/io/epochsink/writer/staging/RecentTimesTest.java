@@ -49,6 +49,19 @@ class RecentTimesTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"8, 0", "8, 1000"})
+    void regularBurstsAreNotDelayed(int burstSize, long spacingMicros) {
+        RecentTimes times = new RecentTimes();
+        for (long index = 0; index < 400; index++) {
+            long micros = TimeUnit.MINUTES.toMicros(15 * (index / burstSize)) + index % burstSize * spacingMicros;
+            times.addTime(micros);
+            if (index >= 128) {
+                assertThat(times.getSupportedMicros()).isEqualTo(micros);
+            }
+        }
+    }
+
     @Test
     void smallBurstsAreNotDelayed() {
         RecentTimes times = new RecentTimes();

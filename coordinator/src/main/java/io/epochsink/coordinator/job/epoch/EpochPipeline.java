@@ -248,6 +248,7 @@ public final class EpochPipeline {
             boolean isIdle = alignedJob.getSpec().getIdleEpochIntervalMs() > 0
                     && epoch.limits.isEmpty()
                     && !EpochTimes.awaitsSavedThroughTime(written.getCheckpoint())
+                    && !EpochTimes.isSamplingStalled(alignedJob.getSpec(), lastPrepared, written)
                     && written.getCheckpoint().getCompleteness().getRemainingOffsetCount() == 0
                     && written.getCheckpoint().getEndOffsetsList().equals(lastPrepared.getEndOffsetsList())
                     && groupsByStream.values().stream().allMatch(group -> group.isDeclared);

@@ -3,9 +3,13 @@ package io.epochsink.coordinator.job.epoch;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import io.epochsink.coordinator.state.Jobs;
+import io.epochsink.protocol.Limits;
+import io.epochsink.protocol.SourceTypes;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.Completeness;
+import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.SourceCoverage;
 import io.epochsink.sources.options.SourceSpecs;
@@ -45,6 +49,17 @@ final class EpochTimes {
 
     static boolean awaitsSavedThroughTime(Checkpoint checkpoint) {
         return checkpoint.hasCompleteness() && !checkpoint.getCompleteness().hasSavedThroughUnixMs();
+    }
+
+    /** Returns whether a built-in source has sampled no end since {@code previous}, for longer than a healthy one takes. */
+    static boolean isSamplingStalled(JobSpec spec, Checkpoint previous, PreparedEpoch epoch) {
+        Completeness completeness = epoch.getCheckpoint().getCompleteness();
+        return SourceTypes.isBuiltIn(spec.getSource())
+                && completeness.hasSavedThroughUnixMs()
+                && completeness.getSavedThroughUnixMs()
+                        == previous.getCompleteness().getSavedThroughUnixMs()
+                && epoch.getClosedAtUnixMs() - completeness.getSavedThroughUnixMs()
+                        >= Limits.MAX_END_SAMPLE_AGE.toMillis();
     }
 
     void setTimes(Checkpoint.Builder checkpoint) {

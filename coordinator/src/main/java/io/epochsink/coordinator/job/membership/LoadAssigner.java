@@ -21,6 +21,20 @@ public final class LoadAssigner {
 
     /** Assigns the slices of {@code job}, whose members and slice owners are those of the previous round. */
     public static SliceAssigner.Assignment assignSlices(JobState job, List<String> members, double[] sliceLoads) {
+        // A move restarts a slice's idle timeout and drops its event time, so it holds the job's source time.
+        // A quiet slice therefore moves only if its owner has left, or if a new member would have no slice.
+        SliceAssigner.Assignment assignment =
+                assignSlices(job, members, sliceLoads, SliceLoads.computeMinLoad(sliceLoads));
+        Set<Integer> owners = Set.copyOf(assignment.record().getSliceOwnersList());
+        Set<String> previousMembers = Set.copyOf(job.getMembersList());
+        boolean hasEmptyNewMember = IntStream.range(0, members.size())
+                .anyMatch(member -> !owners.contains(member) && !previousMembers.contains(members.get(member)));
+        return hasEmptyNewMember ? assignSlices(job, members, sliceLoads, 0) : assignment;
+    }
+
+    /** A slice with at most {@code quietLoad} stays with its owner. */
+    private static SliceAssigner.Assignment assignSlices(
+            JobState job, List<String> members, double[] sliceLoads, double quietLoad) {
         int[] previousOwners = SliceAssigner.findPreviousOwners(job, members);
         int[] owners = previousOwners.clone();
         double[] memberLoads = new double[members.size()];
@@ -29,11 +43,6 @@ public final class LoadAssigner {
                 .boxed()
                 .sorted(Comparator.comparingDouble(slice -> -sliceLoads[slice]))
                 .toList();
-        // A move restarts a slice's idle timeout and drops its event time, so it holds the job's source time. A quiet
-        // slice
-        // therefore moves only if its owner has left, or to give a new member its share.
-        double quietLoad =
-                Set.copyOf(job.getMembersList()).containsAll(members) ? SliceLoads.computeMinLoad(sliceLoads) : 0;
         List<Integer> unassigned = new ArrayList<>();
         for (int slice : slicesByLoad) {
             int owner = owners[slice];

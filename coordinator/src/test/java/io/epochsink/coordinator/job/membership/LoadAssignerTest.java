@@ -65,6 +65,24 @@ class LoadAssignerTest {
     }
 
     @Test
+    void newMemberThatGetsAnActiveSliceTakesNoQuietOne() {
+        Arrays.fill(loads, 1);
+        List<Integer> owners =
+                IntStream.range(0, 39).map(slice -> slice % 3).boxed().toList();
+        loads[0] = 100;
+        loads[39] = 100;
+        job = job.toBuilder()
+                .addAllMembers(MEMBERS.subList(0, 3))
+                .addAllSliceOwners(owners)
+                .build();
+
+        assignSlices();
+
+        assertThat(job.getSliceOwnersList().subList(0, 39)).isEqualTo(owners);
+        assertThat(job.getSliceOwners(39)).isEqualTo(3);
+    }
+
+    @Test
     void noiseMovesNoSlice() {
         Arrays.fill(loads, 100);
         assignSlices();

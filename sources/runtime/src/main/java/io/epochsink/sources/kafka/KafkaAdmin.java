@@ -123,6 +123,11 @@ final class KafkaAdmin {
         return requestOffsets(partitions, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
     }
 
+    /** Requests the offset at which a {@code read_committed} consumer of each partition stops. */
+    ListOffsetsResult requestStableOffsets(Collection<TopicPartition> partitions) {
+        return requestOffsets(partitions, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED);
+    }
+
     private ListOffsetsResult requestOffsets(
             Collection<TopicPartition> partitions, OffsetSpec spec, IsolationLevel isolation) {
         Map<TopicPartition, OffsetSpec> specs = new HashMap<>();

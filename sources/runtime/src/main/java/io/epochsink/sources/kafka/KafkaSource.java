@@ -200,6 +200,8 @@ final class KafkaSource implements Source {
         }
         Map<PartitionSlice, Long> readOffsets =
                 Maps.toMap(slices, slice -> slice.getSlice().getNextOffset());
+        sampleStableOffsets(
+                Maps.filterEntries(readOffsets, entry -> entry.getKey().hadUnreadOffsetsAt(entry.getValue())));
         ListOffsetsResult endOffsets = cluster.getAdmin()
                 .requestHighWatermarks(
                         slices.stream().map(PartitionSlice::getPartition).toList());
@@ -228,5 +230,24 @@ final class KafkaSource implements Source {
                 .ifPresent(view -> cluster.getAdmin()
                         .replaceBootstrapServers(view.response().brokers()));
         return isConfirmed;
+    }
+
+    /** Tells a partition that waits for an open transaction from one that is not read, since a poll reports neither. */
+    private void sampleStableOffsets(Map<PartitionSlice, Long> readOffsets) {
+        Map<PartitionSlice, Long> stalledOffsets = Map.copyOf(readOffsets);
+        if (stalledOffsets.isEmpty()) {
+            return;
+        }
+        ListOffsetsResult stableOffsets = cluster.getAdmin()
+                .requestStableOffsets(stalledOffsets.keySet().stream()
+                        .map(PartitionSlice::getPartition)
+                        .toList());
+        stalledOffsets.forEach((slice, readOffset) -> {
+            var unused = stableOffsets.partitionResult(slice.getPartition()).whenComplete((stable, error) -> {
+                if (error == null && stable.offset() >= 0 && stable.offset() <= readOffset) {
+                    slice.recordStableOffsetReached();
+                }
+            });
+        });
     }
 }

@@ -51,6 +51,9 @@ final class PartitionSlice {
     private boolean isWaitingForSchema;
     private volatile boolean isStopped;
     private volatile long stableOffsetExpiryNanos = System.nanoTime();
+    /** The slice's next offset at the latest end sample, if that was before the end; otherwise -1. */
+    private volatile long laggingOffset = -1;
+
     private volatile @Nullable FetchError fetchError;
     private volatile @Nullable Throwable requestError;
     /** Why the slice waits for its mirrored position; empty if it does not. */
@@ -180,9 +183,14 @@ final class PartitionSlice {
                 slice.whenSaved(slice.getNextOffset() - 1).thenRun(() -> failJob(new SourceException(truncationError)));
     }
 
-    /** Records that a fetch has reached the last stable offset, which an open transaction holds. */
+    /** Records that the slice has reached the last stable offset, which an open transaction holds. */
     void recordStableOffsetReached() {
         stableOffsetExpiryNanos = System.nanoTime() + STABLE_OFFSET_LIFETIME.toNanos();
+    }
+
+    /** Returns whether the latest end sample found the slice at {@code readOffset}, and before the end. */
+    boolean hadUnreadOffsetsAt(long readOffset) {
+        return laggingOffset == readOffset;
     }
 
     boolean isAtStableOffset() {
@@ -194,6 +202,7 @@ final class PartitionSlice {
      * request, is of a truncated log or a former leader, and proves nothing.
      */
     void recordEndSample(Instant time, long readOffset, long endOffset) {
+        laggingOffset = endOffset > readOffset ? readOffset : -1;
         if (endOffset < readOffset || !truncationError.isEmpty()) {
             return;
         }

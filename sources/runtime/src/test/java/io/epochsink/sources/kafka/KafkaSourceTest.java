@@ -72,6 +72,24 @@ class KafkaSourceTest extends SingleBrokerTest {
         }
     }
 
+    /** A poll without any record reports no position. */
+    @Test
+    void onlyPartitionOfAConsumerWaitsForAnOpenTransaction() throws Exception {
+        kafka.createTopic(1);
+        try (Producer<String, String> producer =
+                kafka.openProducer(Map.of("transactional.id", kafka.topic, "transaction.timeout.ms", 600_000))) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            kafka.sendValues(producer, 0, "key", createValues(0, 1));
+            Source source = kafka.openSource();
+            FakeSliceWriter slice = readTopic(source, 1).get(0);
+
+            waitUntil(() -> source.isWaitingForProducer(slice));
+
+            assertThat(slice.getCaughtUpCount()).isZero();
+        }
+    }
+
     /** Each record of the transaction puts its partition into a fetch response, with no record and a lag of 0. */
     @Test
     void partitionIsNotCaughtUpWhileAnOpenTransactionGrows() throws Exception {

@@ -127,8 +127,10 @@ Each entry records one design decision: the problem, the options with their figu
 - [Erased rows stayed in a paused table, under a tag, and during steady deletes](bug-erased-rows-stay.md)
 - [A slice was idle during a transaction or an outage](bug-false-idleness.md)
 - [A writer's fast clock carried the saved-through time past unsaved records](bug-fast-writer-clock.md)
+- [One 403 ended the renewal of a bearer token](bug-forbidden-table-ends-token-renewal.md)
 - [Files of a writer in another language were never merged](bug-foreign-staged-files-never-merged.md)
 - [Former column names were lost with their schemas](bug-forgotten-column-names.md)
+- [A paused node forgot `node drain`](bug-forgotten-drain.md)
 - [A confirmed rollback was forgotten, and deletes counted as one](bug-forgotten-rollback.md)
 - [The Helm hook succeeded without applying a job file](bug-helm-hook-reports-success.md)
 - [A hung disk on the Raft leader stopped every job](bug-hung-disk-of-the-leader.md)
@@ -164,13 +166,16 @@ Each entry records one design decision: the problem, the options with their figu
 - [A union's record gained a column that a later record had filled](bug-record-gains-secondary-column.md)
 - [A recreated dead-letter table kept the files of its predecessor](bug-recreated-dead-letter-table-shares-files.md)
 - [A recreated topic's records were saved while one broker was stale](bug-recreated-topic-and-stale-broker.md)
+- [A timed-out `job submit` started after a refused `job delete`](bug-refused-command-settles-nothing.md)
 - [An epoch was committed in a removed partition spec](bug-removed-partition-spec.md)
 - [A removed watermark counted as a restore of the catalog](bug-removed-watermark-counts-as-restore.md)
 - [The logged lines of a repaired gzip file were saved](bug-repaired-gzip-saves-old-lines.md)
 - [A replay ran out of memory on compacted dead letters](bug-replay-downloads-whole-files.md)
+- [A repeated `job update` reused a stale validation](bug-repeated-update-reuses-validation.md)
 - [A replay ignored a changed unit in the schema file](bug-replay-ignores-unit-change.md)
 - [A replay saved an old dead letter twice, and trusted a replaced `main`](bug-replay-trusts-row-counts.md)
 - [The least privileged certificates could exhaust a coordinator's heap](bug-requests-exhaust-the-heap.md)
+- [`job rescale` lowered `min_writers` permanently](bug-rescale-lowers-min-writers.md)
 - [The procedure for a restored catalog omitted deleted jobs](bug-restore-omits-deleted-job.md)
 - [After a restore of the catalog, a resubmitted job skipped saved records](bug-restore-skips-saved-records.md)
 - [A resumed job hung after a broker's restore](bug-restored-broker-hangs-job.md)
@@ -196,6 +201,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [A stopped node stayed `disk stalled`](bug-stopped-node-stayed-disk-stalled.md)
 - [A Protobuf rename that the job had already saved became ambiguous after the upgrade](bug-stored-rename-is-doubted.md)
 - [A Spark stream committed a batch twice on Nessie](bug-stream-commits-twice-on-nessie.md)
+- [Operators' procedures that got stuck](bug-stuck-operator-procedures.md)
 - [Two JSON keys shared a suffixed column](bug-suffixed-column-shared.md)
 - [Spark could not read a table whose name has `#`](bug-table-name-with-hash.md)
 - [A tag that expiry removed was not restored, or got another schema](bug-tag-is-not-restored.md)
@@ -215,4 +221,3 @@ Each entry records one design decision: the problem, the options with their figu
 - [Values in another field's column, or in two units](bug-values-in-other-columns.md)
 - [A job of a dropped table held the source time of the new one](bug-watermark-of-dropped-table.md)
 - [Wrong event times advanced the source time](bug-wrong-event-times-count.md)
-- [Open bugs that testers of the second fixes found](bug-open-after-second-fixes.md)

@@ -40,17 +40,6 @@ def test_table_leaves_committer_that_cannot_upload(start_cluster):
     assert has_failed_over(cluster)
 
 
-@known_issue(seconds=35, strict=False)
-def test_node_stays_drained_after_pause(start_cluster):
-    cluster = start_cluster(coordinator_count=3)
-    cluster.run_command("node", "drain", "c1")
-    cluster.pause_process("c1")
-    time.sleep(5)
-    cluster.resume_process("c1")
-    time.sleep(10)
-    assert cluster.get_nodes()["c1"]["draining"]
-
-
 @known_issue(seconds=80, strict=False)
 def test_smaller_standby_replaces_process_that_cannot_upload(cluster):
     Producer(cluster, "a", file_count=4)

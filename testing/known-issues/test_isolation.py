@@ -1,18 +1,14 @@
 """P9: a fault or a load of one job must not delay the records of another."""
 
-import base64
 import contextlib
 import fcntl
 import itertools
-import json
 import signal
 import time
 
 import pytest
-import requests
 
 from harness.conditions import known_issue, wait_for_precondition, wait_until
-from harness.proxies import start_http_server
 from harness.records import (
     Producer,
     append_records,
@@ -88,49 +84,3 @@ def test_hung_source_file_delays_no_other_job(cluster, start_other_job):
         wait_for_precondition(try_lease, "a lease of the file")
         file.write(format_lines("a", [1]))
         assert producer.measure_longest_wait(30, 10) <= 10
-
-
-@known_issue(seconds=100, strict=False)
-def test_forbidden_table_does_not_end_token_renewal(start_cluster):
-    cluster, expiry_times = start_cluster(coordinator_count=0), {}
-
-    def issue_token(lifetime_seconds):
-        expiry_time = int(time.time() + lifetime_seconds)
-        parts = [{"alg": "none"}, {"exp": expiry_time, "jti": len(expiry_times)}, "signature"]
-        token = ".".join(base64.urlsafe_b64encode(json.dumps(part).encode()).decode().rstrip("=") for part in parts)
-        expiry_times[token] = expiry_time
-        return token
-
-    def handle_request(method, path, headers, body):
-        """Exchange a token, or forward a request to table-sim."""
-        if path.endswith("/oauth/tokens"):
-            token_type = "urn:ietf:params:oauth:token-type:access_token"
-            return 200, json.dumps(
-                {
-                    "access_token": issue_token(20),
-                    "token_type": "bearer",
-                    "expires_in": 20,
-                    "issued_token_type": token_type,
-                }
-            )
-        is_expired = expiry_times.get(headers.get("Authorization", "").removeprefix("Bearer "), 0) < time.time()
-        if is_expired or "/namespaces/finance/" in path:
-            status, error_type = (401, "NotAuthorizedException") if is_expired else (403, "ForbiddenException")
-            return status, json.dumps({"error": {"code": status, "type": error_type, "message": "refused"}})
-        response = requests.request(
-            method, cluster.simulator.uri + path, data=body, headers={"Content-Type": "application/json"}, timeout=60
-        )
-        return response.status_code, response.text
-
-    cluster.start_coordinators(
-        1, f"--catalog=uri={start_http_server(cluster, handle_request)}", f"--catalog=token={issue_token(60)}"
-    )
-    first_expiry_time = min(expiry_times.values())
-    cluster.start_writer("wa", {"a": 1})
-    cluster.try_command("job", "submit", cluster.write_job_file("a"))
-    Producer(cluster, "a")
-    time.sleep(max(0, first_expiry_time + 3 - time.time()))
-    cluster.try_command("job", "submit", cluster.write_job_file("b", "finance.invoices"), "--timeout=3s")
-    time.sleep(5)
-    assert wait_until(lambda: cluster.fetch_page("c0", "api/jobs/a"), 10)
-    assert cluster.wait_for_progress("a", 25)

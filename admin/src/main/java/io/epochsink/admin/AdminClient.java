@@ -147,7 +147,8 @@ public final class AdminClient implements AutoCloseable {
      * @return the names of the {@link JobSpec} fields that differ
      */
     public List<String> updateJob(JobFile file, boolean isDryRun) {
-        JobSpec current = getJob(file.buildSpec(Instant.EPOCH).getName()).getSpec();
+        String name = file.buildSpec(Instant.EPOCH).getName();
+        JobSpec current = (isDryRun ? getJob(name) : getJobForChange(name)).getSpec();
         JobSpec spec = file.buildSpec(
                 SourceSpecs.parseOptions(current.getSource()) instanceof GeneratorOptions generator
                         ? generator.startTime()
@@ -190,6 +191,32 @@ public final class AdminClient implements AutoCloseable {
         return call(stub -> stub.getJob(GetJobRequest.newBuilder().setJob(job).build()));
     }
 
+    /** Like {@link #getJob}, but throws {@code NOT_FOUND} only once no earlier submission can create the job. */
+    JobDetails getJobForChange(String job) {
+        return findJob(job).orElseGet(() -> {
+            try {
+                // No job has an empty UUID, so this is always refused, which settles the earlier commands.
+                alterJob(AlterJob.newBuilder().setJob(job).setDelete(""));
+            } catch (AdminException error) {
+                if (error.getCode() != Status.Code.FAILED_PRECONDITION) {
+                    throw error;
+                }
+            }
+            return getJob(job);
+        });
+    }
+
+    private Optional<JobDetails> findJob(String job) {
+        try {
+            return Optional.of(getJob(job));
+        } catch (AdminException error) {
+            if (error.getCode() != Status.Code.NOT_FOUND) {
+                throw error;
+            }
+            return Optional.empty();
+        }
+    }
+
     public TableStatus getTable(String table) {
         return call(stub ->
                 stub.getTable(GetTableRequest.newBuilder().setTable(table).build()));
@@ -220,7 +247,9 @@ public final class AdminClient implements AutoCloseable {
 
     /** Removes the job from the cluster. Its rows and its watermark stay in the table. */
     public void deleteJob(String job) {
-        alterJob(AlterJob.newBuilder().setJob(job).setDelete(getJobStatus(job).getJobUuid()));
+        alterJob(AlterJob.newBuilder()
+                .setJob(job)
+                .setDelete(getJobForChange(job).getStatus().getJobUuid()));
     }
 
     /** Leaves a deleted job out of the source time of {@code table}, until it is submitted again. */

@@ -15,6 +15,7 @@ import java.util.function.Function;
 final class CommandAttempts {
     private final Function<AdminBlockingStub, Acknowledgement> change;
     private Command command = Command.getDefaultInstance();
+    private String replacedId = "";
     private boolean outcomeUnknown;
 
     CommandAttempts(Function<AdminBlockingStub, Acknowledgement> change) {
@@ -32,7 +33,9 @@ final class CommandAttempts {
         }
         Metadata headers = new Metadata();
         if (!command.getId().isEmpty()) {
-            headers.put(CommandHeader.KEY, command);
+            headers.put(
+                    CommandHeader.KEY,
+                    command.toBuilder().setReplacedId(replacedId).build());
         }
         outcomeUnknown = true;
         try {
@@ -42,6 +45,7 @@ final class CommandAttempts {
                 throw error;
             }
             // No attempt can be applied any more. The other command was concurrent, so this one may follow it.
+            replacedId = command.getId();
             command = Command.getDefaultInstance();
             outcomeUnknown = false;
             throw Status.UNAVAILABLE

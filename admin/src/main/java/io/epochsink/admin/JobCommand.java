@@ -191,7 +191,7 @@ public final class JobCommand {
             @Option(names = "--retire", description = "Also leave it out of the table's source time.") boolean retires,
             @Mixin ConnectionOptions connection) {
         try (AdminClient client = connection.openForChange()) {
-            String table = client.getJobStatus(job).getTable();
+            String table = client.getJobForChange(job).getStatus().getTable();
             client.deleteJob(job);
             getOut().printf("Job %s is deleted. If it is submitted again, it continues from the table.%n", job);
             if (retires) {

@@ -73,6 +73,36 @@ class RestAuthenticationTest {
         server.stop(0);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void forbiddenTableDoesNotDiscardTheOnlyValidToken(boolean isConfigPublic) {
+        tokenVersion.set(1);
+        AtomicInteger connectionCount = new AtomicInteger();
+        server.removeContext("/v1/config");
+        // Only the first connection obtains a valid token, as if the configured one had expired since.
+        server.createContext("/v1/config", exchange -> {
+            boolean isFirst = connectionCount.incrementAndGet() == 1;
+            sendJson(
+                    exchange,
+                    isFirst || isConfigPublic ? 200 : 401,
+                    "{\"defaults\":{},\"overrides\":{%s}}".formatted(isFirst ? "\"token\": \"catalog-1\"" : ""));
+        });
+        server.createContext("/v1/namespaces/finance", exchange -> sendJson(exchange, 403, "{}"));
+        String uri = "http://localhost:" + server.getAddress().getPort();
+        try (CatalogClient bearer =
+                new CatalogClient(Map.of("uri", uri, "oauth2-server-uri", uri + "/tokens", "token", "catalog-0"))) {
+            assertThat(bearer.loadTable(TABLE, null)).isPresent();
+
+            TableFixture.repeatUntil("the client connects again", () -> {}, () -> {
+                assertThatThrownBy(() -> bearer.loadTable(TableIdentifier.of("finance", "invoices"), null))
+                        .hasMessageContaining("HTTP 40");
+                return connectionCount.get() > 1;
+            });
+
+            assertThat(bearer.loadTable(TABLE, null)).isPresent();
+        }
+    }
+
     @Test
     void commitUsesTheTokenThatTheLoadReturned() {
         client.loadTable(TABLE, null);

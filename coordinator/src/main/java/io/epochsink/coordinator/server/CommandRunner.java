@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class CommandRunner implements ServerInterceptor {
     private static final Context.Key<Command> SENT_COMMAND = Context.key("epochsink-command");
 
+    /** A longer subject has no valid name, and is not stored in the state. */
+    private static final int MAX_SUBJECT_LENGTH = 256;
+
     /** Validates a change, and appends its record with {@code command}. */
     interface Attempt {
         CompletableFuture<?> appendChange(ClusterState state, Command command);
@@ -104,7 +107,31 @@ final class CommandRunner implements ServerInterceptor {
                 .exceptionallyCompose(error ->
                         AdminService.convertError(Futures.unwrapError(error)).getCode() == Status.Code.UNAVAILABLE
                                 ? CompletableFuture.failedFuture(error)
-                                : confirmRefusal(command, error, conflictStatus));
+                                : confirmRefusal(command, error, conflictStatus)
+                                        .exceptionallyCompose(failure ->
+                                                Futures.unwrapError(error).equals(Futures.unwrapError(failure))
+                                                        ? excludeEarlierCommands(command, error, conflictStatus)
+                                                        : CompletableFuture.failedFuture(failure)));
+    }
+
+    /**
+     * Fails with {@code refusal} once no command of the subject that began earlier can be applied. A command without effect
+     * ensures that. It has the base of the refused one, so it conflicts with a command that may have ended the cause.
+     */
+    private CompletableFuture<Command> excludeEarlierCommands(
+            Command refused, Throwable refusal, Status conflictStatus) {
+        if (refused.getSubject().length() > MAX_SUBJECT_LENGTH) {
+            return CompletableFuture.failedFuture(refusal);
+        }
+        Command substitute =
+                refused.toBuilder().setId(UUID.randomUUID().toString()).build();
+        return member.append(Commands.attachCommand(ClusterTransitions.NO_OPERATION, substitute))
+                .thenCompose(result -> CompletableFuture.failedFuture(
+                        result.getRejection().isEmpty()
+                                ? refusal
+                                : conflictStatus
+                                        .withDescription(result.getRejection())
+                                        .asRuntimeException()));
     }
 
     /** The cause of a refusal may be that another attempt was applied, and one may still be on its way. */

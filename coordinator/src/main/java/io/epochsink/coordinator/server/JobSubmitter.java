@@ -53,14 +53,17 @@ final class JobSubmitter {
     private static final Executor POLL_EXECUTOR =
             CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
 
+    private record OvertakenUpdate(String commandId, AlterJob request) {}
+
     private final Warehouse warehouse;
     private final RequestSubmitter requests;
     private final NodeHost host;
     /**
      * The table settings of valid updates that another command overtook during their validation. The client begins again
-     * at once, and would be overtaken again if that attempt also waited for the catalog.
+     * at once, and would be overtaken again if that attempt also waited for the catalog. Another run of the client is
+     * validated again, because the table may have changed before it began.
      */
-    private final Cache<AlterJob, Optional<TableRequest>> overtakenUpdates = CacheBuilder.newBuilder()
+    private final Cache<OvertakenUpdate, Optional<TableRequest>> overtakenUpdates = CacheBuilder.newBuilder()
             .maximumSize(16)
             .expireAfterWrite(Duration.ofSeconds(30))
             .build();
@@ -112,7 +115,7 @@ final class JobSubmitter {
                 .build();
         boolean isDryRun = request.getReplaceSpec().getDryRun();
         CompletableFuture<Optional<TableRequest>> validation = Optional.ofNullable(
-                        overtakenUpdates.asMap().remove(request))
+                        overtakenUpdates.asMap().remove(new OvertakenUpdate(command.getReplacedId(), request)))
                 .map(CompletableFuture::completedFuture)
                 // Without columns, a table that was dropped is not created again.
                 .orElseGet(() -> prepareTable(
@@ -123,7 +126,7 @@ final class JobSubmitter {
                     if (!command.getId().isEmpty()
                             && Commands.findConflict(currentState.get(), command)
                                     .isPresent()) {
-                        overtakenUpdates.put(request, settings);
+                        overtakenUpdates.put(new OvertakenUpdate(command.getId(), request), settings);
                     }
                 }));
     }

@@ -1,6 +1,7 @@
 package io.epochsink.coordinator.server;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
 import io.epochsink.coordinator.raft.ClusterStatus.Member;
 import io.epochsink.coordinator.raft.RaftNode;
 import io.epochsink.coordinator.state.DeadLetterDrains;
@@ -29,6 +30,8 @@ import java.util.function.Function;
 
 /** Answers status queries for the whole cluster, from any node. Futures fail with a {@link StatusRuntimeException}. */
 final class StatusReader {
+    private static final int MAX_LISTED_JOB_COUNT = 10;
+
     private final RaftNode member;
     private final NodeStatusClient nodes;
 
@@ -125,20 +128,32 @@ final class StatusReader {
         Map<String, LocalStatusRequest.Builder> requestsByNode = new HashMap<>();
         Function<Ownership, LocalStatusRequest.Builder> getRequest = owner -> requestsByNode.computeIfAbsent(
                 owner.getNodeId(), id -> LocalStatusRequest.newBuilder().setSummary(summary));
-        for (JobState job : jobs) {
-            String table = job.getSpec().getTable();
-            getRequest.apply(job.getOwner()).addJobs(job.getSpec().getName());
-            getRequest
-                    .apply(state.getTablesOrDefault(table, Ownership.getDefaultInstance()))
-                    .addTables(table);
-        }
+        jobs.forEach(
+                job -> getRequest.apply(job.getOwner()).addJobs(job.getSpec().getName()));
+        jobs.stream()
+                .map(job -> job.getSpec().getTable())
+                .distinct()
+                .forEach(table -> getRequest
+                        .apply(state.getTablesOrDefault(table, Ownership.getDefaultInstance()))
+                        .addTables(table));
         return Futures.collectResults(requestsByNode.entrySet().stream()
                         .map(entry -> nodes.fetchStatus(
                                 state, entry.getKey(), entry.getValue().build()))
                         .toList())
                 .thenApply(reports -> jobs.stream()
                         .map(job -> JobDetailsMerger.mergeDetails(state, job, reports))
+                        .map(details -> summary ? truncateSourceTimeJobs(details) : details)
                         .toList());
+    }
+
+    /** Each job of a list has a copy of its table's status, so all names would make the list's size quadratic. */
+    private static JobDetails truncateSourceTimeJobs(JobDetails details) {
+        JobDetails.Builder summary = details.toBuilder();
+        summary.getCommitterBuilder()
+                .clearSourceTimeJobs()
+                .addAllSourceTimeJobs(
+                        Iterables.limit(details.getCommitter().getSourceTimeJobsList(), MAX_LISTED_JOB_COUNT));
+        return summary.build();
     }
 
     private static NodeStatus describeNode(ClusterState state, Member peer, String leaderId) {

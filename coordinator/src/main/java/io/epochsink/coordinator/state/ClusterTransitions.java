@@ -110,7 +110,13 @@ public final class ClusterTransitions {
         if (isLive(state, node.getId(), node.getIncarnation())) {
             return state;
         }
-        ClusterState.Builder next = state.toBuilder().putNodes(node.getId(), node);
+        NodeState expired = state.getExpiredNodesOrDefault(node.getId(), NodeState.getDefaultInstance());
+        boolean staysDrained = expired.getDraining() && expired.getIncarnation().equals(node.getIncarnation());
+        ClusterState.Builder next = state.toBuilder()
+                .removeExpiredNodes(node.getId())
+                .putNodes(
+                        node.getId(),
+                        staysDrained ? node.toBuilder().setDraining(true).build() : node);
         if (state.getClusterUuid().isEmpty()) {
             next.setClusterUuid(record.getProposedClusterUuid());
         }
@@ -118,9 +124,14 @@ public final class ClusterTransitions {
     }
 
     private static ClusterState expireNode(ClusterState state, ExpireNode record) {
-        return isLive(state, record.getNodeId(), record.getIncarnation())
-                ? state.toBuilder().removeNodes(record.getNodeId()).build()
-                : state;
+        if (!isLive(state, record.getNodeId(), record.getIncarnation())) {
+            return state;
+        }
+        ClusterState.Builder next = state.toBuilder().removeNodes(record.getNodeId());
+        if (FormatVersions.hasVersion(state, 4)) {
+            next.putExpiredNodes(record.getNodeId(), state.getNodesOrThrow(record.getNodeId()));
+        }
+        return next.build();
     }
 
     public static boolean isLive(ClusterState state, String nodeId, String incarnation) {
@@ -175,7 +186,10 @@ public final class ClusterTransitions {
                 JOB_CHANGED_REASON);
         return switch (record.getActionCase()) {
             case RESCALE_TO_WRITER_COUNT ->
-                putJob(state, JobTransitions.rescaleJob(job, record.getRescaleToWriterCount()));
+                putJob(
+                        state,
+                        JobTransitions.rescaleJob(
+                                job, record.getRescaleToWriterCount(), FormatVersions.hasVersion(state, 4)));
             case PAUSED ->
                 putJob(state, record.getPaused() ? JobTransitions.pauseJob(job) : JobTransitions.resumeJob(job));
             case REPLACE_SPEC -> replaceSpec(state, job, record.getReplaceSpec());
@@ -193,11 +207,11 @@ public final class ClusterTransitions {
     private static ClusterState replaceSpec(ClusterState state, JobState job, ReplaceSpec change)
             throws RejectedRecordException {
         if (job.getSpec().equals(change.getSpec())) {
-            return state;
+            return putJob(state, job.toBuilder().clearDefinedMinWriterCount().build());
         }
         require(job.getSpec().equals(change.getExpected()), "The job was changed meanwhile; repeat the update");
         JobDefinitions.validateUpdate(job.getSpec(), change.getSpec());
-        JobState.Builder next = job.toBuilder().setSpec(change.getSpec());
+        JobState.Builder next = job.toBuilder().setSpec(change.getSpec()).clearDefinedMinWriterCount();
         if (change.getChangesInput()) {
             next.setPreviousInputEpoch(Jobs.getLastPrepared(job).getEpoch());
         }

@@ -37,13 +37,22 @@ final class JobTransitions {
         return endRound(job).setOwner(owner).build();
     }
 
-    static JobState rescaleJob(JobState job, int writerCount) throws RejectedRecordException {
+    static JobState rescaleJob(JobState job, int writerCount, boolean keepsDefinedMinimum)
+            throws RejectedRecordException {
+        int definedMinimum =
+                Math.max(job.getDefinedMinWriterCount(), job.getSpec().getMinWriterCount());
         JobSpec spec = job.getSpec().toBuilder()
                 .setWriterCount(writerCount)
-                .setMinWriterCount(Math.min(job.getSpec().getMinWriterCount(), writerCount))
+                .setMinWriterCount(Math.min(definedMinimum, writerCount))
                 .build();
         JobDefinitions.validateSpec(spec);
-        return spec.equals(job.getSpec()) ? job : endRound(job).setSpec(spec).build();
+        return spec.equals(job.getSpec())
+                ? job
+                : endRound(job)
+                        .setSpec(spec)
+                        .setDefinedMinWriterCount(
+                                keepsDefinedMinimum && definedMinimum > writerCount ? definedMinimum : 0)
+                        .build();
     }
 
     static JobState pauseJob(JobState job) {

@@ -43,8 +43,13 @@ public final class TableRequests {
         if (containsRequest(state, request.getId())) {
             return state;
         }
+        // An acceptance unblocks the table's other requests, so they do not count against it.
+        boolean isAcceptance = request.hasAcceptedSnapshotId() && FormatVersions.hasVersion(state, 4);
+        long pendingCount = listPending(state, request.getTable()).stream()
+                .filter(pending -> !isAcceptance || pending.hasAcceptedSnapshotId())
+                .count();
         require(
-                listPending(state, request.getTable()).size() < MAX_PENDING_COUNT_PER_TABLE,
+                pendingCount < MAX_PENDING_COUNT_PER_TABLE,
                 "Table %s has its limit of %d pending requests"
                         .formatted(request.getTable(), MAX_PENDING_COUNT_PER_TABLE));
         ClusterState next = state.toBuilder().addPendingRequests(request).build();

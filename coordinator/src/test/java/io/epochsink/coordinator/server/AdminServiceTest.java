@@ -46,6 +46,18 @@ class AdminServiceTest {
     }
 
     @Test
+    void listOfJobsRepeatsOnlyTheFirstJobsThatLimitATable() {
+        for (int index = 0; index < 12; index++) {
+            client.submitJob(createJobFile("job" + index, "columns: {time: timestamptz}", "event_time_column: time"));
+        }
+        TestServers.waitUntil(() -> client.getTable("test.events").getSourceTimeJobsCount() == 12);
+
+        assertThat(client.listJobs())
+                .allSatisfy(job ->
+                        assertThat(job.getCommitter().getSourceTimeJobsCount()).isLessThanOrEqualTo(10));
+    }
+
+    @Test
     void appliesEachChangeBeforeAcknowledgingIt() {
         assertThat(client.submitJob(createJobFile("parcels")).getAdopted()).isTrue();
         client.rescaleJob("parcels", 3);

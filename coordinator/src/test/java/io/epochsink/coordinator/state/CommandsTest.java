@@ -10,6 +10,7 @@ import io.epochsink.protocol.v1.Command;
 import io.epochsink.protocol.v1.DrainNode;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.LogRecord;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +33,50 @@ class CommandsTest {
                 .setEpochIntervalMs(1_000)
                 .setMaxSnapshotsPerRequest(1);
         assertThat(applyRecord(submission.build())).isEmpty();
+    }
+
+    @Test
+    void rescaleRestoresMinWritersOfTheDefinition() {
+        replaceWriterCounts(4, 3);
+        assertThat(Stream.of(2, 1, 2, 5).map(this::rescaleJob)).containsExactly(2, 1, 2, 3);
+
+        assertThat(rescaleJob(2)).isEqualTo(2);
+        replaceWriterCounts(2, 2);
+        assertThat(rescaleJob(5)).isEqualTo(2);
+    }
+
+    @Test
+    void drainOutlastsAnExpiryButNotARestart() {
+        LogRecord.Builder drain = newRecord();
+        drain.getDrainNodeBuilder().setNodeId("a").setDraining(true);
+        LogRecord.Builder expiry = newRecord();
+        expiry.getExpireNodeBuilder().setNodeId("a").setIncarnation("first");
+        applyRecord(drain.build());
+
+        applyRecord(expiry.build());
+        registerNode("first");
+        assertThat(state.getNodesOrThrow("a").getDraining()).isTrue();
+
+        applyRecord(expiry.build());
+        registerNode("second");
+        assertThat(state.getNodesOrThrow("a").getDraining()).isFalse();
+    }
+
+    @Test
+    void acceptanceOfASnapshotIsQueuedBehindAFullQueue() {
+        for (int index = 0; index < 16; index++) {
+            applyRecord(createSettingsRequest("settings" + index, beginCommand("job job")));
+        }
+        assertThat(applyRecord(createSettingsRequest("surplus", beginCommand("job job"))))
+                .contains("limit");
+        LogRecord.Builder acceptance = newRecord();
+        acceptance
+                .getSubmitRequestBuilder()
+                .setId("acceptance")
+                .setTable("table")
+                .setAcceptedSnapshotId(1);
+
+        assertThat(applyRecord(acceptance.build())).isEmpty();
     }
 
     @Test
@@ -216,6 +261,26 @@ class CommandsTest {
                 .setId("a")
                 .setIncarnation(incarnation);
         applyRecord(registration.build());
+    }
+
+    /** Returns the job's min_writer_count afterwards. */
+    private int rescaleJob(int writerCount) {
+        applyRecord(newRecord()
+                .setAlterJob(AlterJob.newBuilder().setJob("job").setRescaleToWriterCount(writerCount))
+                .build());
+        return getJob().getSpec().getMinWriterCount();
+    }
+
+    private void replaceWriterCounts(int writerCount, int minWriterCount) {
+        LogRecord.Builder update = newRecord();
+        update.getAlterJobBuilder()
+                .setJob("job")
+                .getReplaceSpecBuilder()
+                .setExpected(getJob().getSpec())
+                .setSpec(getJob().getSpec().toBuilder()
+                        .setWriterCount(writerCount)
+                        .setMinWriterCount(minWriterCount));
+        assertThat(applyRecord(update.build())).isEmpty();
     }
 
     private void applyOtherCommands(int count) {

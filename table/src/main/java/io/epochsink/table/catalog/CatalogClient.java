@@ -46,6 +46,7 @@ public final class CatalogClient implements AutoCloseable {
 
     private static final Set<Integer> EXPIRED_TOKEN_STATUSES = Set.of(401, 403, 419);
     private static final int FORBIDDEN = 403;
+    private static final int MAX_VERIFYING_LOAD_COUNT = 3;
     private static final Duration MIN_RECONNECT_INTERVAL = Duration.ofSeconds(2);
 
     /** For status 403 to a call that never succeeded with the token, which more likely lacks a permission. */
@@ -182,15 +183,58 @@ public final class CatalogClient implements AutoCloseable {
         Duration minInterval = status == FORBIDDEN && !authorizedActions.contains(action)
                 ? FORBIDDEN_RECONNECT_INTERVAL
                 : MIN_RECONNECT_INTERVAL;
-        if (EXPIRED_TOKEN_STATUSES.contains(status)
-                && System.nanoTime() - connectedNanos >= minInterval.toNanos()
-                && connection.compareAndSet(catalog, null)) {
-            authorizedActions.clear();
-            // Calls for other tables may be in flight, with a token that is valid for them.
-            CompletableFuture.delayedExecutor(CLOSE_DELAY.toMillis(), TimeUnit.MILLISECONDS)
-                    .execute(() -> closeConnection(catalog));
+        if (EXPIRED_TOKEN_STATUSES.contains(status) && System.nanoTime() - connectedNanos >= minInterval.toNanos()) {
+            if (isRestCatalog() && properties.containsKey("token") && !properties.containsKey("credential")) {
+                replaceConnectionIfAuthorized(catalog);
+            } else if (connection.compareAndSet(catalog, null)) {
+                retireConnection(catalog);
+            }
         }
         return describeFailure(action, failure);
+    }
+
+    /** The configured token may have expired, and {@code current} then holds the only one that can be exchanged. */
+    private void replaceConnectionIfAuthorized(CatalogConnection current) {
+        if (!connectLock.tryLock()) {
+            return;
+        }
+        try {
+            if (closed || !current.equals(connection.get())) {
+                return;
+            }
+            connectedNanos = System.nanoTime();
+            CatalogConnection candidate = RestConnection.connect(properties);
+            // A catalog may serve its configuration without authentication.
+            if (!closed
+                    && storageConfigs.keySet().stream()
+                            .limit(MAX_VERIFYING_LOAD_COUNT)
+                            .anyMatch(table -> canLoadTable(candidate, table))) {
+                connection.set(candidate);
+                retireConnection(current);
+            } else {
+                closeConnection(candidate);
+            }
+        } catch (IOException | RuntimeException e) {
+            LOG.debug("{}", describeFailure("connect again to", e).getMessage());
+        } finally {
+            connectLock.unlock();
+        }
+    }
+
+    private static boolean canLoadTable(CatalogConnection catalog, TableIdentifier table) {
+        try {
+            var unused = catalog.loadTable(table, null);
+            return true;
+        } catch (RuntimeException e) {
+            return getHttpStatus(e) == CatalogConnection.NOT_FOUND;
+        }
+    }
+
+    private void retireConnection(CatalogConnection catalog) {
+        authorizedActions.clear();
+        // Calls for other tables may be in flight, with a token that is valid for them.
+        CompletableFuture.delayedExecutor(CLOSE_DELAY.toMillis(), TimeUnit.MILLISECONDS)
+                .execute(() -> closeConnection(catalog));
     }
 
     private void closeConnection(CatalogConnection catalog) {

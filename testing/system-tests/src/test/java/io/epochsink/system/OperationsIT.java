@@ -12,6 +12,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,12 +69,24 @@ class OperationsIT {
         cluster.runClusterDown();
         assertThatThrownBy(() -> cluster.runClusterUp(List.of()))
                 .hasMessageContainingAll("strict has failed", "keeps running");
+        cluster.runClusterDown();
+        assertThatThrownBy(() -> cluster.runClusterUp(List.of("--job=" + cluster.getJobFile("strict"))))
+                .hasMessageContainingAll("strict has failed", "keeps running");
         cluster.changeTable(
                 "strict",
                 table -> table.updateSchema()
                         .addColumn("weight", Types.IntegerType.get())
                         .commit());
         cluster.resumeJob("strict");
+        cluster.waitForExactRows("strict");
+
+        Files.writeString(
+                cluster.getJobFile("refused"),
+                "{name: refused, table: test.strict, columns: {value: long}, writers: 1, source: {type: jsonl, path: %s}}"
+                        .formatted(JOB));
+        assertThatThrownBy(() -> cluster.runClusterUp(List.of("--job=" + cluster.getJobFile("refused"))))
+                .hasMessageContaining("value");
+        cluster.appendRows("strict", 0, "later", 10);
         cluster.waitForExactRows("strict");
     }
 

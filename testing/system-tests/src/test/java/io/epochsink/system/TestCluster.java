@@ -313,7 +313,7 @@ final class TestCluster implements AutoCloseable {
         return "--catalog-properties=" + getClusterDirectory().resolve("catalog.properties");
     }
 
-    private Path getJobFile(String job) {
+    Path getJobFile(String job) {
         return directory.resolve(job + ".yaml");
     }
 

@@ -2,6 +2,7 @@ package io.epochsink.harness;
 
 import com.google.common.base.Preconditions;
 import io.epochsink.admin.AdminClient;
+import io.epochsink.admin.AdminException;
 import io.epochsink.admin.JobFile;
 import io.epochsink.harness.cluster.ClusterFile;
 import io.epochsink.harness.cluster.ClusterOptions;
@@ -32,6 +33,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -191,12 +194,25 @@ public final class ClusterUpCommand implements Callable<Integer> {
     private void startCluster(LocalCluster cluster, List<JobFile> jobFiles) {
         List<ClusterProcess> stoppedProcesses = cluster.getProcesses().stream()
                 .filter(process -> !process.isRunning())
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
         try (var admin = new AdminClient(
                 cluster.getFile().coordinators(), TransportSecurity.LOOPBACK_PLAINTEXT, Duration.ofSeconds(3))) {
             var startup = new ClusterStartup(cluster, admin, timeout);
             startup.startProcesses();
-            startup.submitJobs(jobFiles);
+            try {
+                startup.submitJobs(jobFiles);
+            } catch (CompletionException e) {
+                if (e.getCause() instanceof AdminException refusal) {
+                    // Throws if the cause is a job that has failed.
+                    var unused = ClusterStartup.findUnalignedJob(admin, Map.of());
+                    // The writers of a running cluster's other jobs are among the processes that were just started.
+                    if (stoppedProcesses.size() < cluster.getProcesses().size()) {
+                        stoppedProcesses.clear();
+                    }
+                    throw refusal;
+                }
+                throw e;
+            }
             startup.waitForAlignment();
             admin.withTimeout(timeout).listJobs().forEach(job -> printJob(job.getStatus()));
         } catch (JobFailedException e) {

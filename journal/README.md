@@ -118,6 +118,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [A deeply nested schema made the table unreadable, or blocked its job](bug-deeply-nested-schema.md)
 - [A deleted row returned in a table that was upgraded from format version 1](bug-deleted-row-returns-after-format-upgrade.md)
 - [A Kafka broker without its controller was trusted](bug-deposed-kafka-leader.md)
+- [A node kept entries that restored voters had given up](bug-diverged-raft-log.md)
 - [A drain during a role change removed the node](bug-drain-during-role-change.md)
 - [Beside one coordinator of 0.3.0, a dropped table never stopped its job](bug-drop-unconfirmed-beside-previous-release.md)
 - [A job that started on a table with rows doubted columns that were added later](bug-earlier-rows-in-later-column.md)
@@ -152,6 +153,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Schema changes were not applied, or were undone, on Nessie](bug-nessie-schema-changes.md)
 - [`node add` accepted a node of an earlier release, or a wrong address](bug-node-add-accepts-an-unusable-node.md)
 - [A voter with a disk from the single-node time led alone](bug-old-disk-of-a-single-voter.md)
+- [Three old disks of five formed the earlier cluster](bug-old-disks-of-a-grown-cluster.md)
 - [A writer of 0.3.0 missed a truncation after a writer of 0.4.0](bug-old-writer-misses-truncation.md)
 - [Open: the uncommitted files of a deleted job stay](bug-open-files-of-deleted-job.md)
 - [Open: an aborted transaction hides a broker's restore](bug-open-restore-beside-aborted-transaction.md)
@@ -192,6 +194,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Values that silently became null, 0 or true](bug-silent-nulls.md)
 - [The saved-through time passed a link without a target, and a directory](bug-skipped-directory-entries.md)
 - [With commit calls of over 5 s, finished rewrites missed request after request](bug-slow-catalog-starves-compaction.md)
+- [A leader with slow syncs or a hung snapshot did not step down](bug-slow-disk-of-the-leader.md)
 - [Hours counted as complete after a restore or a rollback](bug-source-time-after-lost-epochs.md)
 - [A late copy of a command undid later commands](bug-stale-commands.md)
 - [A writer's stale log was continued after a Kafka truncation](bug-stale-log-after-truncation.md)
@@ -219,5 +222,6 @@ Each entry records one design decision: the problem, the options with their figu
 - [Commands without effect starved `job update`](bug-update-starved-by-other-commands.md)
 - [A usage error printed a secret from an `@FILE`](bug-usage-error-prints-secret-of-argument-file.md)
 - [Values in another field's column, or in two units](bug-values-in-other-columns.md)
+- [A voter that missed `node add` did not elect the added voter](bug-vote-for-an-added-voter.md)
 - [A job of a dropped table held the source time of the new one](bug-watermark-of-dropped-table.md)
 - [Wrong event times advanced the source time](bug-wrong-event-times-count.md)

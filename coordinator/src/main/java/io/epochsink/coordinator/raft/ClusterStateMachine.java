@@ -47,6 +47,7 @@ final class ClusterStateMachine extends BaseStateMachine {
     private final Consumer<IOException> onUnreadableData;
     private ClusterState state = FormatVersions.EMPTY_LOG_STATE;
     private volatile boolean writeFailed;
+    private volatile boolean writingSnapshot;
 
     ClusterStateMachine(AppliedState appliedState, Consumer<IOException> onUnreadableData) {
         this.appliedState = appliedState;
@@ -112,12 +113,19 @@ final class ClusterStateMachine extends BaseStateMachine {
 
     @Override
     public synchronized long takeSnapshot() throws IOException {
+        writingSnapshot = true;
         try {
             return writeSnapshot();
         } catch (IOException | RuntimeException error) {
             recordWriteFailure(error);
             throw error;
+        } finally {
+            writingSnapshot = false;
         }
+    }
+
+    boolean isWritingSnapshot() {
+        return writingSnapshot;
     }
 
     boolean hasWriteFailed() {

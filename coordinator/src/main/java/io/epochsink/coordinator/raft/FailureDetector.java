@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Judges peers by the probes that this node exchanges with them.
@@ -20,12 +21,14 @@ import java.util.TreeMap;
  */
 final class FailureDetector {
     private static final long NEVER = Long.MIN_VALUE / 2;
+    private static final int MIN_SLOW_FLUSH_COUNT = 4;
 
     private static final class Peer {
         PeerStatus status = PeerStatus.getDefaultInstance();
         long lastReplyNanos = NEVER;
         long lastRequestNanos = NEVER;
         long lastProgressNanos;
+        long lastSlowWriteNanos = NEVER;
         long firstRefusalNanos = NEVER;
         long lastRefusalNanos = NEVER;
     }
@@ -46,6 +49,9 @@ final class FailureDetector {
     private long leaderResponseNanos = NEVER;
     private long flushIndex;
     private long flushProgressNanos;
+    private long snapshotStartNanos = NEVER;
+    /** The number of consecutive writes of the log that each took a node timeout. */
+    private int slowFlushCount;
 
     FailureDetector(ClusterTimeouts timeouts) {
         this.timeouts = timeouts;
@@ -104,6 +110,9 @@ final class FailureDetector {
                 || reply.getAppliedIndex() >= local.getAppliedIndex()) {
             peer.lastProgressNanos = nowNanos;
         }
+        if (2 * reply.getDiskStallMs() >= timeouts.nodeTimeout().toMillis()) {
+            peer.lastSlowWriteNanos = nowNanos;
+        }
         peer.status = reply;
         peer.lastReplyNanos = nowNanos;
         peer.firstRefusalNanos = NEVER;
@@ -154,19 +163,39 @@ final class FailureDetector {
 
     /** Records the last index that the local disk has stored, and the last one that was queued for it. */
     void recordLogIndexes(long currentFlushIndex, long lastIndex) {
+        if (currentFlushIndex != flushIndex) {
+            slowFlushCount = hasElapsed(flushProgressNanos, timeouts.nodeTimeout()) ? slowFlushCount + 1 : 0;
+        }
         if (currentFlushIndex != flushIndex || currentFlushIndex >= lastIndex) {
             flushProgressNanos = nowNanos;
         }
         flushIndex = currentFlushIndex;
     }
 
+    /** No entry is applied while a snapshot is written. */
+    void recordSnapshotWrite(boolean isWriting) {
+        snapshotStartNanos = !isWriting ? NEVER : snapshotStartNanos == NEVER ? nowNanos : snapshotStartNanos;
+    }
+
     /** Returns for how long the local disk has completed no queued write. Unlike the applied index, that needs no quorum. */
     Duration getDiskStall() {
-        return Duration.ofNanos(nowNanos - flushProgressNanos);
+        return Duration.ofNanos(nowNanos
+                - (snapshotStartNanos == NEVER
+                        ? flushProgressNanos
+                        : Math.min(flushProgressNanos, snapshotStartNanos)));
     }
 
     boolean isDiskStalled() {
-        return hasElapsed(flushProgressNanos, timeouts.getDiskTimeout());
+        return getDiskStall().compareTo(timeouts.getDiskTimeout()) >= 0;
+    }
+
+    /**
+     * Returns whether the local disk is persistently slow, while the other voters are a quorum whose recent writes all took
+     * under half as long. The margin keeps the leadership in place if all disks are about equally slow.
+     */
+    boolean isDiskSlowerThanPeers() {
+        return slowFlushCount >= MIN_SLOW_FLUSH_COUNT
+                && hasQuorumOfPeers(id -> hasElapsed(getPeer(id).lastSlowWriteNanos, timeouts.getStallTimeout()));
     }
 
     /** Returns the peers whose last answer is recent, and said that a write had been queued for a node timeout. */
@@ -182,12 +211,16 @@ final class FailureDetector {
     /** Returns whether the other voters could elect a leader and commit entries without this node. */
     boolean hasQuorumOfWorkingPeers() {
         Set<String> stalledIds = listPeersWithStalledDisks();
+        return hasQuorumOfPeers(id -> !stalledIds.contains(id));
+    }
+
+    private boolean hasQuorumOfPeers(Predicate<String> hasUsableDisk) {
         return Quorums.isQuorum(
                 local.getMembership(),
                 id -> !id.equals(local.getId())
                         && isReachable(id)
                         && getPeer(id).status.getGateOpen()
-                        && !stalledIds.contains(id));
+                        && hasUsableDisk.test(id));
     }
 
     long getHighestPeerTerm() {

@@ -74,7 +74,10 @@ final class LivenessPolicy {
             return local.getTerm();
         }
         return Math.max(
-                local.getTerm() + (detector.isCutOff() || isReplaceableForStalledDisk() ? 1 : 0),
+                local.getTerm()
+                        + (detector.isCutOff() || isReplaceableForStalledDisk() || detector.isDiskSlowerThanPeers()
+                                ? 1
+                                : 0),
                 detector.getHighestPeerTerm());
     }
 

@@ -149,6 +149,19 @@ final class LocalReplica implements AutoCloseable {
         return current != null && current.hasWriteFailed();
     }
 
+    boolean isWritingSnapshot() {
+        ClusterStateMachine current = stateMachine;
+        return current != null && current.isWritingSnapshot();
+    }
+
+    /** Ends this member, whose disk has a committed entry that the log of {@code leaderId} lacks. */
+    void failAsDiverged(String leaderId) {
+        gate.reset(/* hasClusterFormed= */ true);
+        failure.complete(new IOException(
+                "the Raft log of leader %s lacks entries that this node has applied, because the voters were restored or lost their quorum; delete %s, and start this node again"
+                        .formatted(leaderId, config.getRaftDirectory())));
+    }
+
     /** Returns whether any of {@code addresses} is new. It takes effect at the next start of the Ratis server. */
     synchronized boolean addInitialVoters(Map<String, String> addresses) {
         int previousCount = initialVoters.size();

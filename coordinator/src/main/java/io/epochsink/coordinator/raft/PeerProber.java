@@ -1,6 +1,7 @@
 package io.epochsink.coordinator.raft;
 
 import com.google.common.base.Throwables;
+import io.epochsink.protocol.v1.cluster.EntryDigest;
 import io.epochsink.protocol.v1.cluster.Membership;
 import io.epochsink.protocol.v1.cluster.PeerStatus;
 import io.epochsink.runtime.EventLoop;
@@ -35,6 +36,9 @@ final class PeerProber {
     /** The nodes whose answer, or failure to answer, the gate has seen. */
     private final Set<String> attemptedIds = new HashSet<>();
 
+    /** What the disk had at the start, until a leader has compared it with its log. */
+    private Optional<EntryDigest> unverifiedEntry = Optional.empty();
+
     private long startNanos;
     private long tickCount;
 
@@ -57,6 +61,7 @@ final class PeerProber {
     /** Called when the Ratis server has started. Earlier probes no longer count for the gate. */
     void restartDiscovery() {
         startNanos = loop.getNanoTime();
+        unverifiedEntry = local.getRatis().getStoredEntry();
         attemptedIds.clear();
         attemptedIds.add(config.nodeId());
     }
@@ -103,13 +108,16 @@ final class PeerProber {
         }
         peerIds.remove(config.nodeId());
         outages.keySet().retainAll(peerIds);
+        PeerStatus request = unverifiedEntry
+                .map(entry -> status.toBuilder().setUnverifiedEntry(entry).build())
+                .orElse(status);
         boolean probesAll = tickCount++ % 2 == 0 || !status.getGateOpen();
         for (String peerId : peerIds) {
             if ((probesAll || outages.containsKey(peerId)) && pendingIds.add(peerId)) {
                 long sentNanos = loop.getNanoTime();
                 loop.whenComplete(
-                        connections.probePeer(peerId, status, config.timeouts().getLeaderlessTimeout()),
-                        reply -> handleReply(peerId, reply, isAfterStartDelay(sentNanos)),
+                        connections.probePeer(peerId, request, config.timeouts().getLeaderlessTimeout()),
+                        reply -> handleReply(peerId, request, reply, isAfterStartDelay(sentNanos)),
                         error -> handleError(peerId, error, isAfterStartDelay(sentNanos)));
             }
         }
@@ -126,12 +134,22 @@ final class PeerProber {
         discoveredIds.addAll(membership.getAddressesMap().keySet());
     }
 
-    private void handleReply(String peerId, PeerStatus reply, boolean countsForGate) {
+    private void handleReply(String peerId, PeerStatus request, PeerStatus reply, boolean countsForGate) {
         finishProbe(peerId, countsForGate);
         Optional<String> mismatch = local.findMismatch(peerId, reply);
         if (mismatch.isPresent()) {
             recordOutage(peerId, mismatch.get());
             return;
+        }
+        if (reply.getLacksEntry()) {
+            local.failAsDiverged(peerId);
+        }
+        if (local.getFailure().isDone()) {
+            return;
+        }
+        if (EntryDigests.canVerify(reply, request)
+                && unverifiedEntry.equals(Optional.of(request.getUnverifiedEntry()))) {
+            unverifiedEntry = Optional.empty();
         }
         detector.recordReply(reply);
         if (countsForGate) {

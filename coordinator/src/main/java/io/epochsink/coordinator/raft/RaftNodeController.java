@@ -80,6 +80,9 @@ final class RaftNodeController {
         PeerStatus status = local.readStatus();
         if (local.verifySender(sender)) {
             loop.execute(() -> prober.recordRequest(sender));
+            if (local.getRatis().lacksEntry(status, sender)) {
+                return status.toBuilder().setLacksEntry(true).build();
+            }
         }
         return status;
     }
@@ -151,12 +154,13 @@ final class RaftNodeController {
         inContact = status.getGateOpen() && detector.isInContact() && !policy.isReplaceableForStalledDisk();
         prober.sendProbes(status);
         if (prober.isDiscoveryComplete()) {
+            local.getGate().recordExpiredNodes(state.getExpiredNodesMap().keySet());
             local.getGate().updatePhase(status);
         }
         Map<String, String> missingVoters = local.getGate().findMissingVoters(status);
         hasNewVoters = !missingVoters.isEmpty() && local.addInitialVoters(missingVoters);
         controlElections(status);
-        if (status.getGateOpen()) {
+        if (status.getGateOpen() && !local.isStopped()) {
             appendRegistration(state);
         }
         if (status.getLeaderId().equals(status.getId())) {
@@ -170,6 +174,7 @@ final class RaftNodeController {
         LogPosition lastEntry = status.getLastEntry();
         detector.recordLogIndexes(
                 local.getRatis().getFlushIndex(), lastEntry.getTerm() == 0 ? -1 : lastEntry.getIndex());
+        detector.recordSnapshotWrite(local.isWritingSnapshot());
         local.setDiskStall(detector.getDiskStall());
         stalledPeerIds = detector.listPeersWithStalledDisks();
         if (detector.isDiskStalled()) {

@@ -3,6 +3,7 @@ package io.epochsink.coordinator.raft;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.MessageLite;
+import io.epochsink.protocol.v1.cluster.EntryDigest;
 import io.epochsink.protocol.v1.cluster.LogBatch;
 import io.epochsink.protocol.v1.cluster.LogPosition;
 import io.epochsink.protocol.v1.cluster.Membership;
@@ -12,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -61,6 +63,7 @@ final class RatisServer implements AutoCloseable {
     private final AtomicLong callIds = new AtomicLong();
     private final CountDownLatch closed = new CountDownLatch(1);
     private final Thread closingThread = new Thread(this::closeServer, "raft-close");
+    private volatile Optional<EntryDigest> storedEntry = Optional.empty();
     private int closePollCount;
     private boolean electionsEnabled;
     private boolean electionTimerStale;
@@ -98,6 +101,8 @@ final class RatisServer implements AutoCloseable {
             RatisInternals.setElectionsPaused(member.division, true);
             new RaftDirectory(config).repairFiles();
             server.start();
+            // The closed gate has admitted no entry yet.
+            member.storedEntry = EntryDigests.findLastCommitted(member.division);
             return member;
         } catch (IOException | RuntimeException error) {
             server.close();
@@ -145,6 +150,24 @@ final class RatisServer implements AutoCloseable {
                 .setLeaderId(isRunning() ? getLeaderId() : "")
                 .setMembership(getMembership())
                 .build();
+    }
+
+    /** Returns the last committed entry that the disk had at the start. */
+    Optional<EntryDigest> getStoredEntry() {
+        return storedEntry;
+    }
+
+    /** Returns whether this node, which had the status {@code local}, proves that the log of {@code sender} has diverged. */
+    boolean lacksEntry(PeerStatus local, PeerStatus sender) {
+        try {
+            // A node that has lost the leadership meanwhile may have replaced the entry.
+            return sender.hasUnverifiedEntry()
+                    && EntryDigests.canVerify(local, sender)
+                    && EntryDigests.lacksEntry(division, local.getLastEntry().getIndex(), sender.getUnverifiedEntry())
+                    && division.getInfo().getCurrentTerm() == local.getTerm();
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
     }
 
     /** Returns the index of the last entry that the disk has stored. */

@@ -43,6 +43,7 @@ final class VoteGate {
 
     private final Set<String> configuredIds;
 
+    private Set<String> expiredIds = Set.of();
     private boolean bootstrap;
     private String logHolderId = "";
     private volatile @Nullable Floor floor;
@@ -92,6 +93,11 @@ final class VoteGate {
     /** Records that a node has a log whose configuration names this one. The cluster then exists, and is not bootstrapped. */
     synchronized void recordLogHolder(String peerId) {
         logHolderId = peerId;
+    }
+
+    /** Records the nodes that were members once. One that the latest configuration lacks has been removed. */
+    synchronized void recordExpiredNodes(Set<String> nodeIds) {
+        expiredIds = nodeIds;
     }
 
     /**
@@ -155,12 +161,26 @@ final class VoteGate {
             blockedBy = "every voter has an empty log; start with --bootstrap to create a cluster";
         } else if (local.getTerm() < current.term()
                 || LOG_ORDER.compare(local.getLastEntry(), current.lastEntry()) < 0) {
-            blockedBy = getLatestMembership(local).containsAddresses(local.getId())
-                    ? "catching up to Raft log index " + current.lastEntry().getIndex()
-                    : "waiting to be added to the cluster";
+            blockedBy = describeMissingLog(local, current);
         } else {
             open = true;
         }
+    }
+
+    private String describeMissingLog(PeerStatus local, Floor current) {
+        Membership membership = getLatestMembership(local);
+        PeerStatus holder = findFloorLog(local, membership);
+        boolean hasLeader =
+                replies.values().stream().anyMatch(reply -> reply.getLeaderId().equals(reply.getId()));
+        if (!hasLeader
+                && !holder.getId().equals(local.getId())
+                && !Quorums.getAllVoters(membership).contains(holder.getId())) {
+            return "node %s has applied entries that no voter has, and cannot be elected; to give them up, stop it and delete its raft/ directory"
+                    .formatted(holder.getId());
+        }
+        return membership.containsAddresses(local.getId())
+                ? "catching up to Raft log index " + current.lastEntry().getIndex()
+                : "waiting to be added to the cluster";
     }
 
     private void updateFloor(PeerStatus local) {
@@ -190,12 +210,17 @@ final class VoteGate {
     }
 
     /**
-     * If the known voters are no majority of {@code --peers}, all of them may have disks from before the cluster grew, and
-     * only the other peers can tell. Otherwise no other peer is required, since it may have been removed.
+     * A majority of the known voters stored the first change of their configuration. If that many are a minority of {@code
+     * --peers}, they may all have disks from before it, and only the other peers can tell.
      */
     private SortedSet<String> findRequiredPeers(Membership membership) {
-        return new TreeSet<>(
-                2 * Quorums.getAllVoters(membership).size() > configuredIds.size() ? Set.of() : configuredIds);
+        SortedSet<String> voters = Quorums.getAllVoters(membership);
+        SortedSet<String> peerIds = new TreeSet<>(configuredIds);
+        if (2 * voters.size() <= peerIds.size()) {
+            return peerIds;
+        }
+        peerIds.removeIf(id -> expiredIds.contains(id) && !voters.contains(id) && !membership.containsAddresses(id));
+        return 2 * (voters.size() / 2 + 1) < peerIds.size() ? peerIds : new TreeSet<>();
     }
 
     /**

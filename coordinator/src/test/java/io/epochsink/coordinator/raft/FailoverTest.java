@@ -46,6 +46,25 @@ class FailoverTest {
     }
 
     @Test
+    void leaderWhoseSnapshotHangsIsReplaced() throws Exception {
+        try (TestCluster cluster = new TestCluster(directory, 3)) {
+            cluster.setSnapshotInterval(10);
+            cluster.startAll();
+            String leader = cluster.waitForLeader();
+            String follower = cluster.getOtherIds(leader).get(0);
+            try (FaultyDisk disk =
+                    new FaultyDisk(cluster.listFiles(leader, "sm").get(0), null, FaultyDisk.Mode.FULL)) {
+                disk.hangSyncs();
+
+                cluster.waitUntil(
+                        "the leader is expired",
+                        () -> !cluster.getMember(follower).getState().containsNodes(leader));
+                cluster.submitJob(follower, "parcels");
+            }
+        }
+    }
+
+    @Test
     void drainMovesJobsAndLeadership() throws Exception {
         try (TestCluster cluster = startWithJobs()) {
             String leaderId = cluster.waitForLeader();

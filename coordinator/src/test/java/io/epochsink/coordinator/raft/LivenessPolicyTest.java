@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs the failure detector and the policy of node a, whose peers b and c behave as each test sets. */
@@ -43,11 +44,28 @@ class LivenessPolicyTest {
     private ClusterState state = ClusterTransitions.INITIAL_STATE;
     private String leaderId = "a";
     private long appliedIndex;
+    private long ticksPerSync = 1;
 
     @BeforeEach
     void registerNodes() {
         IDS.forEach(this::registerNode);
         runTicks(2000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1500, HEALTHY, 2", "3000, HEALTHY, 2", "500, HEALTHY, 1", "3000, DISK_HANGS, 1", "3000, SILENT, 1"})
+    void leaderWithSlowSyncsStepsDownOnlyForFastPeers(long syncMillis, Behavior peerBehavior, long expectedTerm) {
+        behaviors.put("b", peerBehavior);
+        ticksPerSync = Duration.ofMillis(syncMillis).dividedBy(TIMEOUTS.getProbeInterval());
+
+        runTicks(2 * syncMillis);
+        assertThat(policy.decideRequiredTerm(createStatus("a").build())).isEqualTo(1);
+        runTicks(20_000);
+        assertThat(policy.decideRequiredTerm(createStatus("a").build())).isEqualTo(expectedTerm);
+
+        ticksPerSync = 1;
+        runTicks(200);
+        assertThat(policy.decideRequiredTerm(createStatus("a").build())).isEqualTo(1);
     }
 
     @Test
@@ -276,7 +294,9 @@ class LivenessPolicyTest {
         long localIndex = behaviors.get("a") == Behavior.STALLED ? 0 : appliedIndex;
         detector.advanceClock(
                 elapsed, createStatus("a").setAppliedIndex(localIndex).build(), state);
-        detector.recordLogIndexes(behaviors.get("a") == Behavior.DISK_HANGS ? 0 : appliedIndex, appliedIndex);
+        detector.recordLogIndexes(
+                behaviors.get("a") == Behavior.DISK_HANGS ? 0 : appliedIndex - appliedIndex % ticksPerSync,
+                appliedIndex + (ticksPerSync > 1 ? 1 : 0));
         if (leaderId.equals("a")) {
             List<LogRecord> decided = policy.decideLeaderRecords(state);
             records.addAll(decided);

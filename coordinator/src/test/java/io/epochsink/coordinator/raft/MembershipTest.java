@@ -23,6 +23,45 @@ class MembershipTest {
     @TempDir
     Path directory;
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void listenerThatIsAheadOfRestoredVotersStops(int laterRecordCount) throws Exception {
+        try (TestCluster cluster = new TestCluster(directory, 3)) {
+            List<String> voters = List.of("c0", "c1", "c2");
+            cluster.startAll();
+            cluster.start("c3");
+            cluster.retry(
+                    "c3 is added",
+                    () -> cluster.getMember("c1")
+                            .addMember("c3", cluster.getAddress("c3"), RaftRole.LISTENER)
+                            .get());
+            cluster.waitUntilReady();
+            cluster.stopAll();
+            for (String id : voters) {
+                cluster.backUpDisk(id);
+            }
+            cluster.start("c3");
+            cluster.startAll();
+            for (int index = 0; index < 30; index++) {
+                cluster.submitJob("c3", "lost" + index);
+            }
+            cluster.stopAll();
+            for (String id : voters) {
+                cluster.restoreDisk(id);
+            }
+            cluster.startAll();
+            for (int index = 0; index < laterRecordCount; index++) {
+                cluster.readState("c0");
+            }
+
+            RaftNode listener = cluster.start("c3");
+
+            cluster.waitUntil("c3 stops", () -> listener.getFailure().isDone());
+            assertThat(listener.getFailure().get()).hasMessageContaining("restored");
+            assertThat(listener.getState().getJobsMap()).isEmpty();
+        }
+    }
+
     @Test
     void singleNodeGrowsToThreeVotersAndItsFounderIsRemoved() throws Exception {
         try (TestCluster cluster = growToThreeVoters()) {

@@ -18,6 +18,32 @@ class VoteGateTest {
     private final VoteGate gate = new VoteGate(false, Set.of("a"));
 
     @Test
+    void threeVotersAmongFivePeersWaitForTheOthers() {
+        VoteGate grownGate = new VoteGate(false, Set.copyOf(FIVE));
+        grownGate.recordReply(
+                createStatus("b", THREE, 1, 1, 5).setGateOpen(false).build());
+        grownGate.recordReply(
+                createStatus("c", THREE, 1, 1, 5).setGateOpen(false).build());
+
+        grownGate.updatePhase(createStatus("a", THREE, 1, 1, 5).build());
+
+        assertThat(grownGate.getFloor()).isEmpty();
+        assertThat(grownGate.getBlockedBy()).contains("[d, e] of --peers");
+    }
+
+    @Test
+    void listenerThatIsAheadOfEveryVoterIsNamed() {
+        gate.recordReply(createStatus("b", THREE, 0, 0, 0).build());
+        gate.recordReply(createStatus("c", THREE, 0, 0, 0).build());
+        gate.recordReply(
+                createStatus("listener", THREE, 2, 2, 31).setAppliedIndex(31).build());
+
+        gate.updatePhase(createStatus("a", THREE, 2, 2, 30).build());
+
+        assertThat(gate.getBlockedBy()).contains("node listener", "raft/");
+    }
+
+    @Test
     void refusesEverythingUntilBothOtherVotersHaveReplied() {
         gate.recordReply(createStatus("b", THREE, 4, 4, 10).setLeaderId("b").build());
         gate.updatePhase(createStatus("a", THREE, 4, 4, 10).build());
@@ -147,6 +173,7 @@ class VoteGateTest {
     @Test
     void removedPeersAreNotAwaitedWhileTheVotersAreAMajority() {
         VoteGate shrunkGate = new VoteGate(false, Set.copyOf(FIVE));
+        shrunkGate.recordExpiredNodes(Set.of("d", "e"));
         shrunkGate.recordReply(createStatus("b", THREE, 1, 1, 5).build());
         shrunkGate.recordReply(createStatus("c", THREE, 1, 1, 5).build());
 

@@ -133,6 +133,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Former column names were lost with their schemas](bug-forgotten-column-names.md)
 - [A paused node forgot `node drain`](bug-forgotten-drain.md)
 - [A confirmed rollback was forgotten, and deletes counted as one](bug-forgotten-rollback.md)
+- [Generated keys held the encoder threads of other jobs](bug-generated-keys-stall-other-jobs.md)
 - [The Helm hook succeeded without applying a job file](bug-helm-hook-reports-success.md)
 - [A hung disk on the Raft leader stopped every job](bug-hung-disk-of-the-leader.md)
 - [Idle connections without a certificate failed the probes](bug-idle-connections-fail-probes.md)
@@ -225,3 +226,4 @@ Each entry records one design decision: the problem, the options with their figu
 - [A voter that missed `node add` did not elect the added voter](bug-vote-for-an-added-voter.md)
 - [A job of a dropped table held the source time of the new one](bug-watermark-of-dropped-table.md)
 - [Wrong event times advanced the source time](bug-wrong-event-times-count.md)
+- [Open bugs of values and schemas](bug-open-values.md)

@@ -58,16 +58,6 @@ def test_added_columns_starve_no_other_job(cluster, start_other_job):
     assert producer.measure_longest_wait(60, 30) <= 30
 
 
-@known_issue(seconds=30, strict=False)
-def test_generated_keys_delay_no_other_job(cluster, start_other_job):
-    """24,000 small records each have a key of their own, in a writer with one processor."""
-    producer = start_other_job("db.other", "-XX:ActiveProcessorCount=1")
-    cluster.submit_job("a", on_unknown_field="add_column")
-    save_sequences(cluster, "a", range(1))
-    append_records(get_source_file(cluster), [{"scans": {f"P{index}": 1}} for index in range(24_000)])
-    assert producer.measure_longest_wait(30, 10) <= 10
-
-
 @pytest.mark.duration(30)
 def test_hung_source_file_delays_no_other_job(cluster, start_other_job):
     producer = start_other_job("db.other")

@@ -17,6 +17,11 @@ public interface RecordDecoder {
     /** Announces that the following records are from the slice with this name, which is empty if it has none. */
     default void startSlice(String sliceName) {}
 
+    /** Returns whether the search for schema changes has used one epoch's share of this thread. */
+    default boolean isPlanningBudgetExhausted() {
+        return false;
+    }
+
     /**
      * Returns the keys, without their paths, that had no column of exactly their name in the records so far. A new column of
      * any other name, in any letter case, would have changed no row. The result is empty if that is not known.

@@ -135,6 +135,16 @@ final class InputDecoder {
             partition = plan.partitioner().computePartition(row, partition);
         } catch (InvalidValueException e) {
             batch.getColumns().rollBackRow();
+            // Other jobs wait for this thread. The next epoch starts with this record.
+            if (getDecoder(cursor.getEncoding()).isPlanningBudgetExhausted()) {
+                if (schemaChange != null) {
+                    throw schemaChange;
+                }
+                if (progress.recordCount > 0) {
+                    hasDeferredSchemaChange = true;
+                    return false;
+                }
+            }
             ByteBuffer rawBytes = payload.remaining() > RecordLimits.MAX_RECORD_BYTES
                     ? payload.slice(payload.position(), RecordLimits.MAX_REJECTED_PREFIX_BYTES)
                     : getDecoder(cursor.getEncoding()).getRawBytes(payload);
@@ -151,7 +161,8 @@ final class InputDecoder {
             }
             // Later records can extend the request, which then costs one round and not one each.
             schemaChange = change;
-            if (++schemaChangeRecordCount == MAX_SCHEMA_CHANGE_RECORD_COUNT) {
+            if (++schemaChangeRecordCount == MAX_SCHEMA_CHANGE_RECORD_COUNT
+                    || getDecoder(cursor.getEncoding()).isPlanningBudgetExhausted()) {
                 throw change;
             }
             return true;

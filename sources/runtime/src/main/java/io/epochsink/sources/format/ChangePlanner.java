@@ -23,6 +23,8 @@ final class ChangePlanner {
     private static final int MAX_TRIAL_COUNT = 4;
     /** A trial keeps the buffers of its largest row. */
     private static final int MAX_RETAINED_ROW_BYTES = 64 << 10;
+    /** The time to plan a record is proportional to the size of the schema. This allows about 150 records at 1,000 fields. */
+    private static final long MAX_PLANNED_SCHEMA_BYTES = 8 << 20;
 
     private record Trial(PayloadReader reader, RowBuilder row) {}
 
@@ -33,6 +35,8 @@ final class ChangePlanner {
     private TableLayout requestedLayout;
     /** A change that may have caused a refusal is requested alone. */
     private boolean isRequestComplete;
+    /** The sum of the sizes of the schemas to which a failed record has been bound. */
+    private long plannedSchemaBytes;
 
     /** Null unless the layout has a refusal. */
     private final @Nullable RefusedChanges refusedChanges;
@@ -42,6 +46,10 @@ final class ChangePlanner {
         this.row = row;
         requestedLayout = current.layout;
         refusedChanges = current.layout.getSchemaRefusal().isEmpty() ? null : new RefusedChanges(current.layout);
+    }
+
+    boolean isBudgetExhausted() {
+        return plannedSchemaBytes > MAX_PLANNED_SCHEMA_BYTES;
     }
 
     /** Returns whether a change of the table's schema could remove {@code failure}. */
@@ -121,6 +129,7 @@ final class ChangePlanner {
             if (!isRemediable(failure)) {
                 throw failure;
             }
+            plannedSchemaBytes += layout.getSchemaJson().length();
             RecordBinding binding =
                     trial.reader.findLastBinding(bytes, offset + length).orElseThrow(() -> failure);
             return Optional.of(binding.findRemedy(failure).orElseThrow(() -> binding.explainFailure(failure)));

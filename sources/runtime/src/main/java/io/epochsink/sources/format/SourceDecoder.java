@@ -100,6 +100,11 @@ final class SourceDecoder implements RecordDecoder {
     }
 
     @Override
+    public boolean isPlanningBudgetExhausted() {
+        return planner.isBudgetExhausted();
+    }
+
+    @Override
     public Optional<Set<String>> getUnmatchedKeys() {
         return reader.getUnmatchedKeys().getKeys();
     }

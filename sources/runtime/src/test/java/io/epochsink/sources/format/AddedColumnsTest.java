@@ -1,7 +1,9 @@
 package io.epochsink.sources.format;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
@@ -208,5 +210,22 @@ class AddedColumnsTest extends RegistryTest {
         assertThat(createJob("protobuf", Map.of(), "id int")
                         .listRows(producer.encodeRecord("v { value: '{' scale: 2 }")))
                 .containsExactly(Map.of("v", new BigDecimal("1.23")));
+    }
+
+    @Test
+    void epochEndsWhenItsNewKeysExhaustThePlanningBudget() throws IOException {
+        FormatFixture job = new FormatFixture(
+                directory,
+                Map.of(),
+                IntStream.range(0, 1_000)
+                        .mapToObj(index -> "column_" + index + " long")
+                        .toArray(String[]::new));
+        job.spec.setUnknownFieldPolicy(UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN);
+        job.expectsPartialEpoch = true;
+        Map<Long, String> reasons = job.stageValues(IntStream.range(0, 1_000)
+                        .mapToObj(index -> ("{\"key_" + index + "\": 1}").getBytes(UTF_8))
+                        .toList())
+                .reasons();
+        assertThat(reasons.keySet()).allMatch(offset -> offset < reasons.size());
     }
 }

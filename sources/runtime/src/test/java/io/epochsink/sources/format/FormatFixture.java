@@ -53,6 +53,8 @@ final class FormatFixture {
     record Result(List<Object> rows, Map<Long, String> reasons, Map<Long, ByteBuffer> rawValues) {}
 
     int maxRequestCount = 3;
+    /** Whether the epoch must leave some of the records to a later one. */
+    boolean expectsPartialEpoch;
 
     private final String jobUuid = UUID.randomUUID().toString();
     final JobSpec.Builder spec = JobSpec.newBuilder().setName("parcels").setTable("test.parcels");
@@ -189,7 +191,12 @@ final class FormatFixture {
             result.reasons.put((Long) row.get(3), (String) row.get(6));
             result.rawValues.put((Long) row.get(3), (ByteBuffer) row.get(5));
         });
-        assertThat(result.rows.size() + result.reasons.size()).isEqualTo(records.size());
+        int stagedCount = result.rows.size() + result.reasons.size();
+        if (expectsPartialEpoch) {
+            assertThat(stagedCount).isStrictlyBetween(0, records.size());
+        } else {
+            assertThat(stagedCount).isEqualTo(records.size());
+        }
         return result;
     }
 

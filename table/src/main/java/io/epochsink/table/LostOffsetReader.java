@@ -23,7 +23,7 @@ import java.util.Optional;
  * the later ledger entries in storage. Methods block.
  */
 record LostOffsetReader(ObjectStorage storage, LoadedTable table) {
-    /** The entries of {@code ledger} after {@code committedEpoch} are not in the table. */
+    /** The entries of {@code ledger} after {@code committedEpoch} are not in the table, nor are its abandoned branches. */
     private record JobLedger(String job, Ledger ledger, long committedEpoch) {}
 
     /** See {@link io.epochsink.table.api.Warehouse#readLostOffsets}. */
@@ -73,13 +73,22 @@ record LostOffsetReader(ObjectStorage storage, LoadedTable table) {
     }
 
     private List<Range> listLostRanges(JobLedger ledger) {
+        List<LedgerEntry> entries = ledger.ledger().readBranchEnds(ledger.committedEpoch());
+        if (entries.isEmpty()) {
+            return List.of();
+        }
+        Map<Slice, Long> savedOffsets = new HashMap<>();
+        readSavedRanges(ledger.job()).forEach(range -> savedOffsets.put(range.key(), range.end()));
         List<Range> lost = new ArrayList<>();
-        for (LedgerEntry entry : ledger.ledger().readLastAttempts(ledger.committedEpoch())) {
-            Map<Slice, Long> savedOffsets = new HashMap<>();
-            readSavedRanges(ledger.job()).forEach(range -> savedOffsets.put(range.key(), range.end()));
-            listRanges(PositionReader.toPosition(entry, ByteString.EMPTY))
-                    .forEach(range -> lost.add(new Range(
-                            range.key(), savedOffsets.getOrDefault(range.key(), range.start()), range.end())));
+        for (LedgerEntry entry : entries) {
+            for (Range range : listRanges(PositionReader.toPosition(entry, ByteString.EMPTY))) {
+                Long savedOffset = savedOffsets.get(range.key());
+                if (savedOffset == null) {
+                    lost.add(range);
+                } else if (savedOffset < range.end() || entry.getEpoch() > ledger.committedEpoch()) {
+                    lost.add(new Range(range.key(), savedOffset, range.end()));
+                }
+            }
         }
         return lost;
     }

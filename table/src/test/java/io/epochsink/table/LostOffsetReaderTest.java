@@ -64,6 +64,43 @@ class LostOffsetReaderTest extends SimulatedTableTest {
         assertThat(readLostOffsets("successor")).containsExactlyInAnyOrderElementsOf(savedOffsets);
     }
 
+    /** Epochs 2 and 3 are lost. They have slices that the job lacks after the restore. */
+    @ParameterizedTest
+    @CsvSource({"2, 0", "5, 0", "5, 4", "5, 6"})
+    void lostSlicesAreFoundAfterTheJobHasPassedTheirEpochs(int laterEpochCount, int repeatedEpoch) {
+        TestJob job = startJob();
+        committer.commitEpoch(job);
+        Checkpoint restored = job.getCheckpoint();
+        String backup = backUpTable();
+        commitEpoch(job, 7);
+        commitEpoch(job, 7);
+        restoreTable(backup);
+        job.rewindTo(restored);
+
+        for (int epoch = 2; epoch < 2 + laterEpochCount; epoch++) {
+            if (epoch == repeatedEpoch) {
+                Checkpoint previous = job.getCheckpoint();
+                job.prepareEmptyEpoch();
+                job.rewindTo(previous);
+            }
+            committer.commitEpoch(job);
+        }
+
+        assertThat(readLostOffsets("parcels")).containsExactly(7L, 7L);
+    }
+
+    @Test
+    void discardedAttemptLosesNothing() {
+        TestJob job = startJob();
+        commitEpoch(job, 7);
+        Checkpoint previous = job.getCheckpoint();
+        prepareEpoch(job, 7);
+        job.rewindTo(previous);
+        commitEpoch(job, 7);
+
+        assertThat(readLostOffsets("parcels")).isEmpty();
+    }
+
     @Test
     void removalOfAWatermarkLosesNothing() {
         commitEpoch(startJob(), 7);

@@ -2,6 +2,7 @@ package io.epochsink.table.ledger;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Streams;
+import com.google.common.collect.TreeMultiset;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -38,6 +39,9 @@ public final class Ledger {
     private static final int SKIP_BITS = 6;
     private static final int SKIP_LEVELS = 3;
     private static final int NAME_DIGEST_BYTES = 12;
+    /** An abandoned branch that starts right after another one's end hides that end from the listing. */
+    private static final int BRANCH_END_EPOCH_COUNT = 16;
+
     private static final String FLOOR_NAME = "floor";
     private static final Pattern ENTRY_NAME = Pattern.compile("([0-9]{12})-[0-9a-f]+\\.pb\\.gz");
 
@@ -155,6 +159,28 @@ public final class Ledger {
                 .flatMapToLong(object -> parseEpoch(object.location()).stream())
                 .max();
         return last.isPresent() ? readAttempts(last.getAsLong()) : List.of();
+    }
+
+    /**
+     * As {@link #readLastAttempts}, and also the attempts of the last epochs of each abandoned branch, at any epoch. It lists
+     * the whole directory: a branch ends where an epoch has more entries than the next.
+     */
+    public List<LedgerEntry> readBranchEnds(long committedEpoch) {
+        TreeMultiset<Long> epochs = TreeMultiset.create();
+        storage.listObjects(directory)
+                .forEachRemaining(object -> parseEpoch(object.location()).ifPresent(epochs::add));
+        List<LedgerEntry> entries = new ArrayList<>();
+        long branchEnd = 0;
+        for (long epoch : epochs.descendingMultiset().elementSet()) {
+            boolean isLastUncommitted = branchEnd == 0 && epoch > committedEpoch;
+            if (epochs.count(epoch) > epochs.count(epoch + 1)) {
+                branchEnd = epoch;
+            }
+            if (isLastUncommitted || (epochs.count(epoch) > 1 && branchEnd - epoch < BRANCH_END_EPOCH_COUNT)) {
+                entries.addAll(readAttempts(epoch));
+            }
+        }
+        return entries;
     }
 
     private static LedgerEntry decodeEntry(String description, byte[] content) {

@@ -182,7 +182,7 @@ final class JobReconciler {
             confirmRollback(behind);
         } else {
             unconfirmedRollback = null;
-            awaitsSuccessorCheck = !checkSuccessors(view);
+            awaitsSuccessorCheck = !checkSuccessors(view) || !successors.checkUnknownEpochs(job, view);
             if (!awaitsSuccessorCheck) {
                 planProgress(view, comparison, plan);
             }

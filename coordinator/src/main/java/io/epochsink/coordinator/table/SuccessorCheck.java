@@ -3,10 +3,13 @@ package io.epochsink.coordinator.table;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import io.epochsink.coordinator.state.Jobs;
+import io.epochsink.coordinator.state.RepeatedInput;
 import io.epochsink.coordinator.state.SavedRanges;
 import io.epochsink.coordinator.table.plan.CallSlot;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.Slice;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.TableVersion;
@@ -15,6 +18,7 @@ import io.epochsink.table.api.Watermark;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds the job that has taken over the input of a job which is submitted again, or which restored state has brought back.
+ * It also compares a running job with the epochs that the replicated state lacks.
  * A result holds for one view. Every request is pinned to its view, so a stale one lets no epoch pass.
  */
 final class SuccessorCheck {
@@ -37,7 +42,12 @@ final class SuccessorCheck {
         }
     }
 
+    /** The inputs of a comparison that a job has passed. Its later epochs cannot change the result. */
+    private record PassedCheck(String jobUuid, int sliceCount, Map<String, Watermark> unknownWatermarks) {}
+
     private final CommitContext context;
+    private final Map<String, PassedCheck> passedChecksByJob = new HashMap<>();
+    private final Map<String, Long> lastEpochsByUuid = new HashMap<>();
     private final Map<String, Entry> entriesByJob = new HashMap<>();
     private final Map<String, CallSlot> readsByJob = new TreeMap<>();
     private List<JobState> jobs = List.of();
@@ -48,6 +58,9 @@ final class SuccessorCheck {
 
     void setJobs(List<JobState> next) {
         jobs = next;
+        lastEpochsByUuid.clear();
+        jobs.forEach(job ->
+                lastEpochsByUuid.put(job.getUuid(), Jobs.getLastPrepared(job).getEpoch()));
     }
 
     /**
@@ -56,10 +69,69 @@ final class SuccessorCheck {
      * @throws InvalidJobException if the job would save another job's records again
      */
     boolean checkJob(JobState job, TableView view) {
+        return compareJob(job, view, getSavedWatermarks(view));
+    }
+
+    /**
+     * As {@link #checkJob}, but only for the watermarks that the replicated state lacks. Either this committer was deposed
+     * and has missed a successor, or they are of deleted jobs, whose last request can be applied after {@code job} added a slice.
+     */
+    boolean checkUnknownEpochs(JobState job, TableView view) {
+        if (!job.getAdopted() || !RepeatedInput.hasComparableSlices(job.getSpec())) {
+            return true;
+        }
         String name = job.getSpec().getName();
-        Map<String, Watermark> watermarks = Maps.filterValues(
+        Map<String, Watermark> saved = getSavedWatermarks(view);
+        Map<String, Watermark> unknown = new TreeMap<>(Maps.filterValues(
+                saved, watermark -> watermark.epoch() > lastEpochsByUuid.getOrDefault(watermark.jobUuid(), 0L)));
+        unknown.remove(name);
+        PassedCheck check = new PassedCheck(job.getUuid(), job.getSlicesCount(), unknown);
+        if (unknown.isEmpty() || check.equals(passedChecksByJob.get(name))) {
+            return true;
+        }
+        if (!compareJob(job, view, Maps.filterKeys(saved, other -> other.equals(name) || unknown.containsKey(other)))) {
+            return false;
+        }
+        if (Comparison.compare(job, view) instanceof Comparison.Consistent consistent) {
+            checkNewSlices(job, consistent.inTable(), unknown);
+            passedChecksByJob.put(name, check);
+        }
+        return true;
+    }
+
+    /** Repeats, for the slices that {@code inTable} lacks, the comparison with deleted jobs that preceded their addition. */
+    private void checkNewSlices(JobState job, Checkpoint inTable, Map<String, Watermark> unknown) {
+        List<Slice> slices = job.getSlicesList();
+        int savedCount = Math.min(inTable.getEndOffsetsCount(), slices.size());
+        RepeatedInput input = new RepeatedInput(
+                job.toBuilder()
+                        .clearSlices()
+                        .addAllSlices(slices.subList(0, savedCount))
+                        .build(),
+                slices.subList(savedCount, slices.size()),
+                Map.of(),
+                Map.of());
+        unknown.forEach((other, watermark) -> {
+            JobPosition position =
+                    Objects.requireNonNull(entriesByJob.get(other)).position();
+            if (!lastEpochsByUuid.containsKey(watermark.jobUuid())
+                    && !position.repeatsInputOf().contains(job.getSpec().getName())) {
+                input.findErrorOfDeletedJob(other, position.slices(), position.checkpoint())
+                        .ifPresent(error -> {
+                            throw new InvalidJobException(error);
+                        });
+            }
+        });
+    }
+
+    private static Map<String, Watermark> getSavedWatermarks(TableView view) {
+        return Maps.filterValues(
                 view.findVersion().map(TableVersion::watermarks).orElse(Map.of()),
                 watermark -> watermark.lastEpochOnMain() > 0);
+    }
+
+    private boolean compareJob(JobState job, TableView view, Map<String, Watermark> watermarks) {
+        String name = job.getSpec().getName();
         if (watermarks.keySet().stream().allMatch(name::equals)
                 || (!watermarks.containsKey(name) && job.getSlicesCount() == 0)) {
             return true;

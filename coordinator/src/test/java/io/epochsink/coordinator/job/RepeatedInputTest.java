@@ -159,6 +159,22 @@ class RepeatedInputTest {
     }
 
     @Test
+    void tableIsReadAgainOnceNoRequestOfADeletedJobCanBeApplied() {
+        // The slice waits for the ledger after the first read of the table.
+        job.lostOffsets = new CompletableFuture<>();
+        Slice slice = createSlice("t-0", "id", 1);
+        addSlice(slice, Map.of());
+        setDeletedJob(slice, 20);
+        job.changeJob(state -> state.getCommittedBuilder().setEpoch(1));
+
+        job.lostOffsets.complete(List.of());
+        job.loop.runDueTasks();
+
+        assertThat(job.getJob().getSlicesList()).isEmpty();
+        assertThat(job.getJob().getFailure()).contains("The deleted job");
+    }
+
+    @Test
     void tableIsReadAgainIfAJobIsDeletedDuringTheRead() {
         Slice slice = createSlice("t-0", "id", 0);
         CompletableFuture<SortedMap<String, JobPosition>> firstRead = new CompletableFuture<>();

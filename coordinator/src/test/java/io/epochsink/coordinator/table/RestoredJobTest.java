@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import io.epochsink.coordinator.state.ReplicatedLog;
+import io.epochsink.protocol.FileIdentities;
 import io.epochsink.protocol.v1.ApplyResult;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobSpec;
@@ -150,6 +151,60 @@ class RestoredJobTest {
         assertThat(intents).anyMatch(CommitIntent.Epochs.class::isInstance);
     }
 
+    @Test
+    void deposedCommitterCommitsNoPreparedEpochAfterATakeover() {
+        JobState job = saveJob("job", 0, 100);
+        planOnOwnHead(job);
+        saveJob("successor", 100, 200);
+
+        planJobs(addPreparedEpoch(job));
+
+        assertThat(intents).noneMatch(CommitIntent.Epochs.class::isInstance);
+        assertThat(getFailure()).contains(TAKEOVER_ERROR);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, true", "200, false"})
+    void jobCommitsUnlessALateEpochOfItsPredecessorHasItsRecords(long lateEndOffset, boolean commits) {
+        JobState job = saveJob("job", 100, 100);
+        JobState deleted = saveJob("deleted", 0, 50);
+        planOnOwnHead(job);
+        saveJob("deleted", 0, lateEndOffset);
+        watermarks.put("deleted", new Watermark(deleted.getUuid(), 2, ByteString.copyFromUtf8("late"), "", 2, 0));
+
+        planJobs(addPreparedEpoch(job));
+
+        assertThat(intents.stream().anyMatch(CommitIntent.Epochs.class::isInstance))
+                .isEqualTo(commits);
+        assertThat(getFailure().isEmpty()).isEqualTo(commits);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {50, FileIdentities.MAX_PREFIX_BYTES})
+    void fileOfADeletedJobIsNotCommittedAlthoughItWasAdded(int prefixBytes) {
+        Slice file = Slice.newBuilder()
+                .setName("new.jsonl")
+                .setIdentity(FileIdentities.formatIdentity(ByteString.copyFromUtf8("x".repeat(prefixBytes))))
+                .build();
+        JobState.Builder job = saveJob("job", 0, 100).toBuilder();
+        job.getSpecBuilder().getSourceBuilder().setType("jsonl").setOptionsJson("{\"path\": \"/own\"}");
+        JobState deleted = saveJob("deleted", 0, prefixBytes);
+        positionsByUuid.put(deleted.getUuid(), new JobPosition(deleted.getCommitted(), List.of(file)));
+        planOnOwnHead(job.build());
+
+        planJobs(addPreparedEpoch(job.addSlices(file).build()));
+
+        assertThat(intents).noneMatch(CommitIntent.Epochs.class::isInstance);
+        assertThat(getFailure()).contains("new.jsonl", "repeats_input_of: [deleted]");
+    }
+
+    /** The committer then knows that {@code job} is not restored state. */
+    private void planOnOwnHead(JobState job) {
+        context.builtRequests.recordRequest(new BuildResult.Built(new CommitRequest() {}, 1));
+        planJobs(job);
+        assertThat(getFailure()).isEmpty();
+    }
+
     /** Gives the table one epoch of the job, with a range of partition t-0, and returns the job's state after it. */
     private JobState saveJob(String name, long startOffset, long endOffset) {
         JobState job = JobState.newBuilder()
@@ -180,7 +235,7 @@ class RestoredJobTest {
     private void planJobs(JobState... jobs) {
         planner.setJobs(List.of(jobs));
         for (int pass = 0; pass < 3; pass++) {
-            planner.planIntent(new View(watermarks)).ifPresent(intents::add);
+            planner.planIntent(new View(new TreeMap<>(watermarks))).ifPresent(intents::add);
             loop.advance(Duration.ofMillis(10));
         }
     }

@@ -3,12 +3,14 @@ package io.epochsink.coordinator.job.membership;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Lists;
 import io.epochsink.coordinator.job.context.JobContext;
+import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.runtime.Secrets;
 import io.epochsink.table.api.JobPosition;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +24,12 @@ public final class SiblingJobs {
     private List<JobState> existingJobs = List.of();
     /** Increases with each change of the names of {@link #existingJobs}, which makes a read obsolete. */
     private long generation;
+
+    /**
+     * The job's last prepared epoch at the first read of this generation, and {@link Long#MAX_VALUE} after the second. A deleted
+     * job's request can be applied until a later epoch is committed.
+     */
+    private OptionalLong firstReadEpoch = OptionalLong.empty();
 
     private boolean isReading;
     private @Nullable SortedMap<String, JobPosition> deletedJobs;
@@ -38,6 +46,7 @@ public final class SiblingJobs {
         existingJobs = jobs;
         if (!hasSameNames) {
             generation++;
+            firstReadEpoch = OptionalLong.empty();
             isReading = false;
             deletedJobs = null;
         }
@@ -53,6 +62,13 @@ public final class SiblingJobs {
 
     /** Returns nothing until the table has been read, which wakes the alarm. */
     Optional<SortedMap<String, JobPosition>> pollDeletedJobs() {
+        if (firstReadEpoch.isEmpty()) {
+            firstReadEpoch =
+                    OptionalLong.of(Jobs.getLastPrepared(context.getJob()).getEpoch());
+        } else if (!isReading && context.getJob().getCommitted().getEpoch() > firstReadEpoch.getAsLong()) {
+            firstReadEpoch = OptionalLong.of(Long.MAX_VALUE);
+            deletedJobs = null;
+        }
         if (deletedJobs == null
                 && !isReading
                 && (readError.isEmpty() || context.alarm.checkOrArmTimeout(completionNanos, RETRY_DELAY))) {

@@ -117,6 +117,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Encryption of the dead-letter table was ignored under a running job](bug-dead-letter-encryption-ignored.md)
 - [A deeply nested schema made the table unreadable, or blocked its job](bug-deeply-nested-schema.md)
 - [A deleted row returned in a table that was upgraded from format version 1](bug-deleted-row-returns-after-format-upgrade.md)
+- [A deposed committer committed an epoch of a replaced job](bug-deposed-committer-repeats-successor.md)
 - [A Kafka broker without its controller was trusted](bug-deposed-kafka-leader.md)
 - [A node kept entries that restored voters had given up](bug-diverged-raft-log.md)
 - [A drain during a role change removed the node](bug-drain-during-role-change.md)
@@ -145,6 +146,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [A kept `RowEncoder` filled the wrong columns of another table](bug-kept-encoder-fills-other-table.md)
 - [A job that kept its schema missed a column](bug-kept-schema.md)
 - [The HTTP port refused a browser's large cookies](bug-large-cookies-were-refused.md)
+- [A running job repeated the late epoch of a deleted job](bug-late-epoch-of-deleted-job.md)
 - [A union's later record filled an earlier record's column one version after it joined](bug-later-record-gains-owned-column.md)
 - [The lost-quorum procedure formed a new, empty cluster](bug-lost-quorum-of-a-grown-cluster.md)
 - [Counts of time that lost their unit](bug-lost-time-units.md)
@@ -173,6 +175,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [An epoch was committed in a removed partition spec](bug-removed-partition-spec.md)
 - [A removed watermark counted as a restore of the catalog](bug-removed-watermark-counts-as-restore.md)
 - [The logged lines of a repaired gzip file were saved](bug-repaired-gzip-saves-old-lines.md)
+- [After a restore, a repeated update skipped the saved records of its topic](bug-repeated-update-skips-restored-topic.md)
 - [A replay ran out of memory on compacted dead letters](bug-replay-downloads-whole-files.md)
 - [A repeated `job update` reused a stale validation](bug-repeated-update-reuses-validation.md)
 - [A replay ignored a changed unit in the schema file](bug-replay-ignores-unit-change.md)

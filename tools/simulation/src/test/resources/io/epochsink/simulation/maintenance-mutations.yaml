@@ -337,7 +337,7 @@
 
 - mechanism: only deletes without effect are dropped
   file: DeletePolicy
-  guard: 'manifest.findDeleteEffect(info).orElse(true)'
+  guard: 'manifest.findDeleteEffect(info).orElse(isRewritable.test(manifest))'
   replacement: 'false'
   violation: 'other rows'
 

@@ -88,9 +88,20 @@ public final class RepeatedInput {
                         Map.of(),
                         Map.of(),
                         FormatVersions.hasVersion(state, 4))
-                .findErrorOfExistingJobs(Jobs.listJobs(state))
+                .findErrorOfExistingJobs(
+                        Jobs.listJobs(state),
+                        selectNewHashes(job, record.getAppendSlices().getFirstLinesHashesMap()))
                 .map(error -> record.toBuilder().setFailJob(error).build())
                 .orElse(record);
+    }
+
+    /** Returns the hashes of new files, and of files that were too short for a comparison. Both exist from state version 4. */
+    public static Set<Long> selectNewHashes(JobState job, Map<Integer, Long> hashesByIndex) {
+        return Set.copyOf(Maps.filterKeys(
+                        hashesByIndex,
+                        index -> index >= job.getSlicesCount()
+                                || job.getFirstLinesHashesOrDefault(index, 0) == FileIdentities.SHORT_FILE_HASH)
+                .values());
     }
 
     /** Returns the update that stops the job instead of {@code update}, if that continues it where another job in {@code state} has started. */

@@ -163,6 +163,34 @@ class RepeatedFileTest {
                 .isEqualTo(isRepeated ? FileIdentities.SHORT_FILE_HASH : hash);
     }
 
+    @Test
+    void fileThatGrowsBeforeItsFirstReportIsCompared() {
+        job.coordinator.setStateVersion(4);
+        addOtherJobWithHash(77);
+        sendHashes(AddSlices.newBuilder()
+                .addSlices(createSlice("new.jsonl", 1))
+                .putFilePrefixes("new.jsonl", createPrefix(1)));
+        assertThat(job.getJob().getSlicesCount()).isEqualTo(2);
+
+        sendHashes(AddSlices.newBuilder().putFirstLinesHashes("new.jsonl", 77));
+
+        assertThat(job.getJob().getFailure()).contains("Job other already writes");
+    }
+
+    /** The job's owner has not seen the other job's hash, as when both are recorded at the same time. */
+    @ParameterizedTest
+    @CsvSource({"new.jsonl, 77, true", "new.jsonl, 78, false", "today.jsonl, 77, true", "today.jsonl, 78, false"})
+    void stateMachineComparesHashes(String name, long hash, boolean isRepeated) {
+        job.coordinator.setStateVersion(4);
+        sendHashes(AddSlices.newBuilder().putFirstLinesHashes("today.jsonl", FileIdentities.SHORT_FILE_HASH));
+        addOtherJobWithHash(77);
+        job.coordinator.onTableJobs(List.of(job.getJob()));
+
+        sendHashes(AddSlices.newBuilder().addSlices(createSlice(name, 10)).putFirstLinesHashes(name, hash));
+
+        assertThat(Jobs.isFailed(job.getJob())).isEqualTo(isRepeated);
+    }
+
     private void addOtherJobWithHash(long hash) {
         JobState other = createOtherJob("/other", createSlice("other.jsonl", 1)).toBuilder()
                 .putFirstLinesHashes(0, hash)

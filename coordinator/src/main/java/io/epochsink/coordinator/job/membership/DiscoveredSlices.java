@@ -108,9 +108,7 @@ public final class DiscoveredSlices {
         SliceLists.findExceededLimit(Iterables.concat(context.getJob().getSlicesList(), slicesByName.values()))
                 .or(() -> findRepeatedInput(deletedJobs.get()))
                 .or(() -> lostOffsets.findGapError(slicesByName.values()))
-                .ifPresentOrElse(
-                        record::setFailJob,
-                        () -> record.setAppendSlices(AppendSlices.newBuilder().addAllSlices(slicesByName.values())));
+                .ifPresentOrElse(record::setFailJob, () -> record.setAppendSlices(createAppendSlices()));
         context.proposeRecord(round, record);
         return true;
     }
@@ -123,6 +121,21 @@ public final class DiscoveredSlices {
     /** Returns why slices wait, if a read of the table has failed. */
     public Optional<String> findError() {
         return siblingJobs.findError().or(lostOffsets::findReadError).filter(error -> !slicesByName.isEmpty());
+    }
+
+    /** A file is recorded with its hash, because one without a hash is exempt from the comparison in {@link FirstLinesHashes}. */
+    private AppendSlices.Builder createAppendSlices() {
+        AppendSlices.Builder record = AppendSlices.newBuilder();
+        slicesByName.forEach((name, slice) -> {
+            if (context.getStateVersion() >= 4
+                    && (filePrefixes.containsKey(name) || firstLinesHashes.containsKey(name))) {
+                record.putFirstLinesHashes(
+                        context.getJob().getSlicesCount() + record.getSlicesCount(),
+                        firstLinesHashes.getOrDefault(name, FileIdentities.SHORT_FILE_HASH));
+            }
+            record.addSlices(slice);
+        });
+        return record;
     }
 
     private void clearListing() {

@@ -3,16 +3,13 @@ package io.epochsink.coordinator.job.membership;
 import io.epochsink.coordinator.job.context.JobContext;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.RepeatedInput;
-import io.epochsink.protocol.FileIdentities;
 import io.epochsink.protocol.v1.AppendSlices;
 import io.epochsink.protocol.v1.CoordinatorRecord;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.RoundId;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Records the hashes of the first lines of a job's files, with which other jobs compare their new ones. The job does not
@@ -36,7 +33,6 @@ public final class FirstLinesHashes {
         }
         JobState job = context.getJob();
         AppendSlices.Builder changes = AppendSlices.newBuilder();
-        Set<Long> grownHashes = new HashSet<>();
         for (int index = 0; index < job.getSlicesCount(); index++) {
             String name = job.getSlices(index).getName();
             Long hash = hashesByName.containsKey(name) ? hashesByName.get(name) : pendingHashesByName.get(name);
@@ -45,9 +41,6 @@ public final class FirstLinesHashes {
                 pendingHashesByName.put(name, hash);
             } else if (hash != null && hash != recordedHash) {
                 changes.putFirstLinesHashes(index, hash);
-                if (recordedHash == FileIdentities.SHORT_FILE_HASH) {
-                    grownHashes.add(hash);
-                }
             }
         }
         if (!isAppending) {
@@ -59,7 +52,9 @@ public final class FirstLinesHashes {
         CoordinatorRecord.Builder record =
                 CoordinatorRecord.newBuilder().setJob(context.name).setRound(round);
         new RepeatedInput(job, List.of(), Map.of(), Map.of())
-                .findErrorOfExistingJobs(siblingJobs.getExistingJobs(), grownHashes)
+                .findErrorOfExistingJobs(
+                        siblingJobs.getExistingJobs(),
+                        RepeatedInput.selectNewHashes(job, changes.getFirstLinesHashesMap()))
                 .ifPresentOrElse(record::setFailJob, () -> record.setAppendSlices(changes));
         isAppending = true;
         Runnable appendNext = () -> {

@@ -77,7 +77,7 @@ final class SuccessorCheck {
      * and has missed a successor, or they are of deleted jobs, whose last request can be applied after {@code job} added a slice.
      */
     boolean checkUnknownEpochs(JobState job, TableView view) {
-        if (!job.getAdopted() || !RepeatedInput.hasComparableSlices(job.getSpec())) {
+        if (!job.getAdopted() || job.getSlicesCount() == 0 || !RepeatedInput.hasComparableSlices(job.getSpec())) {
             return true;
         }
         String name = job.getSpec().getName();

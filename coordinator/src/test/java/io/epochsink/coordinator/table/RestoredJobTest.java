@@ -198,6 +198,19 @@ class RestoredJobTest {
         assertThat(getFailure()).contains("new.jsonl", "repeats_input_of: [deleted]");
     }
 
+    @Test
+    void jobWithoutSlicesContinuesBesideADeletedJob() {
+        JobState job =
+                saveJob("job", 0, 0).toBuilder().clearCommitted().clearSlices().build();
+        watermarks.put("job", new Watermark(job.getUuid(), 0, ByteString.EMPTY, "", 0, 0));
+        saveJob("deleted", 0, 100);
+
+        planJobs(job);
+
+        assertThat(planner.describeDelay()).isEmpty();
+        assertThat(getFailure()).isEmpty();
+    }
+
     /** The committer then knows that {@code job} is not restored state. */
     private void planOnOwnHead(JobState job) {
         context.builtRequests.recordRequest(new BuildResult.Built(new CommitRequest() {}, 1));

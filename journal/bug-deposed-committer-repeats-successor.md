@@ -15,3 +15,6 @@ A lease was not chosen, because a pause can follow its check.
 
 **Cost.** After a deletion, the table's other Kafka and file jobs wait for one read of a ledger entry. Each plan of such a job iterates over the table's watermarks. Neither was measured.
 A deposed committer of release 0.3.0 still has the defect.
+
+**Failed attempt.** The first version also compared a job without slices, for which no position is read, and so blocked every new job beside a deleted one. The rerun of the original case showed it;
+`jobWithoutSlicesContinuesBesideADeletedJob` covers it.

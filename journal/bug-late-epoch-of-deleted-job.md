@@ -15,4 +15,4 @@ A stale load of the table had the same effect.
 
 **Cost.** One more load of the table for a job that adds slices after its term starts or the table's jobs change.
 
-**Open.** The committer does not have the first bytes of files, so it compares names and identities. It misses a file that is added before the late commit is visible and also has another name, or has grown from below 4 KiB.
+**Open.** The committer does not have the first bytes of files, only their identities. It misses a file that the deleted job found below 4 KiB, if that is added before the late commit is visible and has another name or has grown.

@@ -8,12 +8,12 @@ from harness.tables import count_rows, match_row_count
 
 
 @known_issue(seconds=40, strict=False)
-def test_renamed_file_of_late_epoch_is_not_saved_again(cluster):
+def test_renamed_short_file_of_late_epoch_is_not_saved_again(cluster):
     start_job(cluster, "b")
     start_job(cluster, "a")
     path = cluster.get_source_directory("a") / "new.jsonl"
-    cluster.simulator.add_fault("delay", "COMMIT", "HOLD", substring=match_row_count(110))
-    publish_file(path, format_lines("new", range(100)))
+    cluster.simulator.add_fault("delay", "COMMIT", "HOLD", substring=match_row_count(30))
+    publish_file(path, format_lines("new", range(20)))
     cluster.simulator.wait_for_fault("delay")
     cluster.simulator.add_fault("outage", "COMMIT", "HOLD")
     cluster.run_command("job", "delete", "a")
@@ -22,6 +22,6 @@ def test_renamed_file_of_late_epoch_is_not_saved_again(cluster):
     cluster.simulator.remove_fault("delay")
     time.sleep(0.5)
     cluster.simulator.remove_fault("outage")
-    cluster.wait_for_records("b", 110, 20)
-    check_precondition(cluster.read_watermark("a")["row_count"] == 110, "an applied commit of job a")
-    assert count_rows(cluster, row_filter="source = 'new'") == 100
+    cluster.wait_for_records("b", 30, 20)
+    check_precondition(cluster.read_watermark("a")["row_count"] == 30, "an applied commit of job a")
+    assert count_rows(cluster, row_filter="source = 'new'") == 20

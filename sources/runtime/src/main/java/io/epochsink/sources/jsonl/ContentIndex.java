@@ -216,7 +216,7 @@ final class ContentIndex {
                 && BLANK_CONTENT.matcher(new String(head, UTF_8)).matches();
     }
 
-    private static List<Path> listNamedOriginals(Path path) {
+    static List<Path> listNamedOriginals(Path path) {
         String name = String.valueOf(path.getFileName());
         return BACKUP_MARK
                 .matcher(name)

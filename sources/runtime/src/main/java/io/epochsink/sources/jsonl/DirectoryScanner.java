@@ -47,7 +47,9 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
     private static final int MAX_WARNING_COUNT = 100;
     private static final int MAX_NAMED_FILE_COUNT = 5;
 
-    private record ListedFile(Path path, Object key, long size, boolean isNew, boolean isSymbolicLink) {}
+    /** {@code backupRank} is the length of a name that marks a copy of another listed file, whose name is shorter; otherwise 0. */
+    private record ListedFile(
+            Path path, Object key, long size, boolean isNew, boolean isSymbolicLink, int backupRank) {}
 
     private final Set<String> reportedNames = new HashSet<>();
     private final Path directory;
@@ -226,7 +228,8 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
 
     /**
      * Returns one name of each file that is no slice under any name, so that a hard or symbolic link is ignored. Larger files
-     * come first, so that of two copies the complete one is read. Adds each new name that is no regular file to {@code
+     * come first, so that of two copies the complete one is read, but a name with the mark of a copy follows its
+     * original. Adds each new name that is no regular file to {@code
      * skippedPaths}.
      */
     private static List<Path> listNewFiles(
@@ -239,18 +242,22 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
             Path path = entry.getValue();
             if (Files.isRegularFile(path) && hasDecodableName(path)) {
                 BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+                boolean isBackup = ContentIndex.listNamedOriginals(path).stream()
+                        .anyMatch(original -> pathsByName.containsKey(String.valueOf(original.getFileName())));
                 files.add(new ListedFile(
                         path,
                         attributes.fileKey() == null ? path.toRealPath() : attributes.fileKey(),
                         attributes.size(),
                         !knownNames.contains(entry.getKey()),
-                        Files.isSymbolicLink(path)));
+                        Files.isSymbolicLink(path),
+                        isBackup ? entry.getKey().length() : 0));
             } else if (!knownNames.contains(entry.getKey())) {
                 skippedPaths.add(path);
             }
         }
         files.sort(Comparator.comparing(ListedFile::isNew)
                 .thenComparing(ListedFile::isSymbolicLink)
+                .thenComparingInt(ListedFile::backupRank)
                 .thenComparing(ListedFile::size, Comparator.reverseOrder()));
         Set<Object> fileKeys = new HashSet<>();
         List<Path> newPaths = new ArrayList<>();

@@ -51,6 +51,7 @@ final class FileFollower implements PolledSlices.SliceReader {
     private final IdentityUpdater identityUpdater;
     private final CopyCheck copyCheck;
     private final ContentVerifier verifier;
+    private final LoggedLinesCheck loggedLinesCheck;
     private final BooleanSupplier savesBlockSums;
     private final @Nullable GzipReader gzip;
     /** Verifying a gzip file takes many batches, during which an epoch would save the logged lines unverified. */
@@ -72,6 +73,7 @@ final class FileFollower implements PolledSlices.SliceReader {
     /** Whether the file is another inode or has stopped the job, so that all of it is compared before a line is appended. */
     private boolean needsFullComparison;
 
+    private boolean hasAcceptedLoggedLines;
     private boolean isPositionVerified;
     private long warnedOffset = -1;
     private volatile Optional<String> lastError = Optional.empty();
@@ -84,6 +86,7 @@ final class FileFollower implements PolledSlices.SliceReader {
         this.identityUpdater = new IdentityUpdater(path, writer, slice, context.jobSlices);
         this.copyCheck = new CopyCheck(path, slice, context.copies);
         this.verifier = new ContentVerifier(path, context.verificationLimiter, context.gracePeriod);
+        this.loggedLinesCheck = files.getLoggedLinesCheck(writer, path);
         this.savesBlockSums = context.savesBlockSums;
         this.gzip = GzipReader.isCompressed(slice.getName())
                 ? new GzipReader(path, slice, payloads, context.gzipPermits, identityUpdater)
@@ -123,6 +126,11 @@ final class FileFollower implements PolledSlices.SliceReader {
             return ReadResult.UNAVAILABLE;
         } catch (IOException e) {
             appender = null;
+            if (gzip == null && finishedError == null) {
+                // The verifier needs the position, which only the next batch loads.
+                finishedVersion = null;
+                verifier.cancelPass();
+            }
             if (!(e instanceof NoSuchFileException) || !Files.isDirectory(path.resolveSibling("."))) {
                 // An I/O error or an unmounted directory can pass without an operator.
                 unreadablePeriod.reset();
@@ -158,6 +166,12 @@ final class FileFollower implements PolledSlices.SliceReader {
         if (copy.isPresent()) {
             return skipCopy(copy.get(), time);
         }
+        if (gzip == null && !hasAcceptedLoggedLines && loggedLinesCheck.needsDiscard(slice, version)) {
+            writer.discardUnsavedRecords();
+            return ReadResult.UNAVAILABLE;
+        }
+        hasAcceptedLoggedLines = true;
+        loggedLinesCheck.recordPoll(version);
         if (version.size() == 0 && slice.getNextOffset() == 0) {
             // A repair has removed the only lines. Later content gets a new identity.
             appender = null;

@@ -1,10 +1,13 @@
 package io.epochsink.sources.jsonl;
 
+import com.google.common.collect.MapMaker;
 import io.epochsink.sources.spi.SourceException;
+import io.epochsink.writer.Writer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
@@ -20,6 +23,8 @@ public final class SourceFiles {
     private final List<Path> allowedDirectories;
     private final boolean isPoolProcess;
     private final Set<Path> failedPaths = ConcurrentHashMap.newKeySet();
+    private final Map<Writer, Map<Path, LoggedLinesCheck>> checksByWriter =
+            new MapMaker().weakKeys().makeMap();
 
     /** Without {@code allowedDirectories}, a process reads only files that are named as data. */
     public SourceFiles(List<Path> allowedDirectories, boolean isPoolProcess) {
@@ -56,6 +61,12 @@ public final class SourceFiles {
                     "File " + path + " is not a .jsonl, .ndjson or .json.gz file, so a writer process reads it only"
                             + " if it was started with a --source-directory that contains it");
         }
+    }
+
+    LoggedLinesCheck getLoggedLinesCheck(Writer writer, Path path) {
+        return checksByWriter
+                .computeIfAbsent(writer, unused -> new ConcurrentHashMap<>())
+                .computeIfAbsent(path, unused -> new LoggedLinesCheck());
     }
 
     void recordFailure(Path path) {

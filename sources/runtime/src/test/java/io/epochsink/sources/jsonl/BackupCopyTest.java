@@ -14,6 +14,20 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The second line of a.jsonl is repaired, and another file has its earlier content. */
 class BackupCopyTest extends SourceDirectoryTest {
     @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void originalIsReadIfOneScanFindsItWithItsBackup(boolean isRepaired) throws IOException {
+        Files.writeString(file, "{\"id\":1}\n{\"id\":2}\n");
+        Files.writeString(
+                directory.resolve("a - Copy.jsonl"),
+                "{\"id\":1}\n" + (isRepaired ? "502 Bad Gateway\n" : "") + "{\"id\":2}\n");
+        DirectoryScanner scanner = new DirectoryScanner(new JsonlOptions(directory), Duration.ZERO);
+
+        assertThat(scanner.scanSlices(List.of()).newSlices())
+                .extracting(Slice::getName)
+                .containsExactly("a.jsonl");
+    }
+
+    @ParameterizedTest
     @CsvSource({
         "a - Copy.jsonl, 1, false",
         "a.bak.jsonl, 1, false",

@@ -3,22 +3,32 @@ package io.epochsink.sources.jsonl;
 import static io.epochsink.writer.FakeWriter.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.epochsink.writer.FakeSliceWriter;
+import io.epochsink.writer.Payload;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One byte changes in a file of 1.5 MB, far from its start and from its end. */
 class EditedFileTest extends SourceDirectoryTest {
     private static final String LINE = "{\"text\":\"" + "x".repeat(988) + "\"}\n";
     private static final int LINE_COUNT = 1_500;
     private static final int EDITED_OFFSET = 100_500;
+
+    private final SourceFiles sourceFiles = new SourceFiles(List.of(), /* isPoolProcess= */ false);
 
     @Test
     void editOfAFollowedFileStopsTheJob() throws IOException {
@@ -75,6 +85,68 @@ class EditedFileTest extends SourceDirectoryTest {
         waitUntil(() ->
                 third.getTexts().size() > recordCount || !writer.getFailures().isEmpty());
         assertThat(writer.getFailures()).isEmpty();
+    }
+
+    @Test
+    void editDuringADirectoryOutageOfTheFirstPassStopsTheJob() throws IOException {
+        FileFollower follower = createFollower(readFile().createSuccessor());
+        follower.readBatch();
+        Path movedDirectory = Files.move(directory, directory.resolveSibling("unmounted"));
+        follower.readBatch();
+        Files.move(movedDirectory, directory);
+        // An unchanged version stands for an edit that the follower saw before the outage, but had not verified.
+        FileTime modifiedTime = Files.getLastModifiedTime(file);
+        editFile(file);
+        Files.setLastModifiedTime(file, modifiedTime);
+
+        assertThatThrownBy(() -> {
+                    for (int batch = 0; batch < 100_000; batch++) {
+                        follower.readBatch();
+                    }
+                })
+                .hasMessageContaining("was replaced");
+    }
+
+    @Test
+    void restartedWriterDiscardsLoggedLinesThatItCannotVerifyAtOnce() throws IOException {
+        FakeSliceWriter slice = readFile().createUnsavedSuccessor();
+        editFile(file);
+
+        createFollower(slice).readBatch();
+
+        assertThat(writer.hasDiscardedRecords()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void nextRoundDiscardsLoggedLinesOnlyOfAChangedFile(boolean isChanged) throws IOException {
+        FakeSliceWriter slice = readFile().createSuccessor();
+        Files.writeString(file, LINE, StandardOpenOption.APPEND);
+        createFollower(slice).readBatch();
+        assertThat(slice.getTexts()).hasSize(1);
+        if (isChanged) {
+            replaceFile(/* isEdited= */ true);
+        }
+
+        createFollower(slice.createUnsavedSuccessor()).readBatch();
+
+        assertThat(writer.hasDiscardedRecords()).isEqualTo(isChanged);
+    }
+
+    private FileFollower createFollower(FakeSliceWriter slice) {
+        return new FileFollower(
+                file,
+                writer,
+                slice,
+                new FileFollower.Context(
+                        Duration.ZERO,
+                        Payload::ofJson,
+                        new GzipReader.Permits(new Semaphore(1), new Semaphore(1)),
+                        List::of,
+                        new CopiedSlices(directory),
+                        sourceFiles,
+                        RateLimiter.create(Double.MAX_VALUE),
+                        () -> true));
     }
 
     private FakeSliceWriter readFile() throws IOException {

@@ -1,0 +1,47 @@
+package io.epochsink.sources.jsonl;
+
+import io.epochsink.writer.SliceWriter;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a writer keeps the unsaved lines of an uncompressed file that it logged in an earlier round. An epoch
+ * would save them before {@link ContentVerifier} has found a repair. It is thread-safe.
+ */
+final class LoggedLinesCheck {
+    /** A shorter interval between two polls is an ordinary change of round, in which a write is taken for an append. */
+    private static final Duration MIN_INTERRUPTION = Duration.ofSeconds(1);
+
+    private @Nullable FileVersion polledVersion;
+    private long pollNanos;
+    private long savedOffsetOfDiscard = -1;
+    private boolean isDiscardPending;
+
+    /** Call it at the start of a round, until it returns false. */
+    synchronized boolean needsDiscard(SliceWriter slice, FileVersion version) {
+        long savedOffset = slice.getSavedOffset();
+        if (slice.getNextOffset() <= savedOffset || slice.getNextOffset() < FilePosition.MIN_SUMMED_OFFSET) {
+            isDiscardPending = false;
+        } else if (mayBeRepaired(version, savedOffset)) {
+            isDiscardPending = true;
+            savedOffsetOfDiscard = savedOffset;
+        }
+        return isDiscardPending;
+    }
+
+    synchronized void recordPoll(FileVersion version) {
+        polledVersion = version;
+        pollNanos = System.nanoTime();
+    }
+
+    private boolean mayBeRepaired(FileVersion version, long savedOffset) {
+        if (polledVersion == null || !Objects.equals(polledVersion.key(), version.key())) {
+            return true;
+        }
+        // A discard ends the round. One per saved offset prevents a livelock of two writers with growing files.
+        return !version.equals(polledVersion)
+                && System.nanoTime() - pollNanos >= MIN_INTERRUPTION.toNanos()
+                && savedOffset != savedOffsetOfDiscard;
+    }
+}

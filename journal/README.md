@@ -119,6 +119,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [A deleted row returned in a table that was upgraded from format version 1](bug-deleted-row-returns-after-format-upgrade.md)
 - [A deposed committer committed an epoch of a replaced job](bug-deposed-committer-repeats-successor.md)
 - [A Kafka broker without its controller was trusted](bug-deposed-kafka-leader.md)
+- [A directory outage ended the check for edits](bug-directory-outage-ends-edit-check.md)
 - [A node kept entries that restored voters had given up](bug-diverged-raft-log.md)
 - [A drain during a role change removed the node](bug-drain-during-role-change.md)
 - [Beside one coordinator of 0.3.0, a dropped table never stopped its job](bug-drop-unconfirmed-beside-previous-release.md)
@@ -126,9 +127,11 @@ Each entry records one design decision: the problem, the options with their figu
 - [An edit in the middle of a source file went unnoticed](bug-edit-in-the-middle-of-a-file.md)
 - [`RowEncoder` accepted rows that became dead letters](bug-encoder-accepts-bad-rows.md)
 - [An epoch in flight landed after `write.upsert.enabled` was set](bug-epoch-lands-after-upsert.md)
+- [Logged lines were saved after a repair of equal length](bug-equal-length-repair-of-logged-lines.md)
 - [Erased rows stayed in a paused table, under a tag, and during steady deletes](bug-erased-rows-stay.md)
 - [A slice was idle during a transaction or an outage](bug-false-idleness.md)
 - [A writer's fast clock carried the saved-through time past unsaved records](bug-fast-writer-clock.md)
+- [Two jobs saved a file whose hash was not recorded yet](bug-file-without-a-recorded-hash.md)
 - [One 403 ended the renewal of a bearer token](bug-forbidden-table-ends-token-renewal.md)
 - [Files of a writer in another language were never merged](bug-foreign-staged-files-never-merged.md)
 - [Former column names were lost with their schemas](bug-forgotten-column-names.md)
@@ -150,6 +153,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [A union's later record filled an earlier record's column one version after it joined](bug-later-record-gains-owned-column.md)
 - [The lost-quorum procedure formed a new, empty cluster](bug-lost-quorum-of-a-grown-cluster.md)
 - [Counts of time that lost their unit](bug-lost-time-units.md)
+- [A marked copy was read before its original](bug-marked-copy-listed-first.md)
 - [After an accepted rollback, earlier metadata files were never deleted](bug-metadata-files-after-acceptance.md)
 - [Kafka truncations were missed](bug-missed-truncations.md)
 - [A late first commit emptied a table on Nessie](bug-nessie-first-commit.md)

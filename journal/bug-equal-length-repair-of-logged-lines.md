@@ -1,0 +1,14 @@
+# Logged lines were saved after a repair of equal length
+
+**Found by** a model tester. An unsaved line, over 512 KiB before the logged end, was corrected while the job was paused or its writer was down. The table got the old value, and each resume stopped.
+
+**Cause.** The first epoch saved the writer's log before the background comparison had finished.
+
+**Fix.** `LoggedLinesCheck` discards the unsaved lines of a file of over 512 KiB after a restart, a change of inode, or a write during an interruption of at least 1 s.
+Discarding in every round was rejected: a discard ends the round, so two writers could livelock.
+
+**Tests.** `EditedFileTest.restartedWriterDiscardsLoggedLinesThatItCannotVerifyAtOnce` and `nextRoundDiscardsLoggedLinesOnlyOfAChangedFile` failed before the fix.
+
+**Cost.** One more round for each such writer, which reads its unsaved lines again; not timed.
+
+**Still open.** Such a repair while the job runs, or in place during a second interruption at one saved offset, can still be found only after the old lines are saved.

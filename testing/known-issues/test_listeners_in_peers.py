@@ -1,0 +1,27 @@
+"""Three voters whose --peers also list two listeners. CONTROL=1 starts both listeners again."""
+
+import os
+
+from harness.conditions import known_issue, wait_for_precondition, wait_until
+
+VOTERS, LISTENERS = ["c0", "c1", "c2"], ["c3", "c4"]
+
+
+def add_listener(cluster, name):
+    cluster.define_node(name)
+    cluster.start_coordinator(name, [*VOTERS, name])
+    arguments = ["node", "add", name, f"--raft-address={cluster.nodes[name]['raft']}", "--listener"]
+    wait_for_precondition(lambda: cluster.try_command(*arguments).returncode == 0, f"the listener {name}")
+
+
+@known_issue(seconds=90, strict=False)
+def test_voters_start_while_listener_is_down(start_cluster):
+    cluster = start_cluster(coordinator_count=3)
+    for name in LISTENERS:
+        add_listener(cluster, name)
+    cluster.wait_for_ready_nodes()
+    for name in cluster.nodes:
+        cluster.kill_process(name)
+    for name in VOTERS + (LISTENERS if os.environ.get("CONTROL") else ["c3"]):
+        cluster.start_coordinator(name, VOTERS + LISTENERS)
+    assert wait_until(lambda: cluster.are_nodes_ready(VOTERS), 50)

@@ -164,6 +164,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [A writer of 0.3.0 missed a truncation after a writer of 0.4.0](bug-old-writer-misses-truncation.md)
 - [Open: the uncommitted files of a deleted job stay](bug-open-files-of-deleted-job.md)
 - [Open: an aborted transaction hides a broker's restore](bug-open-restore-beside-aborted-transaction.md)
+- [Open bugs of new tables, dead letters and elections](bug-open-stores-rollbacks-and-elections.md)
 - [An open Kafka transaction moved a healthy pool job](bug-open-transaction-moves-pool-job.md)
 - [Ordinary records became dead letters](bug-ordinary-records-were-dead-letters.md)
 - [Expiry made other clients commit twice](bug-other-clients-commit-twice.md)

@@ -7,15 +7,8 @@ import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.table.api.CompletedEpoch;
-import io.epochsink.table.audit.AuditOptions;
-import io.epochsink.table.audit.TableAuditor;
-import io.epochsink.table.catalog.CatalogClient;
-import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.Test;
@@ -176,34 +169,6 @@ class LostOffsetReaderTest extends SimulatedTableTest {
         expireHistory();
 
         assertThat(readLostOffsets("parcels")).containsExactly(7L, 7L);
-    }
-
-    @Test
-    void auditReportsRestoredJobUntilItContinues() {
-        TestJob job = startJob();
-        committer.commitEpoch(job);
-        Checkpoint restored = job.getCheckpoint();
-        String backup = backUpTable();
-        committer.commitEpoch(job);
-        for (int count = 0; count < 4; count++) {
-            committer.commitBatch(job.toBatch(
-                    Stream.generate(job::prepareEmptyEpoch).limit(40).toArray(PreparedEpoch[]::new)));
-        }
-        assertThat(auditTable()).isEmpty();
-
-        restoreTable(backup);
-
-        assertThat(auditTable()).get().asString().contains("at least 6 more records");
-        job.rewindTo(restored);
-        committer.commitEpoch(job);
-        assertThat(auditTable()).isEmpty();
-    }
-
-    private Optional<String> auditTable() {
-        try (CatalogClient catalog = new CatalogClient(fixture.properties)) {
-            return new TableAuditor(catalog, fixture.storage, line -> {})
-                    .auditTable(TableFixture.TABLE, new AuditOptions(OptionalLong.empty(), Duration.ZERO));
-        }
     }
 
     private void expireHistory() {

@@ -101,9 +101,6 @@ public final class TableAuditor {
         }
         SnapshotAuditor snapshots = new SnapshotAuditor(table, storage);
         table.getJobNames().forEach(job -> auditJob(table, job, snapshots, executor));
-        table.getWatermarks()
-                .forEach((job, watermark) -> LostEpochAuditor.auditLaterEntries(
-                        storage, client, job, watermark, options.publicationTimeout()));
         auditFiles(client, table, auditReplays(table), options, executor);
         auditRepeatedInput(table);
         DeadLetterAuditor.auditDeadLetters(

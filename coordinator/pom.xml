@@ -179,7 +179,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <forkCount>0.125C</forkCount>
+          <forkCount>0.25C</forkCount>
         </configuration>
       </plugin>
     </plugins>

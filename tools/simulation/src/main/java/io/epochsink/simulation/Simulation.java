@@ -66,15 +66,16 @@ public final class Simulation {
     }
 
     /**
-     * Returns the description of the violation that contains {@code pattern} and has the lowest seed below {@code
-     * seedCount}. Runs of higher seeds are then interrupted, because a run that makes no progress can take minutes.
+     * Returns the description of the first violation that contains {@code pattern} among the seeds below {@code
+     * seedCount}, in cyclic order from {@code firstSeed}. Runs of later seeds are then interrupted, because a run that
+     * makes no progress can take minutes.
      */
-    public static Optional<String> findViolation(long seedCount, Pattern pattern) {
+    public static Optional<String> findViolation(long firstSeed, long seedCount, Pattern pattern) {
         ExecutorService executor =
                 Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
         try {
             List<Future<Result>> runs = LongStream.range(0, seedCount)
-                    .mapToObj(seed -> executor.submit(() -> runSeed(seed, false)))
+                    .mapToObj(index -> executor.submit(() -> runSeed((firstSeed + index) % seedCount, false)))
                     .toList();
             return runs.stream()
                     .map(Futures::getUnchecked)

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param guard an expression, or statements that end with a semicolon, which occur once in the file. Whitespace is
  *     ignored. If that needs context, the guard is the part between {@code <<} and {@code >>}.
  * @param violation a pattern of what a random simulation must then report; null if {@code test} is set
+ * @param firstSeed the seed that is tried first, by default 0. It changes only the order of the search.
  * @param test a test class, or {@code CLASS#METHOD}, under {@code io.epochsink} that must then fail
  */
 record Mutation(
@@ -28,6 +29,7 @@ record Mutation(
         String guard,
         String replacement,
         @Nullable String violation,
+        long firstSeed,
         @Nullable String test) {
     /** The system property that names the mechanism which is removed at present. */
     static final String ACTIVE_PROPERTY = "epochsink.removed-mechanism";

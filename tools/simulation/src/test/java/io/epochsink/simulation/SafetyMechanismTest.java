@@ -102,8 +102,8 @@ class SafetyMechanismTest {
             Optional<?> failure = mutation.test() != null
                     ? runInLoader(mutation.test())
                     : (Optional<?>) loader.loadClass(Simulation.class.getName())
-                            .getMethod("findViolation", long.class, Pattern.class)
-                            .invoke(null, MAX_SEED_COUNT, violation);
+                            .getMethod("findViolation", long.class, long.class, Pattern.class)
+                            .invoke(null, mutation.firstSeed(), MAX_SEED_COUNT, violation);
 
             System.out.println(mutation + ": "
                     + failure.flatMap(text -> text.toString().lines().findFirst())

@@ -1,11 +1,12 @@
 """Two updates of a paused job that the command line of 0.3.0 submitted."""
 
+import pytest
+
 from harness.cluster import PREVIOUS_LAUNCHER
-from harness.conditions import known_issue
 from harness.records import create_records
 
 
-@known_issue(seconds=40, strict=False)
+@pytest.mark.duration(40)
 def test_logged_tombstone_follows_the_policy_after_two_updates(cluster, kafka, monkeypatch):
     kafka.create_topic("t")
     kafka.send_records("t", [(b"key", None), *create_records("t", range(10))])

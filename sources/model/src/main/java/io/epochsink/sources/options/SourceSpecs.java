@@ -72,12 +72,9 @@ public final class SourceSpecs {
      * differs from that digest exactly if the options change the payloads, because writers then discard their logs.
      */
     public static long computeUpdatedPayloadDigest(SourceSpec current, SourceSpec updated) {
-        long storedDigest = current.getPayloadDigest();
-        long updatedDigest = updated.getPayloadDigest();
-        if (parseOptions(current).computePayloadDigest() == updatedDigest) {
-            return storedDigest;
-        }
-        return updatedDigest == storedDigest ? updatedDigest + 1 : updatedDigest;
+        // The mask is constant across a job's updates, so that also holds for any two of its specs.
+        long mask = current.getPayloadDigest() ^ parseOptions(current).computePayloadDigest();
+        return updated.getPayloadDigest() ^ mask;
     }
 
     /** Parses a spec that {@link #resolveSpec} returned. */

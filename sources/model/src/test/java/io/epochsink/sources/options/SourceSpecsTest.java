@@ -115,6 +115,25 @@ class SourceSpecsTest {
     }
 
     @Test
+    void updatesReturnToAPayloadDigestOnlyWithItsPayloads() {
+        ObjectNode section =
+                JsonNodeFactory.instance.objectNode().put("type", "kafka").put("topic", "t");
+        SourceSpec plain = SourceSpecs.resolveSpec(section, jobDirectory, SUBMIT_TIME);
+        SourceSpec skipping =
+                SourceSpecs.resolveSpec(section.deepCopy().put("on_tombstone", "skip"), jobDirectory, SUBMIT_TIME);
+        section.putObject("mapping").put("payload", "key");
+        SourceSpec mapped = SourceSpecs.resolveSpec(section, jobDirectory, SUBMIT_TIME);
+
+        SourceSpec stored = skipping.toBuilder().clearPayloadDigest().build();
+        for (SourceSpec updated : List.of(mapped, plain, mapped)) {
+            long digest = SourceSpecs.computeUpdatedPayloadDigest(stored, updated);
+            assertThat(digest).isNotZero();
+            stored = updated.toBuilder().setPayloadDigest(digest).build();
+        }
+        assertThat(SourceSpecs.computeUpdatedPayloadDigest(stored, skipping)).isZero();
+    }
+
+    @Test
     void listsAnAcceptedTruncationAsAnOptionOfVersion4() {
         ObjectNode section =
                 JsonNodeFactory.instance.objectNode().put("type", "kafka").put("topic", "t");

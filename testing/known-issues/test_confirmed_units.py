@@ -4,7 +4,6 @@ import json
 
 import pytest
 
-from harness.conditions import known_issue
 from harness.formats import SchemaRegistry, define_record, encode_avro
 from harness.spark import EVENTS
 
@@ -45,7 +44,7 @@ def test_mapping_into_an_envelope_confirms_no_unit(cluster, save_time):
     assert read_counts(cluster) == {COUNTS_BY_UNIT["millis"]}
 
 
-@known_issue(seconds=60, strict=True)
+@pytest.mark.duration(60)
 def test_confirmed_unit_applies_to_later_jobs(cluster, save_time, spark):
     save_time("a", "millis")
     cluster.run_command("job", "delete", "a", "--retire")

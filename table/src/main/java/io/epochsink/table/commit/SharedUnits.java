@@ -11,8 +11,9 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * The time units of a table's integer columns, from the field identities of all its jobs, deleted ones included. Two jobs can
- * store different units in one commit, before either has saved a value. The unit of the first job by name then applies.
+ * The time units of a table's integer columns, from the field identities of all its jobs, deleted ones included. The unit with
+ * the highest revision applies. Two jobs can store different units with one revision in one commit, before either has saved a
+ * value. The unit of the first job by name then applies.
  */
 public final class SharedUnits {
     /** No Kafka topic can have this name. */
@@ -22,7 +23,11 @@ public final class SharedUnits {
     private static final int FORMAT_VERSION = 1;
     private static final ObjectMapper MAPPER = new ObjectMapper();
 
-    private record Unit(String job, JsonNode entry) {}
+    private record Unit(String job, JsonNode entry) {
+        int getRevision() {
+            return entry.path(1).asInt();
+        }
+    }
 
     private final SortedMap<Integer, Unit> unitsByColumnId = new TreeMap<>();
 
@@ -32,8 +37,11 @@ public final class SharedUnits {
                 parseTopics(identities).forEachEntry((topic, structs) -> {
                     if (!topic.equals(TOPIC)) {
                         structs.path(UNITS)
-                                .forEach(entry -> unitsByColumnId.putIfAbsent(
-                                        entry.path(0).asInt(), new Unit(job, entry)));
+                                .forEach(entry -> unitsByColumnId.merge(
+                                        entry.path(0).asInt(),
+                                        new Unit(job, entry),
+                                        (first, second) ->
+                                                second.getRevision() > first.getRevision() ? second : first));
                     }
                 });
             }

@@ -50,6 +50,33 @@ class MissingHistoryTest extends RegistryTest {
     }
 
     @Test
+    void confirmedUnitAppliesToEarlierAndLaterJobs() throws IOException {
+        byte[] millis = registerAvro(MILLIS).encodeRecord("{'at': 1}");
+        FormatFixture job = createJob("avro", Map.of(), "at long");
+        FormatFixture mapped = job.addJob("mapped", createSource("avro", Map.of("at", "value.at")));
+        FormatFixture laterMillis = job.addJob("later-millis", createSource("avro", Map.of()));
+        FormatFixture reverting = job.addJob("reverting", createSource("avro", Map.of("at", "value.at")));
+        assertThat(job.listRows(millis)).hasSize(1);
+        assertThat(mapped.listRows(millis)).hasSize(1);
+        assertThat(job.listRows(millis)).hasSize(1);
+        subject = "successor-value";
+        byte[] micros = registerAvro(MILLIS.replace("millis", "micros")).encodeRecord("{'at': 1000}");
+        FormatFixture successor = job.addJob("successor", createSource("avro", Map.of("at", "value.at")));
+
+        assertThat(successor.listRows(micros)).hasSize(1);
+
+        assertThat(job.addJob("later-micros", createSource("avro", Map.of())).listRows(micros))
+                .hasSize(1);
+        for (FormatFixture other : List.of(laterMillis, job, mapped)) {
+            assertThat(other.getReason(millis)).endsWith(AMBIGUOUS);
+        }
+        assertThat(successor.listRows(micros)).hasSize(1);
+        assertThat(reverting.listRows(millis)).hasSize(1);
+        assertThat(job.listRows(millis)).hasSize(1);
+        assertThat(successor.getReason(micros)).endsWith(AMBIGUOUS);
+    }
+
+    @Test
     void onlyOneOfTwoUnitsThatWereStoredInOneCommitApplies() throws IOException {
         subject = "other-value";
         byte[] micros = registerJson(

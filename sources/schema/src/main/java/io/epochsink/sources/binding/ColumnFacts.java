@@ -2,6 +2,7 @@ package io.epochsink.sources.binding;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.primitives.Ints;
 import io.epochsink.sources.schema.SourceType;
 import io.epochsink.sources.schema.SourceType.Struct;
 import io.epochsink.storage.EarlierRows;
@@ -9,7 +10,6 @@ import io.epochsink.writer.record.Field;
 import io.epochsink.writer.record.FieldKind;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,19 +30,22 @@ final class ColumnFacts {
     /** The meaning of an owner that shares a struct only while it fills no column of a primary owner. */
     private static final String SECONDARY = "secondary";
 
-    /** The unit of the counts in an integer column. It holds for every topic, and the first entry of a column applies. */
+    /**
+     * The unit of the counts in an integer column. It holds for every topic. An entry's name is its revision, or empty for 0, and
+     * the first entry with a column's highest revision applies.
+     */
     private static final String UNITS = "#units";
 
     /** The topic under which the committer lists the units of other jobs. */
     private static final String OTHER_JOBS = "#other_jobs";
 
-    private final Set<Integer> idsWithUnitOfOtherJob = new HashSet<>();
     private final int lastCommittedId;
     private final int lastIdOfEarlierRows;
     private final SetMultimap<String, Integer> idsByName = LinkedHashMultimap.create();
     private final SetMultimap<Integer, String> ownersById = LinkedHashMultimap.create();
     private final SetMultimap<Integer, String> secondaryOwnersById = LinkedHashMultimap.create();
-    private final Map<Integer, String> unitsById = new HashMap<>();
+    private final Map<Integer, FieldIdentity> unitsById = new HashMap<>();
+    private final Map<Integer, FieldIdentity> ownUnitsById = new HashMap<>();
 
     /** An id above {@code lastCommittedId} is provisional: the committer can give its column another one. */
     ColumnFacts(StoredIdentities stored, String topic, int lastCommittedId) {
@@ -58,9 +61,9 @@ final class ColumnFacts {
                 continue;
             }
             if (entry.structName().equals(UNITS)) {
-                unitsById.putIfAbsent(entry.number(), entry.meaning());
-                if (entryTopic.equals(OTHER_JOBS)) {
-                    idsWithUnitOfOtherJob.add(entry.number());
+                unitsById.merge(entry.number(), entry, ColumnFacts::selectUnit);
+                if (!entryTopic.equals(OTHER_JOBS)) {
+                    ownUnitsById.merge(entry.number(), entry, ColumnFacts::selectUnit);
                 }
             } else if (entryTopic.equals(topic) && entry.structName().equals(NAMES)) {
                 idsByName.put(entry.name(), entry.number());
@@ -113,15 +116,37 @@ final class ColumnFacts {
     }
 
     Optional<String> findUnit(Field column) {
-        return Optional.ofNullable(unitsById.get(column.id));
+        return Optional.ofNullable(unitsById.get(column.id)).map(FieldIdentity::meaning);
     }
 
-    boolean hasUnitOfOtherJob(Field column) {
-        return idsWithUnitOfOtherJob.contains(column.id);
+    /**
+     * Returns the entry by which a mapping confirms {@code unit} for a {@code column} that has the unit of another job. A job confirms
+     * only once, so that two jobs cannot override each other in turns.
+     */
+    Optional<FieldIdentity> createConfirmationEntry(Field column, String unit) {
+        FieldIdentity current = unitsById.get(column.id);
+        if (current == null) {
+            return Optional.empty();
+        }
+        boolean isChange = !current.meaning().equals(unit);
+        FieldIdentity own = ownUnitsById.get(column.id);
+        // A unit that lost against one of the same revision has never applied.
+        if (own != null && !(isChange && own.meaning().equals(unit) && getRevision(own) == getRevision(current))) {
+            return Optional.empty();
+        }
+        return createEntry(UNITS, column, isChange ? Integer.toString(getRevision(current) + 1) : current.name(), unit);
+    }
+
+    private static FieldIdentity selectUnit(FieldIdentity first, FieldIdentity second) {
+        return getRevision(second) > getRevision(first) ? second : first;
+    }
+
+    private static int getRevision(FieldIdentity unitEntry) {
+        return Objects.requireNonNullElse(Ints.tryParse(unitEntry.name()), 0);
     }
 
     boolean hasColumnWithUnit(String unit) {
-        return unitsById.containsValue(unit);
+        return unitsById.values().stream().anyMatch(entry -> entry.meaning().equals(unit));
     }
 
     Optional<FieldIdentity> createNameEntry(Field column) {

@@ -86,8 +86,10 @@ final class KnownFields {
      *
      * @param structPath the source path of {@link #struct}, which is empty at the top level
      * @param isConfirmed whether a mapping states that the earlier rows of the table have the meaning of the job's first record
+     * @return the identity to store if the mapping confirms a unit for a column that has the unit of another job
      */
-    void checkMeaning(String structPath, Member field, Field column, boolean isConfirmed) throws InvalidValueException {
+    Optional<FieldIdentity> checkMeaning(String structPath, Member field, Field column, boolean isConfirmed)
+            throws InvalidValueException {
         FieldIdentity identity = new FieldIdentity(struct.getName(), field, null);
         String unit = identity.meaning();
         Field leaf = column;
@@ -104,9 +106,11 @@ final class KnownFields {
             checkEnum(structPath, field, column, unit.equals(FieldIdentity.ENUM_MEANING), doubtsEarlierValues);
         }
         if (field.number() != 0 || unit.isEmpty() || (leaf.kind != FieldKind.INT && leaf.kind != FieldKind.LONG)) {
-            return;
+            return Optional.empty();
         }
-        Optional<String> firstUnit = (isBranchColumn || (isConfirmed && columns.hasUnitOfOtherJob(leaf))
+        Optional<FieldIdentity> confirmation =
+                isConfirmed && !isBranchColumn ? columns.createConfirmationEntry(leaf, unit) : Optional.empty();
+        Optional<String> firstUnit = (isBranchColumn || confirmation.isPresent()
                         ? Optional.<String>empty()
                         : columns.findUnit(leaf))
                 .or(() -> findStoredUnit(field, unit));
@@ -118,6 +122,7 @@ final class KnownFields {
                 && !listMeanings(field, registered.stream()).stream().allMatch(unit::equals)) {
             throw createEarlierRowsFailure(structPath, field, column, "has different units", "counts of " + unit);
         }
+        return confirmation;
     }
 
     /** Returns the first unit that is stored for {@code field}, except those of a record in another namespace. */

@@ -186,7 +186,8 @@ final class TypeBinder {
             Optional<Member> field = RouteMatcher.findField(route, known);
             field.ifPresent(found -> fieldsByRoute.put(route, found));
             if (field.isPresent() && route.names().size() == 1) {
-                known.checkMeaning(target.path(), field.get(), route.column(), RouteMatcher.isExplicit(route, target));
+                known.checkMeaning(target.path(), field.get(), route.column(), RouteMatcher.isExplicit(route, target))
+                        .ifPresent(identities::add);
                 mappedNames.add(field.get().name());
             }
         }

@@ -176,7 +176,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [The removed watermark of a lost job returned](bug-lost-job-watermark-returns.md)
 - [Open: the source time ignores a lost job that was retired in the backup](bug-open-job-retired-in-backup.md)
 - [Open: the source time ignores a deleted job after a restore within a term](bug-open-restore-within-a-term.md)
-- [Open: a second update restores the payload digest of 0.3.0](bug-open-recurring-payload-digest.md)
+- [A second update restored the payload digest of 0.3.0](bug-recurring-payload-digest.md)
 - [Open bugs of tables beside other clients](bug-open-tables.md)
 - [Open: a rollback loses the dead letters of an earlier job with the same name](bug-open-rollback-of-reused-job-name.md)
 - [Other clients' commits that no committer saw were misjudged after an expiry](bug-unobserved-commits-of-other-clients.md)
@@ -237,7 +237,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [The audit of deleted jobs failed on a correct table, and ignored another catalog address](bug-audit-of-deleted-jobs-after-restore.md)
 - [After a restore of the catalog, a resubmitted job skipped saved records](bug-restore-skips-saved-records.md)
 - [A resumed job hung after a broker's restore](bug-restored-broker-hangs-job.md)
-- [Open: a restore of Kafka's consumer groups hides a truncation at a start offset](bug-restored-group-at-start-offset.md)
+- [A restore of Kafka's consumer groups hid a truncation at a start offset](bug-restored-group-at-start-offset.md)
 - [Restored coordinator state brought back a replaced job](bug-restored-state-repeats-successor.md)
 - [The next commit reverted the retention of `main`](bug-retention-of-main-is-reverted.md)
 - [A retried epoch was committed without its staged file](bug-retried-epoch-is-not-checked.md)
@@ -315,6 +315,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Token requests used the proxy of the catalog's host](bug-token-requests-ignore-no-proxy.md)
 - [Dead letters that were cut to 64 KiB](bug-truncated-dead-letters.md)
 - [Two jobs filled an integer column with different time units](bug-two-jobs-mix-time-units.md)
+- [A confirmed time unit did not apply to other jobs](bug-confirmed-unit-is-not-shared.md)
 - [Two jobs saved one file twice](bug-two-jobs-save-one-file.md)
 - [A deleted job's files were saved again](bug-files-of-a-deleted-job.md)
 - [A rollback that was undone while no committer ran stopped the job later](bug-undone-rollback-is-remembered.md)

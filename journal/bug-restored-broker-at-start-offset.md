@@ -11,4 +11,4 @@
 **Cost.** A writer of 0.3.0 ignores such a mirrored offset, so it is written only from state version 4.
 
 **[Still open.](bug-open-indistinguishable-sources.md)** Nothing identifies the log in the seconds before the offset is mirrored, or if the record before it was already deleted.
-A [restore of the consumer group](bug-restored-group-at-start-offset.md) removes the fingerprint.
+A later fix covers a [restore of the consumer group](bug-restored-group-at-start-offset.md).

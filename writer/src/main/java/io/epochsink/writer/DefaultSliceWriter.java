@@ -82,6 +82,12 @@ final class DefaultSliceWriter implements SliceWriter {
     }
 
     @Override
+    public void setFingerprintIfAbsent(long offset, long fingerprint) {
+        checkArgument(fingerprint >= 0, "fingerprint of slice %s must not be negative, but is %s", name, fingerprint);
+        appender.setFingerprintIfAbsent(offset, fingerprint);
+    }
+
+    @Override
     public boolean isCaughtUp() {
         return appender.isCaughtUp();
     }

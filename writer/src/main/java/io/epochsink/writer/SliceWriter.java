@@ -34,6 +34,12 @@ public interface SliceWriter {
      */
     long getFingerprint();
 
+    /**
+     * Makes the next epoch save {@code fingerprint} with {@code offset}, such as a start offset. It has no effect unless
+     * {@code offset} is {@link #getNextOffset} and {@link #getFingerprint} is 0.
+     */
+    void setFingerprintIfAbsent(long offset, long fingerprint);
+
     /** Returns the offset before which every record is known to be saved. */
     long getSavedOffset();
 

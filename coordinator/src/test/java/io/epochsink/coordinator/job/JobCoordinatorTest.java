@@ -87,6 +87,31 @@ class JobCoordinatorTest {
     }
 
     @Test
+    void emptyRangeSavesTheFingerprintOfAStartOffset() {
+        Report.Builder report = job.first.createReport();
+        report.getRangesBuilder(0)
+                .setEndOffset(
+                        report.getRanges(0).getEndOffset() + report.getRanges(1).getRecordCount())
+                .setRecordCount(report.getRanges(0).getRecordCount()
+                        + report.getRanges(1).getRecordCount());
+        report.getRangesBuilder(1)
+                .setEndOffset(report.getRanges(1).getStartOffset())
+                .setRecordCount(0)
+                .setEndFingerprint(77);
+        job.first.sendReport(report);
+        job.second.sendReport(job.second.createReport());
+
+        job.commitEpochAndEndRound();
+        job.first.sendJoin(2);
+        job.second.sendJoin(2);
+
+        assertThat(job.first.received)
+                .filteredOn(CoordinatorMessage::hasAlign)
+                .map(message -> message.getAlign().getAssignments(0).getResumeFingerprintsList())
+                .containsExactly(List.of(), List.of(0L, 77L));
+    }
+
+    @Test
     void sourceTimeInTheFutureIsNotSaved() {
         long micros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.parse("2146-01-01T00:00:00Z"));
         job.first.sendReport(job.first.createReport().setSourceTimeMicros(micros));

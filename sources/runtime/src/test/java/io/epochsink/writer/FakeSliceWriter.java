@@ -126,6 +126,13 @@ public final class FakeSliceWriter implements SliceWriter {
     }
 
     @Override
+    public synchronized void setFingerprintIfAbsent(long offset, long offsetFingerprint) {
+        if (offset == nextOffset && fingerprint == 0) {
+            fingerprint = offsetFingerprint;
+        }
+    }
+
+    @Override
     public synchronized boolean isRevoked() {
         return isRevoked;
     }

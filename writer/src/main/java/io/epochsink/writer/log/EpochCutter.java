@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Divides the replay of one round into consecutive epochs. It is used by one thread at a time. */
@@ -146,6 +147,13 @@ public final class EpochCutter {
         }
     }
 
+    /** Returns whether any slice has a fingerprint, but had none at the end of the latest epoch. */
+    public boolean hasPendingFingerprint() {
+        return IntStream.range(0, appenders.size())
+                .anyMatch(index -> nextStart.offsets().getFingerprint(index) == 0
+                        && appenders.get(index).getFingerprint() != 0);
+    }
+
     /** Returns whether the source has stopped sampling the end of any slice. */
     public boolean isEndSampleOverdue() {
         synchronized (log) {
@@ -208,6 +216,7 @@ public final class EpochCutter {
     }
 
     private LogEpoch finishEpoch(Snapshot snapshot, ReplayPoint end, SliceTotals totals) {
+        end.offsets().copyMissingFingerprints(snapshot.mark().offsets);
         LogEpoch epoch = new LogEpoch(snapshot, end, appenders, totals);
         nextStart = end;
         completeCutMark = epoch.findEndMark().orElse(null);

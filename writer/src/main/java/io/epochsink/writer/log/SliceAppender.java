@@ -69,6 +69,15 @@ public final class SliceAppender {
         return fingerprint;
     }
 
+    /** The value gets no log entry: until an epoch has saved it, the source derives it again after a restart. */
+    public void setFingerprintIfAbsent(long offset, long offsetFingerprint) {
+        synchronized (log) {
+            if (offset == nextOffset && fingerprint == 0) {
+                fingerprint = offsetFingerprint;
+            }
+        }
+    }
+
     public long getSavedOffset() {
         return savedOffset;
     }

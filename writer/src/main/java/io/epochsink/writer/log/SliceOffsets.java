@@ -37,6 +37,15 @@ final class SliceOffsets {
         fingerprints[index] = fingerprint;
     }
 
+    /** Gives each slice without a fingerprint that of {@code other}, if its offset is the same there. */
+    void copyMissingFingerprints(SliceOffsets other) {
+        for (int index = 0; index < offsets.length; index++) {
+            if (fingerprints[index] == 0 && offsets[index] == other.offsets[index]) {
+                fingerprints[index] = other.fingerprints[index];
+            }
+        }
+    }
+
     boolean hasSameOffsets(SliceOffsets other) {
         return Arrays.equals(offsets, other.offsets);
     }

@@ -92,6 +92,10 @@ final class GroupCutter {
         return cutters.stream().anyMatch(EpochCutter::hasUnreadOffsets);
     }
 
+    boolean hasPendingFingerprint() {
+        return cutters.stream().anyMatch(EpochCutter::hasPendingFingerprint);
+    }
+
     boolean isEndSampleOverdue() {
         return cutters.stream().anyMatch(EpochCutter::isEndSampleOverdue);
     }

@@ -335,6 +335,7 @@ final class StagingGroup {
         }
         members.forEach(member -> member.session.beforeEpochClose());
         return getCutter().hasPendingBytes()
+                || getCutter().hasPendingFingerprint()
                 || getCutter().hasUnreadOffsets()
                 || (SourceTypes.isBuiltIn(align.getSpec().getSource())
                         && getCutter().isEndSampleOverdue());

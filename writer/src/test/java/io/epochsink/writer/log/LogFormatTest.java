@@ -103,6 +103,27 @@ class LogFormatTest {
                 .containsExactly(113L, 120L);
     }
 
+    @Test
+    void emptyRangeReportsAFingerprintThatItsOffsetLacked() throws IOException {
+        WriterAssignment assignment = WriterAssignment.newBuilder()
+                .addAllSlices(List.of(1, 3, 5))
+                .addAllResumeOffsets(List.of(10L, 20L, 30L))
+                .addAllResumeFingerprints(List.of(0L, 120L, 0L))
+                .build();
+        Rewind rewind = new LogFixture(new FileLogDisk(directory), 1 << 20).log.rewind(LogFixture.JOB, assignment);
+        assertThat(rewind.cutter().hasPendingFingerprint()).isFalse();
+
+        rewind.appenders().get(0).setFingerprintIfAbsent(10, 110);
+        rewind.appenders().get(1).setFingerprintIfAbsent(20, 121);
+        rewind.appenders().get(2).setFingerprintIfAbsent(29, 129);
+
+        assertThat(rewind.cutter().hasPendingFingerprint()).isTrue();
+        assertThat(LogFixture.cutAll(rewind).getSummary().ranges())
+                .extracting(SliceRange::getEndFingerprint)
+                .containsExactly(110L, 120L, 0L);
+        assertThat(rewind.cutter().hasPendingFingerprint()).isFalse();
+    }
+
     private Path getSegmentPath() {
         return directory.resolve("0000000000000000.log");
     }

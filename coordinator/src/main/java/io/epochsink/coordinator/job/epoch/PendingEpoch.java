@@ -138,9 +138,12 @@ public final class PendingEpoch {
                         number);
                 coveredSlices.set(range.getSlice());
                 endOffsets[range.getSlice()] = range.getEndOffset();
-                endFingerprints[range.getSlice()] = range.getEndOffset() == range.getStartOffset()
-                        ? Jobs.getFingerprint(previous, range.getSlice())
-                        : range.getEndFingerprint();
+                // An empty range can supply the missing fingerprint of a start offset, but never replaces one.
+                long previousFingerprint = Jobs.getFingerprint(previous, range.getSlice());
+                endFingerprints[range.getSlice()] =
+                        range.getEndOffset() == range.getStartOffset() && previousFingerprint != 0
+                                ? previousFingerprint
+                                : range.getEndFingerprint();
             }
             rowCount += countDataRows(report);
             deadLetterCount += sumRows(report.getDeadLetterFilesList());

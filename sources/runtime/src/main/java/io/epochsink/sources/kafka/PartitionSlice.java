@@ -286,8 +286,14 @@ final class PartitionSlice {
         ReadPosition position =
                 new ReadPosition(next.offset(), next.leaderEpoch(), storedFingerprint == fingerprint ? fingerprint : 0);
         if (truncationCheck.recordConsumerPosition(position) && slice.getSavedOffset() >= next.offset()) {
-            // No epoch saves a fingerprint before the slice advances.
+            // The group covers a change of owner before an epoch has saved the fingerprint.
             mirror.recordSavedOffset(partition, position.limitOffset(next.offset()));
+        }
+        if (next.offset() == startOffset
+                && (KafkaFingerprints.hasBatchHash(position.fingerprint())
+                        || KafkaFingerprints.decodeRecordOffset(position.fingerprint(), startOffset)
+                                .isPresent())) {
+            slice.setFingerprintIfAbsent(startOffset, position.fingerprint());
         }
         return true;
     }

@@ -11,7 +11,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  * <p>A consumer that seeks with both asks the leader where that epoch ends, and so detects a truncation even after the
  * partition has grown past the offset again. A seek to an offset alone would skip the new records before it.
  *
- * @param fingerprint that of {@code offset}, if it is a start offset, which no epoch saves with one; otherwise 0
+ * @param fingerprint that of {@code offset}, if it is a start offset, which no epoch may have saved with one yet; otherwise 0
  */
 record ReadPosition(long offset, Optional<Integer> leaderEpoch, long fingerprint) {
     /** The metadata of {@code position} is empty, or its fingerprint. */

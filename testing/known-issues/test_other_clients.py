@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from harness.conditions import known_issue, wait_until
+from harness.conditions import PRECONDITION_TIMEOUT_SECONDS, check_precondition, known_issue, wait_until
 from harness.records import Producer, append_sequences, save_sequences, start_job
 from harness.tables import (
     NO_COMPACTION,
@@ -41,7 +41,12 @@ def delete_files_of_delayed_request(cluster):
     time.sleep(12)
     remove_orphans(cluster, 10)
     cluster.simulator.remove_fault("hold")
-    return cluster.wait_for_records("a", 30, 60)
+    status = cluster.wait_for_records("a", 30, PRECONDITION_TIMEOUT_SECONDS)
+    has_stopped = status["phase"] == "failed" and "deleted or truncated during its commit" in status["blocked_by"]
+    check_precondition(
+        status["saved_row_count"] >= 30 or has_stopped, f"30 saved records, or a stop for the deleted file: {status}"
+    )
+    return status
 
 
 @pytest.mark.duration(30)

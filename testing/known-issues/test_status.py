@@ -108,8 +108,9 @@ def test_metadata_fault_of_jdbc_catalog_is_blamed_on_storage(start_cluster, faul
     cluster.simulator.add_fault("outage", *fault, substring=".metadata.json")
     append_sequences(cluster, "a", range(10, 20))
     cluster.simulator.wait_for_fault("outage")
-    # At a high load, a late writer can be another blocker.
-    assert not wait_until(lambda: "catalog" in list_causes(cluster), 6, 0.1)
+    # At a high load, a report can take over 1 s, which is a correct blocker too.
+    allowed_causes = {"object_storage", "missing_reports", "encoding", "writer_log"}
+    assert not wait_until(lambda: list_causes(cluster) - allowed_causes, 6, 0.1)
     assert list_causes(cluster) == {"object_storage"}
     cluster.simulator.remove_fault("outage")
     assert cluster.wait_for_records("a", 20, 60)["saved_row_count"] == 20

@@ -115,7 +115,7 @@ class MaintenanceLimitsTest extends CompactedTableTest {
                 hold.waitUntilTriggered(1, TableFixture.TIMEOUT);
                 CompletableFuture<RewriteResult> result = executor.execute(task);
 
-                assertThat(result).succeedsWithin(TableFixture.TIMEOUT);
+                assertThat(result).succeedsWithin(Duration.ofSeconds(2));
                 assertThat(hungResult).isNotDone();
             }
         }

@@ -6,8 +6,11 @@ import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.Slice;
+import io.epochsink.protocol.v1.SliceRange;
 import io.epochsink.table.api.CompletedEpoch;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.apache.iceberg.HasTableOperations;
@@ -73,8 +76,9 @@ class LostOffsetReaderTest extends SimulatedTableTest {
         assertThat(readLostOffsets("successor")).containsExactlyInAnyOrderElementsOf(savedOffsets);
     }
 
-    @Test
-    void firstJobUnderAnotherNameFindsTheLostOffsetsOfADeletedJob() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void firstJobUnderAnotherNameFindsTheLostOffsetsOfADeletedJob(boolean startsAtSavedOffsets) {
         TestJob deleted = startJob();
         commitEpoch(deleted, 0);
         List<Long> savedOffsets = deleted.getCheckpoint().getEndOffsetsList();
@@ -87,8 +91,14 @@ class LostOffsetReaderTest extends SimulatedTableTest {
         TestJob renamed = fixture.startJob(committer, TestJob.createSpec("renamed"));
         assertThat(readLostOffsets("renamed")).containsExactlyInAnyOrderElementsOf(savedOffsets);
 
-        commitEpoch(renamed, 0);
-        commitEpoch(renamed, 0);
+        if (startsAtSavedOffsets) {
+            commitFirstEpochFrom(renamed, savedOffsets.get(0));
+        } else {
+            // The first epoch ends at savedOffsets, so it has none of the lost records.
+            commitEpoch(renamed, 0);
+            assertThat(readLostOffsets("third")).containsExactlyInAnyOrderElementsOf(savedOffsets);
+            commitEpoch(renamed, 0);
+        }
         assertThat(readLostOffsets("third")).isEmpty();
     }
 
@@ -254,8 +264,27 @@ class LostOffsetReaderTest extends SimulatedTableTest {
         committer.commitBatch(job.toBatch(prepareEpoch(job, startOffset)));
     }
 
-    private PreparedEpoch prepareEpoch(TestJob job, long startOffset) {
+    /** Unlike {@link #commitEpoch}, this also adds {@code startOffset} to the ranges, which {@link TestJob} starts at 0. */
+    private void commitFirstEpochFrom(TestJob job, long startOffset) {
         CompletedEpoch epoch = job.stageEpoch(3, false);
+        Checkpoint.Builder checkpoint = epoch.checkpoint().toBuilder();
+        List<Report> reports = new ArrayList<>();
+        for (Report report : epoch.reports()) {
+            SliceRange.Builder range = report.getRanges(0).toBuilder();
+            range.setStartOffset(startOffset).setEndOffset(startOffset + range.getEndOffset());
+            checkpoint.setEndOffsets(range.getSlice(), range.getEndOffset());
+            reports.add(report.toBuilder().setRanges(0, range).build());
+        }
+        CompletedEpoch shifted = new CompletedEpoch(
+                epoch.job(), epoch.previous(), checkpoint.build(), epoch.closedAtUnixMillis(), reports);
+        committer.commitBatch(job.toBatch(prepareEpoch(job, shifted, startOffset)));
+    }
+
+    private PreparedEpoch prepareEpoch(TestJob job, long startOffset) {
+        return prepareEpoch(job, job.stageEpoch(3, false), startOffset);
+    }
+
+    private PreparedEpoch prepareEpoch(TestJob job, CompletedEpoch epoch, long startOffset) {
         JobState.Builder state = epoch.job().toBuilder();
         for (int index = 0; index < TestJob.WRITER_COUNT; index++) {
             state.addSlices(Slice.newBuilder().setName("t-" + index).setStartOffset(startOffset));

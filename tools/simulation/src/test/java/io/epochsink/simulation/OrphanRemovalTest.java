@@ -76,6 +76,33 @@ class OrphanRemovalTest {
         });
     }
 
+    /** The resubmitted job has a new UUID, and its first dead letters stay unpublished for several grace periods. */
+    @Test
+    void filesOfAJobWithoutAWatermarkAreKept() {
+        cluster.badRecordPolicy = BadRecordPolicy.BAD_RECORD_POLICY_DEAD_LETTER;
+        cluster.run(scenario -> {
+            SimulatedTable deadLetterTable = scenario.world.getTable("table0_dead_letters");
+            scenario.runSeconds(7);
+            CatalogRestore restore = new CatalogRestore(scenario.world);
+            restore.stopMachines(false);
+            restore.restoreTables(List.of(scenario.getTable()), 0);
+            restore.resubmitAffectedJobs();
+            restore.startMachines();
+            scenario.waitUntil(() -> scenario.getJob().getAdopted());
+
+            deadLetterTable.setDroppingAll(true);
+            scenario.runSeconds(60);
+
+            assertThat(scenario.world.scheduler.getViolation()).isNull();
+            String uuid = scenario.getJob().getUuid();
+            assertThat(deadLetterTable.getState().getVersion().watermarks().values())
+                    .noneMatch(watermark -> watermark.jobUuid().equals(uuid));
+            assertThat(scenario.getJob().getCommitted().getTotalDeadLetterCount())
+                    .isPositive();
+            deadLetterTable.setDroppingAll(false);
+        });
+    }
+
     @Test
     void compactedFilesOfAPausedJobAreDeletedAndTheTableThenGetsNoCommit() {
         cluster.runEachStep(5, (scenario, step) -> {

@@ -111,6 +111,24 @@ class SchemaChangeTest {
         });
     }
 
+    /** P10, at a rate of changes at which only some epochs are saved. */
+    @Test
+    void statusHasABlockerUnlessAnEpochWasSavedRecently() {
+        new Scenario.Builder().run(scenario -> {
+            int changeCountSinceSave = 0;
+            for (int index = 0; index < 150; index++) {
+                long savedEpoch = scenario.getSavedEpoch();
+                scenario.getTable().getExternalClient().changeSchema();
+                scenario.runSeconds(0.2);
+                changeCountSinceSave = scenario.getSavedEpoch() > savedEpoch ? 0 : changeCountSinceSave + 1;
+                assertThat(changeCountSinceSave < 50
+                                || !scenario.getStatus().getBlockedBy().isEmpty())
+                        .as("a blocker, or an epoch saved within 10 s, after %d changes", index)
+                        .isTrue();
+            }
+        });
+    }
+
     @Test
     void jobSavesWhileTheSchemaChangesSeveralTimesInEachEpoch() {
         new Scenario.Builder().run(scenario -> {

@@ -52,7 +52,8 @@
   file: DeletionRule
   guard: 'mainEpochs.keySet()'
   replacement: 'Set.<String>of()'
-  test: 'coordinator.table.plan.DeletionRuleTest#allFilesOfAJobAreSettledOnlyIfNeitherTheTableNorTheClusterHasIt'
+  test: 'simulation.OrphanRemovalTest#filesOfAJobWithoutAWatermarkAreKept'
+  violation: 'deleted file|although'
 - mechanism: dead letters are kept while the main table lacks their epoch
   file: DeletionRule
   guard: 'mainEpochs.getOrDefault(watermark.jobUuid(), Long.MAX_VALUE)'

@@ -93,6 +93,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Flink as the peer](flink-comparison.md)
 - [Running the fleet](fleet.md)
 - [Where the fleet's time goes](fleet-runs.md)
+- [Tests that had become less strict](weakened-tests.md)
 
 ## Bugs
 
@@ -284,6 +285,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [A node that could read storage, but not write it, kept its tables](bug-node-that-cannot-upload.md)
 - [Upload probes blocked a failover, isolated a healthy node, and missed two directories](bug-upload-probes-compared-different-tables.md)
 - [Upload probes missed a new table, and timed out on a slow store](bug-upload-probes-missed-failovers.md)
+- [Uploads of over 6 s blocked the failover of a node with several tables](bug-slow-uploads-block-failover.md)
 - [Each retry of `job update` withdrew its own queued settings](bug-retries-withdrew-their-settings.md)
 - [A process that could not upload stalled its job once for each of its writers](bug-standbys-of-a-lagging-process.md)
 - [The lag of a JSON Lines job stopped growing while a writer's log was full](bug-lag-of-a-full-log.md)

@@ -9,4 +9,4 @@ A model tester of the [upload probes](bug-upload-probes-compared-different-table
 
 **Tests.** The three tests of `test_upload_probes.py` failed before the fix. Two are the tester's cases.
 
-**Cost.** A probe of a table without an adopted job also loads it. With several stalled tables, a confirmation needs PUTs of under 6 s.
+**Cost.** A probe of a table without an adopted job also loads it. PUTs of over 6 s needed [another fix](bug-slow-uploads-block-failover.md).

@@ -40,9 +40,13 @@ final class UploadProber {
     private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(2);
     /** Longer than a confirmation can outlast the start of an outage. */
     private static final Duration ISOLATION_DELAY = Duration.ofSeconds(6);
+    /** Exceeds an upload's timeout. A table that another node announces can be confirmed before a slow probe has ended. */
+    private static final Duration PENDING_PROBE_ISOLATION_DELAY = Duration.ofSeconds(12);
     /** How long one stalled table is probed before the next. It grows, because a confirmation takes longer on a slow store. */
     private static final ExponentialBackoff TABLE_TIMEOUT =
             new ExponentialBackoff(Duration.ofSeconds(15), Duration.ofMinutes(1));
+    /** Replaces {@link #TABLE_TIMEOUT} while most other nodes confirm. It exceeds ten uploads at their timeout of 10 s. */
+    private static final Duration CONFIRMING_TABLE_TIMEOUT = Duration.ofMinutes(3);
     /** For how long a table without an adopted job does not count as stalled after a successful probe. */
     private static final Duration SUCCESS_RETENTION = Duration.ofSeconds(5);
     /** After this time without a confirmation of its table, an isolated node may recover by uploads to any table. */
@@ -107,7 +111,7 @@ final class UploadProber {
         }
         if (!isIsolated()) {
             updateStalledTables(stalledUuids);
-            probeStalledTable(state);
+            probeStalledTable(state, announcedTables);
         }
         if (recoveryProbes != null) {
             probeRecovery(state, recoveryProbes);
@@ -118,6 +122,9 @@ final class UploadProber {
         for (String table : announcedTables) {
             ProbeSeries probes = confirmationsByTable.computeIfAbsent(table, ProbeSeries::new);
             probes.probeSequentially();
+            if (probes.hasSucceeded && !probes.hasFailed) {
+                access.addConfirmingTables(table);
+            }
             if (probes.successCount >= CONFIRMATION_SUCCESS_COUNT && !probes.isOverdue()) {
                 access.addWritableTables(table);
             }
@@ -153,7 +160,7 @@ final class UploadProber {
         tables.forEach(stalledTables::addFirst);
     }
 
-    private void probeStalledTable(ClusterState state) {
+    private void probeStalledTable(ClusterState state, Set<String> announcedTables) {
         unwritableTable = "";
         if (stallProbes != null && (stallProbes.hasSucceeded || !stalledTables.contains(stallProbes.table))) {
             stallProbes = null;
@@ -162,9 +169,7 @@ final class UploadProber {
             return;
         }
         if (stallProbes != null
-                && alarm.checkOrArmTimeout(
-                        stallProbes.startNanos,
-                        TABLE_TIMEOUT.getDelay(failedSeriesCounts.getOrDefault(stallProbes.table, 0)))) {
+                && alarm.checkOrArmTimeout(stallProbes.startNanos, getTableTimeout(state, stallProbes.table))) {
             timedOutTables.add(stallProbes.table);
             stalledTables.remove(stallProbes.table);
             stalledTables.addLast(stallProbes.table);
@@ -182,11 +187,20 @@ final class UploadProber {
         if (alarm.checkOrArmTimeout(stallProbes.startNanos, PROBE_INTERVAL)) {
             unwritableTable = stallProbes.table;
         }
-        if (alarm.checkOrArmTimeout(stallProbes.startNanos, ISOLATION_DELAY)
+        Duration isolationDelay = announcedTables.contains(stallProbes.table) && !stallProbes.hasFailed
+                ? PENDING_PROBE_ISOLATION_DELAY
+                : ISOLATION_DELAY;
+        if (alarm.checkOrArmTimeout(stallProbes.startNanos, isolationDelay)
                 && StoreProbes.canMostOthersUpload(state, nodeId, unwritableTable)) {
             recoveryProbes = new ProbeSeries(unwritableTable);
             stallProbes = null;
         }
+    }
+
+    private Duration getTableTimeout(ClusterState state, String table) {
+        return StoreProbes.areMostOthersConfirming(state, nodeId, table)
+                ? CONFIRMING_TABLE_TIMEOUT
+                : TABLE_TIMEOUT.getDelay(failedSeriesCounts.getOrDefault(table, 0));
     }
 
     private void probeRecovery(ClusterState state, ProbeSeries probes) {

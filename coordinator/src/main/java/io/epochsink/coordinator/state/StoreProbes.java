@@ -3,6 +3,8 @@ package io.epochsink.coordinator.state;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.NodeState;
 import io.epochsink.protocol.v1.StoreAccess;
+import io.epochsink.protocol.v1.UploadAccess;
+import java.util.function.Predicate;
 
 /** Compares a node's recorded access to the store with that of the other nodes. */
 public final class StoreProbes {
@@ -21,11 +23,21 @@ public final class StoreProbes {
 
     /** Returns whether most nodes other than {@code nodeId} have confirmed that they can upload the files of {@code table}. */
     public static boolean canMostOthersUpload(ClusterState state, String nodeId, String table) {
-        long confirmedCount = state.getNodesMap().values().stream()
-                .filter(node -> !node.getId().equals(nodeId)
-                        && node.getUploadAccess().getWritableTablesList().contains(table))
+        return matchesMostOthers(
+                state, nodeId, access -> access.getWritableTablesList().contains(table));
+    }
+
+    /** Returns whether the probes of {@code table} have had only successes on most nodes other than {@code nodeId}. */
+    public static boolean areMostOthersConfirming(ClusterState state, String nodeId, String table) {
+        return matchesMostOthers(
+                state, nodeId, access -> access.getConfirmingTablesList().contains(table));
+    }
+
+    private static boolean matchesMostOthers(ClusterState state, String nodeId, Predicate<UploadAccess> condition) {
+        long matchCount = state.getNodesMap().values().stream()
+                .filter(node -> !node.getId().equals(nodeId) && condition.test(node.getUploadAccess()))
                 .count();
-        return 2 * confirmedCount > state.getNodesCount() - 1;
+        return 2 * matchCount > state.getNodesCount() - 1;
     }
 
     /**

@@ -45,12 +45,14 @@ class PartialFailureTest {
     private final Map<String, Integer> processCounts = new HashMap<>();
     private final Set<String> readOnlyNodeIds = new HashSet<>();
     private final Set<String> disconnectedNodeIds = new HashSet<>();
+    private final Set<String> hungNodeIds = new HashSet<>();
     private final Set<String> readOnlyTables = new HashSet<>();
     private final Set<String> everIsolatedNodeIds = new HashSet<>();
     private final Map<String, Long> lastUploadNanos = new HashMap<>();
     private final Random random = new Random(1);
     private double uploadFailureProbability;
     private double readFailureProbability;
+    private Duration uploadLatency = Duration.ZERO;
     private ClusterState state = ClusterTransitions.INITIAL_STATE;
 
     @BeforeEach
@@ -65,7 +67,11 @@ class PartialFailureTest {
         job.getLayoutBuilder().setTableUuid("db.events");
         ClusterState.Builder initial =
                 state.toBuilder().setLastTerm(1).putJobs("job", job.build()).putTables("db.events", owner);
-        for (String id : NODE_IDS) {
+        addNodes(initial, NODE_IDS);
+    }
+
+    private void addNodes(ClusterState.Builder initial, List<String> nodeIds) {
+        for (String id : nodeIds) {
             initial.putNodes(
                     id, NodeState.newBuilder().setId(id).setIncarnation(id).build());
             NodeEnvironment environment = new NodeEnvironment(
@@ -139,6 +145,58 @@ class PartialFailureTest {
         loop.advance(Duration.ofHours(1));
 
         assertThat(everIsolatedNodeIds).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 7, 9})
+    void slowUploadsDoNotBlockAFailoverOfSeveralTables(int latencySeconds) {
+        addTables(8);
+        uploadLatency = Duration.ofSeconds(latencySeconds);
+        readOnlyNodeIds.add("a");
+
+        loop.advance(uploadLatency.multipliedBy(10).plusSeconds(5));
+
+        assertThat(getOwnerId()).isNotEqualTo("a");
+        loop.advance(Duration.ofMinutes(20));
+        assertThat(everIsolatedNodeIds).containsExactly("a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 7, 9})
+    void uploadsThatAreSlowForAllNodesIsolateNone(int latencySeconds) {
+        readOnlyTables.addAll(addTables(8).subList(0, 2));
+        uploadLatency = Duration.ofSeconds(latencySeconds);
+
+        loop.advance(Duration.ofMinutes(20));
+
+        assertThat(everIsolatedNodeIds).isEmpty();
+    }
+
+    /** The other nodes keep confirming the table that the isolated node announces. */
+    @ParameterizedTest
+    @ValueSource(ints = {7, 9})
+    void slowUploadsDoNotIsolateTheNextOwnerAmongFiveNodes(int latencySeconds) {
+        addNodes(state.toBuilder(), List.of("d", "e"));
+        uploadLatency = Duration.ofSeconds(latencySeconds);
+        readOnlyNodeIds.add("a");
+
+        loop.advance(Duration.ofMinutes(20));
+
+        assertThat(everIsolatedNodeIds).containsExactly("a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nextOwnerThatCannotUploadIsIsolatedToo(boolean hasHungUploads) {
+        addNodes(state.toBuilder(), List.of("d", "e"));
+        Set<String> faultyNodeIds = hasHungUploads ? hungNodeIds : readOnlyNodeIds;
+        faultyNodeIds.add("a");
+        loop.advance(Duration.ofSeconds(11));
+        faultyNodeIds.add(getOwnerId());
+
+        loop.advance(Duration.ofSeconds(hasHungUploads ? 17 : 11));
+
+        assertThat(everIsolatedNodeIds).hasSize(2).isEqualTo(faultyNodeIds);
     }
 
     @Test
@@ -239,12 +297,15 @@ class PartialFailureTest {
         return Reflection.newProxy(Warehouse.class, (proxy, method, arguments) -> switch (method.getName()) {
             case "listStalledTableUuids" -> listStalledTables(nodeId);
             case "probeUpload" -> {
+                if (hungNodeIds.contains(nodeId)) {
+                    yield new CompletableFuture<Void>();
+                }
                 String table = ((JobState) arguments[0]).getSpec().getTable();
                 boolean isSuccess = isWritable(nodeId, table) && random.nextDouble() >= uploadFailureProbability;
                 if (isSuccess) {
                     lastUploadNanos.put(nodeId, loop.getNanoTime());
                 }
-                yield createResult(isSuccess);
+                yield isSuccess && !uploadLatency.isZero() ? createSlowUpload() : createResult(isSuccess);
             }
             default ->
                 createResult(!disconnectedNodeIds.contains(nodeId) && random.nextDouble() >= readFailureProbability);
@@ -259,14 +320,21 @@ class PartialFailureTest {
         return state.getJobsMap().values().stream()
                 .filter(job -> job.getOwner().getNodeId().equals(nodeId))
                 .map(job -> job.getSpec().getTable())
-                .filter(table -> hasSlowUpload || !isWritable(nodeId, table))
+                .filter(table -> hasSlowUpload || uploadLatency.toSeconds() >= 2 || !isWritable(nodeId, table))
                 .collect(Collectors.toSet());
     }
 
     private boolean isWritable(String nodeId, String table) {
         return !readOnlyNodeIds.contains(nodeId)
                 && !disconnectedNodeIds.contains(nodeId)
+                && !hungNodeIds.contains(nodeId)
                 && !readOnlyTables.contains(table);
+    }
+
+    private CompletableFuture<Void> createSlowUpload() {
+        CompletableFuture<Void> upload = new CompletableFuture<>();
+        loop.schedule(uploadLatency.minusMillis(random.nextInt(500)), () -> upload.complete(null));
+        return upload;
     }
 
     private static CompletableFuture<Void> createResult(boolean isSuccess) {

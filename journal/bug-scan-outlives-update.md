@@ -8,4 +8,22 @@
 
 **Tests.** `SliceDiscoveryTest` fails without the fix. `test_scan_of_the_previous_source_sets_no_start_offset` depends on timing: it failed for the tester, but also passed once without the fix.
 
-**Limit.** `AddSlices` names no round. By reading, a scan that ends between the update and the writer's next assignment callback can still be applied.
+## A listing in flight
+
+**Found by** a model that read the first fix. A listing that was sent before the writer's next assignment callback, and arrived after the update, was still applied.
+With a proxy that held the writer's bytes during the update, the job again saved 1 of 11 records.
+
+**Cause.** `AddSlices` did not name the options under which it was listed.
+
+**Fix.** `AddSlices.source` repeats the source of the writer's assignment, and the coordinator drops the slices if the job has another. The writer lists again in its next round.
+
+| Rejected | Reason |
+|---|---|
+| Name the round | Each fault would discard a valid listing, and resolve `latest` again, later. |
+| Also discard the coordinator's pending slices | It was built, but its process test passed without it: an update starts a term, whose coordinator has none. |
+
+**Tests.** `OutdatedListingTest`, `SliceDiscoveryTest` and `test_delayed_listing_of_the_previous_source_sets_no_start_offset` failed before the fix.
+
+**Cost.** One more field in `AddSlices`, which release 0.3.0 ignores.
+
+**Open.** A writer of 0.3.0 does not set the field (`lateListingOfAnEarlierReleaseIsIgnored`). Its late listing equals a current one, which must be accepted.

@@ -8,6 +8,7 @@ import pytest
 
 from harness.conditions import check_precondition
 from harness.formats import SchemaRegistry, encode_avro
+from harness.kafka import Kafka
 from harness.records import create_records
 
 
@@ -49,6 +50,34 @@ def test_scan_of_the_previous_source_sets_no_start_offset(cluster, kafka):
         kafka.send_records(job, create_records(job, [10]))
         cluster.require_records(job, 1)
         assert cluster.wait_for_records(job, 11, 10)["saved_row_count"] == 11
+
+
+@pytest.mark.duration(40)
+def test_delayed_listing_of_the_previous_source_sets_no_start_offset(start_cluster):
+    """The writer lists the topic before the update, and the network delivers that listing after it."""
+    cluster = start_cluster(coordinator_count=0, has_link_proxy=True)
+    cluster.start_coordinators(1, "--session-timeout=60s")
+    cluster.start_writer("wa", {"a": 1})
+    kafka = Kafka(cluster)
+    kafka.create_topic("t")
+    kafka.send_records("t", create_records("t", range(10)))
+    cluster.pause_process("kafka1")
+    cluster.submit_job("a", source=kafka.create_source("t", start_from="latest"))
+    cluster.require_status("a", phase="running")
+    time.sleep(1)
+    cluster.links.block_links("wa", ["c0"])
+    time.sleep(1)
+    cluster.resume_process("kafka1")
+    time.sleep(4)
+    source = kafka.create_source("t", start_from={"timestamp": "2026-01-01T00:00:00Z"})
+    cluster.run_command("job", "update", cluster.write_job_file("a", source=source))
+    time.sleep(1)
+    check_precondition(not cluster.get_status().get("slice_count"), "no slice at the end of the update")
+    cluster.links.unblock_links()
+    cluster.require_status("a", slice_count=1)
+    kafka.send_records("t", create_records("t", [10]))
+    cluster.require_records("a", 1)
+    assert cluster.wait_for_records("a", 11, 10)["saved_row_count"] == 11
 
 
 @pytest.mark.duration(35)

@@ -55,6 +55,11 @@ public final class DiscoveredSlices {
     }
 
     public void addSlices(AddSlices message) {
+        if (message.hasSource()
+                && !message.getSource().equals(context.getJob().getSpec().getSource())) {
+            // An update has replaced the options that selected these slices and their start offsets.
+            return;
+        }
         if (message.hasKnownSliceCount()) {
             // A file that was renamed between two listings must not be recorded under both names.
             clearListing();

@@ -141,13 +141,15 @@ public final class SliceDiscovery {
         }
         // A later round may have slices with which the scanners have not compared their results.
         if (!isClosed && member.equals(firstMember)) {
-            member.writer.addListedSlices(createMessage(scans, jobSlices.size()));
+            member.writer.addListedSlices(createMessage(scans, member.assignment));
         }
     }
 
     /** The files that do not fit are left to the next round, since another job's file is recognized by its prefix. */
-    private static AddSlices createMessage(List<Scan> scans, int knownSliceCount) {
-        AddSlices.Builder message = AddSlices.newBuilder().setKnownSliceCount(knownSliceCount);
+    private static AddSlices createMessage(List<Scan> scans, Assignment assignment) {
+        AddSlices.Builder message = AddSlices.newBuilder()
+                .setKnownSliceCount(assignment.jobSlices().size())
+                .setSource(assignment.spec().getSource());
         long fileDataBytes = 0;
         for (Scan scan : scans) {
             for (Slice slice : scan.newSlices) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.Slice;
+import io.epochsink.protocol.v1.SourceSpec;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.writer.FakeWriter;
 import java.util.ArrayList;
@@ -30,14 +31,21 @@ class SliceDiscoveryTest {
             return new SliceDiscovery.Scan(
                     List.of(Slice.newBuilder().setName("t-0").build()), Map.of(), true);
         });
+        SourceSpec source = SourceSpec.newBuilder().setType("kafka").build();
         discovery.onAssigned(
                 writer,
                 FakeWriter.createAssignment(
-                        JobSpec.getDefaultInstance(), TableLayout.getDefaultInstance(), List.of(), List.of()));
+                        JobSpec.newBuilder().setSource(source).build(),
+                        TableLayout.getDefaultInstance(),
+                        List.of(),
+                        List.of()));
 
         discovery.discoverSlices();
 
         assertThat(writer.getAddedSlices()).hasSize(sliceCount);
+        assertThat(writer.getListings())
+                .hasSize(sliceCount)
+                .allMatch(listing -> listing.getSource().equals(source));
         assertThat(writer.getFailures()).hasSize(failureCount);
     }
 }

@@ -11,6 +11,7 @@ for up to 3 minutes. The condition for isolation is unchanged.
 **Rejected.** A higher limit for the doubling timeout. Each table would first fail three series, which takes 35 minutes for 20 tables.
 
 **Tests.** `PartialFailureTest.slowUploadsDoNotBlockAFailoverOfSeveralTables` failed before the fix. `uploadsThatAreSlowForAllNodesIsolateNone` guards a slow store.
+On real processes, the jobs now moved after 75 s. That case is too long for CI.
 
 **Cost.** One field in state version 4, and up to two more log records from each other node for an announced table. The failover takes ten times the latency of a PUT.
 

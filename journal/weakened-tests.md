@@ -4,7 +4,7 @@ Model reviewers named these tests. A model that had not written the changes comp
 
 | Test | What it had lost | Now |
 |---|---|---|
-| `MaintenanceLimitsTest.hungReadOfOneTaskDelaysNoOtherTable` | Its limit of 2 s | The limit is back. |
+| `MaintenanceLimitsTest.hungReadOfOneTaskDelaysNoOtherTable` | Its limit of 2 s | The limit is back. One task before the fault loads the classes. |
 | `MarkerRetentionTest` | The check of `epochId` | Each query has its own `epochId`, which the newest ancestor with its `queryId` must have. |
 | `LostOffsetReaderTest.firstJobUnderAnotherNameFindsTheLostOffsetsOfADeletedJob` | A successor that starts at the saved offsets. Its fixture had started the ranges at 0 regardless. | Both starts are cases, with consistent ranges. An epoch that only reaches the saved offsets must leave the loss. |
 | `test_delayed_request_commits_no_deleted_file` | Its precondition, so any stall or stop counted as the expected failure | It requires 30 saved records, or the stop for the deleted file. |

@@ -110,6 +110,8 @@ class MaintenanceLimitsTest extends CompactedTableTest {
         RewriteTask.Builder hung = task.toBuilder().setTable("analytics.hung");
         hung.getInputsBuilderList().forEach(input -> input.setLocation(input.getLocation() + ".hung"));
         try (LocalRewriteExecutor executor = new LocalRewriteExecutor(fixture.storage, 1)) {
+            // The first task of a JVM also loads classes, which the limit must not include.
+            assertThat(executor.execute(task)).succeedsWithin(TableFixture.TIMEOUT);
             try (var hold = fixture.simulator.addFault(Fault.hold(Target.GET).forSubstring(".hung"))) {
                 CompletableFuture<RewriteResult> hungResult = executor.execute(hung.build());
                 hold.waitUntilTriggered(1, TableFixture.TIMEOUT);

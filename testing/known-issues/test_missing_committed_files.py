@@ -2,6 +2,7 @@
 
 import time
 
+import pytest
 from pyarrow.fs import FileSelector
 
 from harness.conditions import check_precondition, known_issue, wait_until
@@ -28,17 +29,53 @@ def test_accepted_rollback_saves_no_unsaved_epoch(cluster):
     assert cluster.get_status()["saved_row_count"] <= count_rows(cluster)
 
 
-@known_issue(seconds=50, strict=False)
+@pytest.mark.duration(40)
+def test_resubmission_saves_no_epoch_with_a_deleted_file(cluster):
+    status = delete_files_of_delayed_request(cluster)
+    cluster.run_command("job", "delete", "a")
+    cluster.try_command("job", "submit", cluster.write_job_file("a", "db.events"))
+    resubmitted = cluster.wait_for_records("a", 30, 30)
+    if status["phase"] == "failed":
+        assert resubmitted["saved_row_count"] < 30
+        assert "deleted or truncated" in resubmitted["blocked_by"]
+    else:
+        assert wait_until(lambda: count_rows(cluster) == 30, 5)
+
+
+def delete_dead_letter_files(cluster):
+    prefix = cluster.load_table(DEAD_LETTERS).location().removeprefix("s3://")
+    for file in cluster.simulator.open_storage().get_file_info(FileSelector(prefix, recursive=True)):
+        if file.path.endswith(".parquet"):
+            cluster.simulator.delete_object(file.path)
+
+
+@pytest.mark.duration(35)
 def test_epoch_with_a_deleted_dead_letter_file_is_not_reported_saved(cluster):
     start_job(cluster)
     cluster.simulator.add_fault("hold", "COMMIT", "HOLD", substring=match_row_count(30))
     append_records(get_source_file(cluster), [b"not JSON", *create_records("a", range(10, 30))])
     cluster.simulator.wait_for_fault("hold")
     time.sleep(12)
-    prefix = cluster.load_table(DEAD_LETTERS).location().removeprefix("s3://")
-    for file in cluster.simulator.open_storage().get_file_info(FileSelector(prefix, recursive=True)):
-        if file.path.endswith(".parquet"):
-            cluster.simulator.delete_object(file.path)
+    delete_dead_letter_files(cluster)
     cluster.simulator.remove_fault("hold")
     dead_letter_count = cluster.wait_for_records("a", 31, 30)["dead_letter_count"]
     assert wait_until(lambda: count_rows(cluster, DEAD_LETTERS) == dead_letter_count, 20)
+
+    cluster.run_command("job", "resume", "a")
+    append_records(get_source_file(cluster), [b"not JSON", *create_records("a", range(30, 40))])
+    assert cluster.wait_for_records("a", 42, 30)["saved_row_count"] == count_rows(cluster) == 40
+    assert wait_until(lambda: count_rows(cluster, DEAD_LETTERS) == dead_letter_count + 1, 20)
+
+
+@known_issue(seconds=45, strict=False)
+def test_saved_dead_letter_survives_orphan_removal_before_publication(cluster):
+    start_job(cluster)
+    cluster.simulator.add_fault("outage", "COMMIT", "ERROR", 500, substring="events_dead_letters/metadata")
+    append_records(get_source_file(cluster), [b"not JSON"])
+    cluster.require_records("a", 11)
+    cluster.simulator.wait_for_fault("outage")
+    time.sleep(6)
+    delete_dead_letter_files(cluster)
+    time.sleep(6)
+    cluster.simulator.remove_fault("outage")
+    assert wait_until(lambda: count_rows(cluster, DEAD_LETTERS) == 1, 15)

@@ -2,6 +2,7 @@ package io.epochsink.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.v1.AlterJob;
 import io.epochsink.protocol.v1.ClusterState;
@@ -9,10 +10,14 @@ import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitRequest;
+import io.epochsink.table.api.StagedFileAge;
+import io.epochsink.table.ledger.Ledger;
+import io.epochsink.table.metadata.JobWatermark;
 import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.Target;
 import java.util.List;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -124,6 +129,99 @@ class EpochVerifierTest extends SequencedTableTest {
         assertThat(node.getState().getJobsOrThrow(job.getName()).getFailure()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void adoptedEpochIsNotSavedWhileItLacksAFile(boolean isNewJob) {
+        node.close();
+        committer.commitEpoch(job);
+        String location = job.getLastStagedLocations().get(0);
+        committer.commitBatch(job.toBatch(job.prepareEmptyEpoch()));
+        byte[] content = fixture.storage.getObject(location);
+        fixture.storage.deleteObjects(List.of(location));
+
+        startNodeWithoutEpochs(isNewJob);
+
+        assertJobStopsWithoutSaving(location);
+        fixture.storage.putObject(location, content);
+        node.alterJob(job, AlterJob.newBuilder().setPaused(false));
+        node.waitUntilSaved(job);
+        assertTableHolds(job);
+    }
+
+    @Test
+    void jobIsAdoptedAfterItsFilesWereRemovedAndItsLedgerWasTrimmed() {
+        node.close();
+        committer.commitEpoch(job);
+        String firstEntry = Ledger.getEntryLocation(job.getCheckpoint());
+        committer.commitEpoch(job);
+        Table table = fixture.loadTable();
+        String manifest =
+                table.currentSnapshot().dataManifests(table.io()).get(0).path();
+        committer.commitEpoch(job);
+        fixture.loadTable()
+                .newDelete()
+                .deleteFromRowFilter(Expressions.alwaysTrue())
+                .commit();
+        fixture.storage.deleteObjects(job.getLastStagedLocations());
+        fixture.storage.deleteObjects(List.of(firstEntry, manifest));
+
+        startNodeWithoutEpochs(true);
+
+        node.waitUntilSaved(job);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"unpublished", "skipped", "published"})
+    void epochWithLostDeadLettersIsNotSavedUntilTheJobIsResumed(String history) {
+        ClusterState state = commitUnrecordedEpoch(job.prepareEpochWithDeadLetters());
+        String location = deleteStagedDeadLetters();
+        if (!history.equals("published")) {
+            // Publication takes the age from the ledger, and does not check a young epoch.
+            Uninterruptibles.sleepUninterruptibly(StagedFileAge.MAX_UNVERIFIED_AGE);
+        }
+        if (!history.equals("unpublished")) {
+            waitForPublication(state);
+        }
+
+        node = new TestNode(fixture, state);
+
+        assertJobStopsWithoutSaving(location);
+        restartNode(() -> {});
+        // The committer must have seen the failure, which a resume accepts.
+        node.getTableStatus();
+        assertJobStopsWithoutSaving(location);
+        node.alterJob(job, AlterJob.newBuilder().setPaused(false));
+        node.waitUntilSaved(job);
+        node.saveEpochs(job, job.prepareEpochWithDeadLetters());
+        if (!history.equals("published")) {
+            waitForDeadLetters(1);
+            assertThat(readDeadLetterEpochs()).containsOnly(2L);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"intact", "published", "dropped"})
+    void epochIsSavedIfItsDeadLettersWereNotLostBeforePublication(String history) {
+        ClusterState state = commitUnrecordedEpoch(job.prepareEpochWithDeadLetters());
+        if (history.equals("published")) {
+            waitForPublication(state);
+            fixture.loadDeadLetterTable()
+                    .newDelete()
+                    .deleteFromRowFilter(Expressions.alwaysTrue())
+                    .commit();
+        }
+        if (!history.equals("intact")) {
+            deleteStagedDeadLetters();
+        }
+        if (history.equals("dropped")) {
+            fixture.externalCatalog.dropTable(TableIdentifier.parse(DEAD_LETTER_TABLE), false);
+        }
+
+        node = new TestNode(fixture, state);
+
+        node.waitUntilSaved(job);
+    }
+
     @Test
     void requestInFlightIsFencedOnceUpsertIsEnabled() throws Exception {
         saveEpochs(1);
@@ -160,8 +258,12 @@ class EpochVerifierTest extends SequencedTableTest {
 
     /** Closes the node, and returns a state in which an old epoch that the table has is still prepared. */
     private ClusterState commitUnrecordedEpoch() {
+        return commitUnrecordedEpoch(job.prepareEpoch());
+    }
+
+    private ClusterState commitUnrecordedEpoch(PreparedEpoch prepared) {
         node.close();
-        PreparedEpoch epoch = prepareOldEpoch(job);
+        PreparedEpoch epoch = prepared.toBuilder().setClosedAtUnixMs(0).build();
         committer.commitBatch(job.toBatch(epoch));
         ClusterState state = node.getState();
         return state.toBuilder()
@@ -171,6 +273,36 @@ class EpochVerifierTest extends SequencedTableTest {
                                 .addPrepared(epoch)
                                 .build())
                 .build();
+    }
+
+    private void startNodeWithoutEpochs(boolean isNewJob) {
+        ClusterState state = node.getState();
+        JobState initial = state.getJobsOrThrow(job.getName()).toBuilder()
+                .setAdopted(!isNewJob)
+                .build();
+        node = new TestNode(
+                fixture, state.toBuilder().putJobs(job.getName(), initial).build());
+    }
+
+    /** Runs a node until the dead-letter table has the job's watermark, and discards that node's state. */
+    private void waitForPublication(ClusterState state) {
+        node = new TestNode(fixture, state);
+        TableFixture.waitUntil(
+                "the dead-letter table has a watermark",
+                () -> fixture.loadDeadLetterTable()
+                        .properties()
+                        .containsKey(JobWatermark.PROPERTY_PREFIX + job.getName()));
+        node.close();
+    }
+
+    /** Deletes one file, and returns its location. */
+    private String deleteStagedDeadLetters() {
+        String location = fixture.listObjects(job.getState().getLayout().getDeadLetterDataLocation()).stream()
+                .filter(name -> name.endsWith(".parquet"))
+                .findFirst()
+                .orElseThrow();
+        fixture.storage.deleteObjects(List.of(location));
+        return location;
     }
 
     private void assertJobStopsWithoutSaving(String missingLocation) {

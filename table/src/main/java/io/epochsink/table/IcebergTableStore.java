@@ -93,6 +93,19 @@ final class IcebergTableStore implements TableStore {
     }
 
     @Override
+    public CompletableFuture<Optional<String>> findMissingLedgerFile(
+            TableView view, Watermark watermark, long firstEpoch) {
+        return calls.submitCall(
+                () -> verifier.findMissingLedgerFile(client, (LoadedTable) view, watermark, firstEpoch));
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> findLostDeadLetters(List<PreparedEpoch> epochs) {
+        return calls.submitCall(() -> verifier.findLostDeadLetters(
+                new TableClient(catalog, resources.storage(), getDeadLetterTableName()), epochs));
+    }
+
+    @Override
     public CompletableFuture<CallOutcome> sendRequest(CommitRequest request) {
         return calls.submitCall(() -> client.sendRequest((PinnedRequest) request))
                 .exceptionally(failure ->

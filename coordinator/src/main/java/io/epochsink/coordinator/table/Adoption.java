@@ -142,7 +142,8 @@ final class Adoption {
             TableView fenced = requireNonNull(fencedView);
             Watermark watermark = fenced.findWatermark(job.getSpec().getName()).orElseThrow();
             startCall(
-                    () -> context.store.readPosition(watermark, job.getCommitted()),
+                    () -> checkLastEpochs(job, fenced, watermark)
+                            .thenCompose(unused -> context.store.readPosition(watermark, job.getCommitted())),
                     position -> recordPosition(job, fenced, watermark, position));
         }
         if (update != null && update.hasAdoptWatermark()) {
@@ -150,6 +151,25 @@ final class Adoption {
                     .setExpectedRoundNumber(job.getRound().getNumber());
         }
         return Optional.ofNullable(update);
+    }
+
+    /**
+     * Checks the files of the epochs that a deleted job, or lost state, can have left unsaved. {@link CommittedFileCheck} covers
+     * the prepared epochs of {@code job}. Fails with {@link InvalidJobException} if a file is missing.
+     */
+    private CompletableFuture<Void> checkLastEpochs(JobState job, TableView view, Watermark watermark) {
+        if (watermark.epoch() == 0 || Comparison.compare(job, view) instanceof Comparison.Consistent) {
+            return CompletableFuture.completedFuture(null);
+        }
+        long maxUnsavedCount = 2L * job.getSpec().getMaxSnapshotsPerRequest();
+        long firstEpoch = Math.max(job.getCommitted().getEpoch(), watermark.epoch() - maxUnsavedCount) + 1;
+        return context.store.findMissingLedgerFile(view, watermark, firstEpoch).thenAccept(missing -> {
+            if (missing.isPresent()) {
+                throw new InvalidJobException(
+                        "Table %s references the file %s of the job's epochs %d to %d, which was deleted or truncated. Restore the file, or remove it from the table and send its records again; then resume the job"
+                                .formatted(context.table, missing.get(), firstEpoch, watermark.epoch()));
+            }
+        });
     }
 
     /** It is also true if the table has returned to the initial layout, so that the record changes nothing. */

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Keeps an old epoch that the table has from being recorded as saved until its files are known to exist. Another client's
@@ -19,10 +20,13 @@ final class CommittedFileCheck {
     private final CommitContext context;
     private final CallSlot calls;
     private final Set<PreparedEpoch> passedEpochs = new HashSet<>();
-    private Optional<String> missingLocation = Optional.empty();
+    private final String resumedFailure;
+    private Optional<String> failure = Optional.empty();
     private boolean isPending;
 
-    CommittedFileCheck(CommitContext context, String job) {
+    /** {@code resumedFailure} is the failure that the operator's resume has cleared; empty if none. */
+    CommittedFileCheck(CommitContext context, String job, String resumedFailure) {
+        this.resumedFailure = resumedFailure;
         this.context = context;
         calls = new CallSlot(
                 context.createPlannerContext(), "check the committed files of job " + job, Adoption.BACKOFF);
@@ -43,23 +47,46 @@ final class CommittedFileCheck {
         List<PreparedEpoch> unchecked =
                 epochs.stream().filter(epoch -> !passedEpochs.contains(epoch)).toList();
         isPending = !unchecked.isEmpty();
-        if (isPending && missingLocation.isPresent()) {
-            throw new InvalidJobException(
-                    "Table %s references the file %s, which was deleted or truncated during its commit, so the epochs after %d are not saved. Restore the file, or remove it from the table and send its records again; then resume the job"
-                            .formatted(
-                                    context.table,
-                                    missingLocation.get(),
-                                    job.getCommitted().getEpoch()));
+        if (isPending && failure.isPresent()) {
+            throw new InvalidJobException(failure.get());
         }
         if (isPending && calls.isFree()) {
-            calls.startCall(context.store.findMissingLiveFile(view, unchecked), missing -> {
-                missingLocation = missing;
-                if (missing.isEmpty()) {
+            calls.startCall(findFailure(job, view, unchecked), result -> {
+                failure = result;
+                if (result.isEmpty()) {
                     passedEpochs.addAll(unchecked);
                 }
             });
         }
         return !isPending;
+    }
+
+    private CompletableFuture<Optional<String>> findFailure(JobState job, TableView view, List<PreparedEpoch> epochs) {
+        return context.store
+                .findMissingLiveFile(view, epochs)
+                .thenCompose(missing -> missing.isEmpty()
+                        ? findDeadLetterFailure(job, epochs)
+                        : CompletableFuture.completedFuture(Optional.of(
+                                "Table %s references the file %s, which was deleted or truncated during its commit, so the epochs after %d are not saved. Restore the file, or remove it from the table and send its records again; then resume the job"
+                                        .formatted(
+                                                context.table,
+                                                missing.get(),
+                                                job.getCommitted().getEpoch()))));
+    }
+
+    /** Publication skips such dead letters for good, so a resume from this very failure accepts their loss. */
+    private CompletableFuture<Optional<String>> findDeadLetterFailure(JobState job, List<PreparedEpoch> epochs) {
+        long savedCount = job.getCommitted().getTotalDeadLetterCount();
+        if (epochs.stream().allMatch(epoch -> epoch.getCheckpoint().getTotalDeadLetterCount() == savedCount)) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        String message =
+                "The dead letters of %s are lost, because a staged file was deleted or truncated, so the epochs after %d are not saved. Copy their bad records from the source; then resume the job, which continues without those dead letters";
+        return context.store
+                .findLostDeadLetters(epochs)
+                .thenApply(lost -> lost.map(description -> message.formatted(
+                                description, job.getCommitted().getEpoch()))
+                        .filter(reason -> !reason.equals(resumedFailure)));
     }
 
     boolean isPending() {

@@ -24,6 +24,17 @@ public interface TableStore extends AutoCloseable {
     /** Returns the location of a manifest or data file of the committed {@code epochs} that is missing, although the head of {@code view} references it. */
     CompletableFuture<Optional<String>> findMissingLiveFile(TableView view, List<PreparedEpoch> epochs);
 
+    /** As {@link #findMissingLiveFile}, for the epochs from {@code firstEpoch} to {@code watermark} that the ledger still has. */
+    default CompletableFuture<Optional<String>> findMissingLedgerFile(
+            TableView view, Watermark watermark, long firstEpoch) {
+        return CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    /** Describes the dead letters of the committed {@code epochs} that lost a staged file before their publication. */
+    default CompletableFuture<Optional<String>> findLostDeadLetters(List<PreparedEpoch> epochs) {
+        return CompletableFuture.completedFuture(Optional.empty());
+    }
+
     /** Sends one catalog call. A request may be sent several times, also concurrently. The future never fails. */
     CompletableFuture<CallOutcome> sendRequest(CommitRequest request);
 

@@ -6,9 +6,12 @@ import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.api.Watermark;
 import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.metadata.DamagedFileException;
+import io.epochsink.table.metadata.JobWatermark;
 import io.epochsink.table.metadata.Manifests;
+import io.epochsink.table.v1.EntryReference;
 import io.epochsink.table.v1.EpochManifest;
 import io.epochsink.table.v1.LedgerEntry;
 import io.epochsink.table.v1.ManifestInfo;
@@ -67,13 +70,15 @@ public final class StagedFileVerifier {
 
     /** Ignores the files that a compaction or a delete has removed from {@code table} since {@code epoch} was committed. */
     public Optional<String> findMissingLiveFile(TableClient client, LoadedTable table, PreparedEpoch epoch) {
-        Map<Integer, PartitionSpec> specs = table.getMetadata().specsById();
-        ManifestInfo manifest = EpochAppender.parseManifest(epoch)
+        return EpochAppender.parseManifest(epoch)
                 .map(EpochManifest::getManifest)
-                .orElse(null);
+                .flatMap(manifest -> findMissingLiveFile(client, table, manifest));
+    }
+
+    private Optional<String> findMissingLiveFile(TableClient client, LoadedTable table, ManifestInfo manifest) {
+        Map<Integer, PartitionSpec> specs = table.getMetadata().specsById();
         // A spec can be removed only once no snapshot has a file of it.
-        if (manifest == null
-                || !specs.containsKey(manifest.getSpecId())
+        if (!specs.containsKey(manifest.getSpecId())
                 || findMissingFile(manifest, specs).isEmpty()) {
             return Optional.empty();
         }
@@ -84,6 +89,77 @@ public final class StagedFileVerifier {
         Supplier<Set<String>> liveLocations = Suppliers.memoize(() -> listDataFiles(liveManifests, specs))::get;
         return findMissingFile(manifest, specs, location -> liveLocations.get().contains(location))
                 .filter(location -> !location.equals(manifest.getLocation()));
+    }
+
+    /** As {@link #findMissingLiveFile}, for the epochs from {@code firstEpoch} to {@code watermark} that the ledger still has. */
+    public Optional<String> findMissingLedgerFile(
+            TableClient client, LoadedTable table, Watermark watermark, long firstEpoch) {
+        EntryReference reference = Ledger.createReference(watermark.epoch(), watermark.digest());
+        Optional<String> missing = Optional.empty();
+        while (missing.isEmpty() && reference.getEpoch() >= firstEpoch) {
+            LedgerEntry entry = findEntry(watermark.ledgerLocation(), reference).orElse(null);
+            if (entry == null) {
+                break;
+            }
+            if (entry.hasData()) {
+                missing = findMissingLiveFile(client, table, entry.getData().getManifest());
+            }
+            reference = Ledger.createReference(entry.getEpoch() - 1, entry.getPreviousDigest());
+        }
+        return missing;
+    }
+
+    /** Names each of {@code epochs} whose dead letters lack a staged file and are not known to have been published intact, and that file. */
+    public Optional<String> findLostDeadLetters(TableClient deadLetterClient, List<PreparedEpoch> epochs) {
+        return epochs.stream()
+                .map(PreparedEpoch::getCheckpoint)
+                .flatMap(checkpoint -> findEntry(
+                        Ledger.getEntryLocation(checkpoint),
+                        Ledger.createReference(checkpoint.getEpoch(), checkpoint.getDigest()))
+                        .stream())
+                .filter(LedgerEntry::hasDeadLetters)
+                .flatMap(entry -> describeLoss(deadLetterClient, entry).stream())
+                .reduce((first, second) -> first + ", " + second);
+    }
+
+    private Optional<String> describeLoss(TableClient deadLetterClient, LedgerEntry entry) {
+        EpochManifest staged = entry.getDeadLetters();
+        Optional<String> missing = findMissingFile(staged.getManifest(), Map.of(0, PartitionSpec.unpartitioned()));
+        // The purge of a dropped table deletes its dead letters on purpose.
+        if (missing.isEmpty()
+                || !(deadLetterClient.loadTable() instanceof LoadedTable table)
+                || !table.getMetadata().uuid().equals(staged.getTableUuid())) {
+            return Optional.empty();
+        }
+        // A compaction or a delete can have removed a published file. A skipped epoch adds nothing to rowCount.
+        JobWatermark published = table.getWatermarks().get(entry.getJob());
+        boolean isPublished = published != null
+                && published.jobUuid().equals(entry.getJobUuid())
+                && published.epoch() >= entry.getEpoch()
+                && published.deadLetterCount() - published.rowCount()
+                        < staged.getManifest().getAddedRowCount();
+        if (isPublished) {
+            // A table without the staged spec has only copies of the staged files.
+            PartitionSpec spec = table.getMetadata().spec(staged.getManifest().getSpecId());
+            missing = spec != null && spec.fields().isEmpty()
+                    ? findMissingLiveFile(deadLetterClient, table, staged.getManifest())
+                    : Optional.empty();
+        }
+        return missing.map(location -> "epoch %d (%s)".formatted(entry.getEpoch(), location));
+    }
+
+    /** Returns nothing if the entry was trimmed, or its stored object is damaged. */
+    private Optional<LedgerEntry> findEntry(String ledgerLocation, EntryReference reference) {
+        try {
+            return Optional.of(Ledger.openAt(storage, ledgerLocation).readEntry(reference));
+        } catch (InvalidJobException missing) {
+            return Optional.empty();
+        } catch (DamagedFileException e) {
+            if (!e.isStoredObjectDamaged(storage)) {
+                throw e;
+            }
+            return Optional.empty();
+        }
     }
 
     private Set<String> listDataFiles(List<ManifestInfo> manifests, Map<Integer, PartitionSpec> specs) {

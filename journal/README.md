@@ -286,6 +286,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Upload probes blocked a failover, isolated a healthy node, and missed two directories](bug-upload-probes-compared-different-tables.md)
 - [Upload probes missed a new table, and timed out on a slow store](bug-upload-probes-missed-failovers.md)
 - [Uploads of over 6 s blocked the failover of a node with several tables](bug-slow-uploads-block-failover.md)
+- [Status was healthy for one epoch while an added input waited](bug-healthy-status-with-added-input.md)
 - [Each retry of `job update` withdrew its own queued settings](bug-retries-withdrew-their-settings.md)
 - [A process that could not upload stalled its job once for each of its writers](bug-standbys-of-a-lagging-process.md)
 - [The lag of a JSON Lines job stopped growing while a writer's log was full](bug-lag-of-a-full-log.md)

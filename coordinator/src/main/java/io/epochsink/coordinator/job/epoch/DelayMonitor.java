@@ -24,6 +24,7 @@ public final class DelayMonitor {
 
     private final JobContext context;
     private final long startNanos;
+    private final boolean hasEarlierTerm;
     private long caughtUpNanos;
     private EpochLimits savedLimits = new EpochLimits();
     private boolean isIdle;
@@ -37,7 +38,8 @@ public final class DelayMonitor {
         this.context = context;
         startNanos = context.loop.getNanoTime();
         caughtUpNanos = startNanos;
-        hasUnknownDelay = context.getJob().getRound().getNumber() > 0;
+        hasEarlierTerm = context.getJob().getRound().getNumber() > 0;
+        hasUnknownDelay = hasEarlierTerm;
     }
 
     public void recordRound(String reason) {
@@ -97,8 +99,9 @@ public final class DelayMonitor {
             return Optional.of("The job has not caught up since this node took it");
         }
         // Without a saved-through time, the lag counts from the first close, which follows the discovery of slices.
-        boolean isSampleOverdue =
-                status.hasSourceLagMs() && context.loop.getElapsed(startNanos).compareTo(maxDelay) >= 0;
+        // An undiscovered slice can also have waited since an earlier term.
+        boolean isSampleOverdue = status.hasSourceLagMs()
+                && (hasEarlierTerm || context.loop.getElapsed(startNanos).compareTo(maxDelay) >= 0);
         // The age of the records that an input had when it was added is unknown.
         return !status.hasSavedThroughUnixMs() && (status.getSourceLagOffsets() > 0 || isSampleOverdue)
                 ? Optional.of("The job has not caught up with its source yet")

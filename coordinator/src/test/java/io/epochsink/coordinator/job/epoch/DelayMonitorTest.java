@@ -36,6 +36,20 @@ class DelayMonitorTest {
         assertThat(getBlockedBy(monitor)).isEmpty();
     }
 
+    /** The first epoch precedes the slices of an input that an update has added, and restarts the source lag. */
+    @Test
+    void newOwnerNamesADelayUntilTheJobHasASavedThroughTime() {
+        DelayMonitor monitor = createMonitor(1);
+
+        saveEpoch(monitor);
+
+        assertThat(getBlockedBy(monitor, JobStatus.newBuilder().setSourceLagMs(1_000)))
+                .isEqualTo("The job has not caught up with its source yet");
+        assertThat(getBlockedBy(
+                        monitor, JobStatus.newBuilder().setSourceLagMs(1_000).setSavedThroughUnixMs(1)))
+                .isEmpty();
+    }
+
     @Test
     void newJobThatSavesEpochsNeedsASavedThroughTimeWithinTenSeconds() {
         DelayMonitor monitor = createMonitor(0);

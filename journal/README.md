@@ -176,6 +176,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Kafka truncations were missed](bug-missed-truncations.md)
 - [The removed watermark of a lost job returned](bug-lost-job-watermark-returns.md)
 - [Open: the source time ignores a lost job that was retired in the backup](bug-open-job-retired-in-backup.md)
+- [Open: one wrong event time counts after an update of the input](bug-outlier-after-input-change.md)
 - [Open: the source time ignores a deleted job after a restore within a term](bug-open-restore-within-a-term.md)
 - [A second update restored the payload digest of 0.3.0](bug-recurring-payload-digest.md)
 - [Open bugs of tables beside other clients](bug-open-tables.md)

@@ -361,3 +361,4 @@ Each entry records one design decision: the problem, the options with their figu
 - [Slow PUTs were repeated one after another](bug-slow-puts-repeated-in-sequence.md)
 - [Wrong event times advanced the source time](bug-wrong-event-times-count.md)
 - [Open bugs of values and schemas](bug-open-values.md)
+- [Open: a lagging catalog replica stops a new job after 5 s](bug-stale-load-stops-new-job.md)

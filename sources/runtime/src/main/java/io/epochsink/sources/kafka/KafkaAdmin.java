@@ -53,8 +53,12 @@ final class KafkaAdmin {
 
     /** Blocks, and throws the {@link KafkaException} with which the request failed. */
     Collection<Node> fetchBrokers() {
+        return fetchBrokers(TIMEOUT_MS);
+    }
+
+    Collection<Node> fetchBrokers(int timeoutMs) {
         return awaitResult(getClient()
-                .describeCluster(new DescribeClusterOptions().timeoutMs(TIMEOUT_MS))
+                .describeCluster(new DescribeClusterOptions().timeoutMs(timeoutMs))
                 .nodes());
     }
 

@@ -27,6 +27,8 @@ final class KafkaCluster implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(KafkaCluster.class);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
     private static final int SEARCH_FETCH_BYTES = 64 << 10;
+    private static final int MAX_QUEUED_MONITOR_COUNT = 4;
+    private static final int QUEUE_TIMEOUT_MS = 2_000;
 
     /** {@code jobsByTopic} has an entry for each open source, so a job's name is repeated while its source is replaced. */
     private record FetcherUse(PartitionFetcher fetcher, int memoryIndex, ListMultimap<String, String> jobsByTopic) {}
@@ -43,6 +45,7 @@ final class KafkaCluster implements AutoCloseable {
             Executors.newCachedThreadPool(DaemonThreads.createFactory("kafka-scan"));
     private final Lock searchLock = new ReentrantLock(/* fair= */ true);
     private final List<FetcherUse> fetcherUses = new ArrayList<>();
+    private int monitorCount;
 
     KafkaCluster(String bootstrapServers, ClientProperties properties, int maxConsumerCount, ConsumerMemory memory) {
         this.memory = memory;
@@ -74,6 +77,21 @@ final class KafkaCluster implements AutoCloseable {
 
     ScheduledExecutorService getScheduler() {
         return scheduler;
+    }
+
+    /**
+     * Call it on the scheduler after a job's periodic requests. The admin client has one request in flight per broker, so
+     * without backpressure the requests of many jobs would all time out in its queue.
+     */
+    void throttleMonitors() {
+        if (++monitorCount % MAX_QUEUED_MONITOR_COUNT == 0) {
+            try {
+                admin.fetchBrokers(QUEUE_TIMEOUT_MS);
+            } catch (RuntimeException e) {
+                // The jobs' own requests report the error.
+                LOG.debug("Kafka cluster {} did not respond: {}", bootstrapServers, e.toString());
+            }
+        }
     }
 
     /** Returns an executor for a job's blocking requests, which runs them in order and delays no other job. */

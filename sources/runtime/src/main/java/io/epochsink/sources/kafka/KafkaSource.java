@@ -188,6 +188,7 @@ final class KafkaSource implements Source {
             LOG.warn("Cannot request the offsets of Kafka topics {}: {}", options.topics(), e.toString());
         }
         requestScan(time, views.thenApply(Optional::of));
+        cluster.throttleMonitors();
     }
 
     private void requestScan(Instant time, CompletableFuture<Optional<BrokerViews>> views) {

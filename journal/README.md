@@ -176,7 +176,6 @@ Each entry records one design decision: the problem, the options with their figu
 - [Kafka truncations were missed](bug-missed-truncations.md)
 - [The removed watermark of a lost job returned](bug-lost-job-watermark-returns.md)
 - [Open: the source time ignores a lost job that was retired in the backup](bug-open-job-retired-in-backup.md)
-- [Open: one wrong event time counts after an update of the input](bug-outlier-after-input-change.md)
 - [Open: the source time ignores a deleted job after a restore within a term](bug-open-restore-within-a-term.md)
 - [A second update restored the payload digest of 0.3.0](bug-recurring-payload-digest.md)
 - [Open bugs of tables beside other clients](bug-open-tables.md)
@@ -270,6 +269,10 @@ Each entry records one design decision: the problem, the options with their figu
 - [A scan from before `job update` set the start offsets](bug-scan-outlives-update.md)
 - [The source time ignored a job that both the catalog and the cluster had lost](bug-source-time-ignores-forgotten-job.md)
 - [The source time trailed regular bursts](bug-source-time-trails-bursts.md)
+- [Many Kafka jobs overload their process's admin client](bug-kafka-admin-overload.md)
+- [One wrong event time counts after an update of the input](bug-outlier-after-input-change.md)
+- [The source time passes a file that appeared during a stop](bug-source-time-passes-unlisted-slice.md)
+- [A lagging catalog replica stops a new job after 5 s](bug-stale-load-stops-new-job.md)
 - [A rolled-back compaction was committed again](bug-rolled-back-rewrite-is-committed-again.md)
 - [`audit` missed rolled-back rows of a removed watermark](bug-rolled-back-rows-of-removed-watermark.md)
 - [A repair after a rotation or a rename doubled a file's lines](bug-rotation-repair-doubles-lines.md)
@@ -361,4 +364,3 @@ Each entry records one design decision: the problem, the options with their figu
 - [Slow PUTs were repeated one after another](bug-slow-puts-repeated-in-sequence.md)
 - [Wrong event times advanced the source time](bug-wrong-event-times-count.md)
 - [Open bugs of values and schemas](bug-open-values.md)
-- [Open: a lagging catalog replica stops a new job after 5 s](bug-stale-load-stops-new-job.md)

@@ -2,16 +2,16 @@
 
 import time
 
+import pytest
 import requests
 
-from harness.conditions import known_issue
 from harness.proxies import start_http_server
 from harness.records import append_sequences, start_job
 
 STALE_SECONDS = 12
 
 
-@known_issue(seconds=50, strict=False)
+@pytest.mark.duration(50)
 def test_replica_without_watermark_of_new_job_does_not_stop_it(start_cluster):
     cluster = start_cluster(coordinator_count=0)
     simulator = cluster.simulator

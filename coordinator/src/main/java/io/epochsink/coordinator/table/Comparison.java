@@ -27,6 +27,12 @@ sealed interface Comparison {
         }
     }
 
+    private static boolean isSubmittedTable(JobState job, TableView view) {
+        return view.findVersion()
+                .filter(version -> version.uuid().equals(job.getSubmittedTableUuid()))
+                .isPresent();
+    }
+
     static Comparison compare(JobState job, TableView view) {
         String table = job.getSpec().getTable();
         Checkpoint committed = job.getCommitted();
@@ -40,21 +46,21 @@ sealed interface Comparison {
         }
         if (!job.getAdopted()) {
             String uuid = job.getSubmittedTableUuid();
-            if (!uuid.isEmpty()
-                    && view.findVersion()
-                            .filter(version -> version.uuid().equals(uuid))
-                            .isEmpty()) {
+            if (!uuid.isEmpty() && !isSubmittedTable(job, view)) {
                 return new TableBehind(
                         ("The committer's catalog lacks table %s with UUID %s, to which the job was submitted."
                                         + " The table was dropped, or the coordinators have different catalog properties. Correct that, delete the job, and submit it again")
-                                .formatted(table, uuid));
+                                .formatted(table, uuid),
+                        /* isEarlierVersion= */ true);
             }
             return new TableAhead();
         }
         if (found.isEmpty() || !found.get().jobUuid().equals(job.getUuid())) {
-            return new TableBehind(("Table %s was dropped or recreated, or its watermark was removed: it lacks the"
-                            + " job's saved epochs up to %d")
-                    .formatted(table, committed.getEpoch()));
+            return new TableBehind(
+                    ("Table %s was dropped or recreated, or its watermark was removed: it lacks the"
+                                    + " job's saved epochs up to %d")
+                            .formatted(table, committed.getEpoch()),
+                    isSubmittedTable(job, view));
         }
         Watermark watermark = found.get();
         List<PreparedEpoch> prepared = job.getPreparedList();

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.RoundId;
+import io.epochsink.protocol.v1.SourceSpec;
 import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.writer.log.LogEpoch;
 import io.epochsink.writer.log.Rewind;
@@ -43,6 +44,9 @@ final class Membership implements GroupMember.Session {
     private final long sourceTimeGeneration;
     private final String eventTimeColumn;
     private final boolean hasJobSlices;
+    private final SourceSpec source;
+    /** The first epoch after the last update of the source, or 0. The generation can change a round after the spec. */
+    private final long sourceChangeEpoch;
 
     private State state = State.REWINDING;
     private @Nullable StagingGroup group;
@@ -62,6 +66,12 @@ final class Membership implements GroupMember.Session {
         hasJobSlices = align.getSlicesCount() + align.getSpec().getFixedSliceCount() > 0;
         sourceTimeGeneration = align.getLayout().getSourceTimeGeneration();
         eventTimeColumn = align.getSpec().getEventTimeColumn();
+        source = align.getSpec().getSource();
+        if (previous == null || !previous.isContinuedBy(align)) {
+            sourceChangeEpoch = 0;
+        } else {
+            sourceChangeEpoch = previous.source.equals(source) ? previous.sourceChangeEpoch : align.getResumeEpoch();
+        }
         hasAnnouncedAssignment = previous != null && previous.hasAnnouncedAssignment;
         stagingError = previous == null ? "" : previous.stagingError;
         if (previous != null && !align.getSpec().getPool().isEmpty()) {
@@ -72,10 +82,13 @@ final class Membership implements GroupMember.Session {
         SourceTimes savedTimes = new SourceTimes();
         if (previous != null && previous.isContinuedBy(align)) {
             SourceTimes earlier = previous.member.getSavedTimes();
-            savedTimes = previous.sourceTimeGeneration == sourceTimeGeneration
-                            && previous.eventTimeColumn.equals(eventTimeColumn)
-                    ? earlier
-                    : earlier.createReset();
+            boolean hasSameColumn = previous.eventTimeColumn.equals(eventTimeColumn);
+            if (hasSameColumn && previous.sourceTimeGeneration == sourceTimeGeneration) {
+                savedTimes = earlier;
+            } else if (hasSameColumn && sourceChangeEpoch < align.getResumeEpoch()) {
+                // An operator's reset. After an update of the input, the slices count as resumed instead.
+                savedTimes = earlier.createReset();
+            }
         }
         member = new GroupMember(align, assignment, owner.logWorker().rewindLog(align, assignment), savedTimes, this);
         setSavedEpoch(align.getResumeEpoch() - 1);

@@ -132,8 +132,31 @@ final class EpochTimes {
                 ? savedThroughMicros
                         - TimeUnit.MILLISECONDS.toMicros(
                                 Integer.toUnsignedLong(job.getSpec().getIdleSliceTimeoutMs()))
-                : getReportedSourceTime();
+                : computeListedSourceTime();
         return Math.min(savedThroughMicros, Math.max(getPreviousSourceTime(), candidateMicros));
+    }
+
+    /**
+     * Returns the reported source time as of the last listing. A slice that has appeared since can have earlier events,
+     * and the saved-through time does not limit event times that trail the clock.
+     */
+    private long computeListedSourceTime() {
+        long reportedMicros = getReportedSourceTime();
+        if (reportedMicros == NO_TIME || reports.stream().noneMatch(Report::hasCoverage)) {
+            return reportedMicros;
+        }
+        long listedMillis = Math.min(getListedMillis(), closedUnixMillis);
+        if (listedMillis < 0) {
+            return NO_TIME;
+        }
+        long coveredMillis = reports.stream()
+                .filter(report -> report.getRangesCount() > 0)
+                .mapToLong(report -> report.getCoverage().getCoveredUnixMs())
+                .reduce(closedUnixMillis, Math::min);
+        long unlistedMillis = LongMath.saturatedSubtract(coveredMillis, listedMillis);
+        return unlistedMillis < Limits.MAX_END_SAMPLE_AGE.toMillis()
+                ? reportedMicros
+                : LongMath.saturatedSubtract(reportedMicros, TimeUnit.MILLISECONDS.toMicros(unlistedMillis));
     }
 
     private long getPreviousSourceTime() {

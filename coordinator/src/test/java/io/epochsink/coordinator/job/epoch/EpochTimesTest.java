@@ -50,7 +50,25 @@ class EpochTimesTest {
     void sourceTimeStopsAtTheSavedThroughTimeWhichANewRoundDoesNotLower() {
         closeCoveredEpoch(10, 500);
 
-        assertThat(closeCoveredEpoch(900, NONE)).isEqualTo("through 500, source 500");
+        assertThat(closeEpoch(createReport(900, NONE, 900), createReport(900, NONE, NONE)))
+                .isEqualTo("through 500, source 500");
+    }
+
+    @Test
+    void sourceTimeStaysUntilTheRoundHasListedTheSlices() {
+        closeCoveredEpoch(10, 500);
+
+        assertThat(closeEpoch(createReport(400, 900, NONE), createReport(400, 900, NONE)))
+                .isEqualTo("through 500, source 10");
+        assertThat(closeCoveredEpoch(400, 900)).isEqualTo("through 900, source 400");
+    }
+
+    @Test
+    void sourceTimeExcludesThePeriodSinceAStaleListing() {
+        closeCoveredEpoch(10, 500);
+
+        assertThat(closeEpoch(createReport(410, 900, 600), createReport(410, 900, NONE)))
+                .isEqualTo("through 600, source 110");
     }
 
     @Test

@@ -324,6 +324,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Two jobs filled an integer column with different time units](bug-two-jobs-mix-time-units.md)
 - [A confirmed time unit did not apply to other jobs](bug-confirmed-unit-is-not-shared.md)
 - [Two jobs saved one file twice](bug-two-jobs-save-one-file.md)
+- [Distinct files with a long common prefix stopped two jobs](bug-common-prefix-stops-two-jobs.md)
 - [A deleted job's files were saved again](bug-files-of-a-deleted-job.md)
 - [A rollback that was undone while no committer ran stopped the job later](bug-undone-rollback-is-remembered.md)
 - [After the upgrade, a union's record moved to a new column](bug-union-record-moves-after-upgrade.md)

@@ -22,7 +22,7 @@ time, has no prefixes or targets, and compares paths and identities of 4 KiB. It
 ## Cost
 
 A directory of 20,000 files of over 4 KiB takes about 20 rounds to add, instead of one. A tester's backlog of 10,000 files took 23 s, against 7 s on 0.3.0
-(one run, on a loaded machine). Two jobs whose files have the same first four lines or 4 KiB stop, and
+(one run, on a loaded machine). Two jobs whose files have the same first four lines, or 4 KiB [with a whole line](bug-common-prefix-stops-two-jobs.md), stop, and
 need `repeats_input_of`. `coordinator.state` now depends on `sources.options`.
 
 ## Short files, incomplete copies and gzip forms

@@ -27,6 +27,7 @@ final class NewFiles {
     private record Prefix(Slice slice, ByteString bytes, int minLength) {}
 
     private final Map<String, Slice> slicesByPath = new HashMap<>();
+    private final Map<String, Slice> fullIdentitiesWithoutPrefix = new HashMap<>();
     private final List<Prefix> prefixes = new ArrayList<>();
     /** By prefix length, the identities that the new files had at that length. They are computed on demand. */
     private final Map<Integer, Map<String, Slice>> identitiesByLength = new HashMap<>();
@@ -48,10 +49,15 @@ final class NewFiles {
             if (target != null) {
                 slicesByPath.put(removeGzipSuffix(target), slice);
             }
-            fullIdentities.put(slice.getIdentity(), slice);
             ByteString bytes = filePrefixes.get(slice.getName());
             if (bytes != null) {
-                prefixes.add(new Prefix(slice, bytes, findMinLength(bytes)));
+                prefixes.add(new Prefix(slice, bytes, findEndOfLines(bytes, FileIdentities.DISTINCTIVE_LINE_COUNT)));
+                // The lines of distinct files can all start with one long text, such as an embedded schema.
+                if (findEndOfLines(bytes, 1) <= bytes.size()) {
+                    fullIdentities.put(slice.getIdentity(), slice);
+                }
+            } else if (FileIdentities.getPrefixLength(slice.getIdentity()) == FileIdentities.MAX_PREFIX_BYTES) {
+                fullIdentitiesWithoutPrefix.put(slice.getIdentity(), slice);
             }
         }
     }
@@ -61,11 +67,15 @@ final class NewFiles {
         return Optional.ofNullable(slicesByPath.get(removeGzipSuffix(directory + "/" + other.getName())));
     }
 
-    Optional<Slice> findByContent(Slice other) {
+    /** If the caller {@code comparesFirstLines} by their hashes, those decide for each file whose prefix is unknown. */
+    Optional<Slice> findByContent(Slice other, boolean comparesFirstLines) {
         int length = FileIdentities.getPrefixLength(other.getIdentity());
         return Optional.ofNullable(identitiesByLength
-                .computeIfAbsent(length, this::computeIdentities)
-                .get(other.getIdentity()));
+                        .computeIfAbsent(length, this::computeIdentities)
+                        .get(other.getIdentity()))
+                .or(() -> comparesFirstLines
+                        ? Optional.empty()
+                        : Optional.ofNullable(fullIdentitiesWithoutPrefix.get(other.getIdentity())));
     }
 
     private Map<String, Slice> computeIdentities(int length) {
@@ -84,8 +94,8 @@ final class NewFiles {
         return slicesByIdentity;
     }
 
-    private static int findMinLength(ByteString bytes) {
-        var counter = new FileIdentities.LineCounter();
+    private static int findEndOfLines(ByteString bytes, int lineCount) {
+        var counter = new FileIdentities.LineCounter(lineCount);
         for (int index = 0; index < bytes.size(); index++) {
             if (counter.addByte(bytes.byteAt(index))) {
                 return index + 1;

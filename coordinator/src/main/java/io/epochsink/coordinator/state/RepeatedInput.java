@@ -138,7 +138,7 @@ public final class RepeatedInput {
                     SourceSpecs.findDirectory(other.getSpec().getSource());
             Optional<Slice> repeated = other.getSlicesList().stream()
                     .filter(slice -> (findNewSlice(slice).isPresent() && !mayBeCommonHeader(slice))
-                            || findNewFile(directory, slice).isPresent())
+                            || findNewFile(directory, slice, firstLinesHashes).isPresent())
                     .findFirst()
                     .or(() -> findByFirstLines(other, firstLinesHashes));
             if (repeated.isPresent() && !sharesSlice(other.getSlicesList(), index -> Long.MAX_VALUE)) {
@@ -173,7 +173,7 @@ public final class RepeatedInput {
             long hash = savedHashes.getOrDefault(index, FileIdentities.SHORT_FILE_HASH);
             if ((hash != FileIdentities.SHORT_FILE_HASH && newHashes.contains(hash) && endOffset > 0)
                     || findNewSlice(saved)
-                            .or(() -> findNewFile(Optional.empty(), saved))
+                            .or(() -> findNewFile(Optional.empty(), saved, newHashes))
                             .filter(slice -> overlaps(slice, saved, endOffset))
                             .isPresent()) {
                 endOffsets.add(saved.getName() + ": " + endOffset);
@@ -210,9 +210,10 @@ public final class RepeatedInput {
                         || (prefix != null && FileIdentities.hasIdentity(prefix, other.getIdentity())));
     }
 
-    private Optional<Slice> findNewFile(Optional<String> directory, Slice other) {
-        return newFiles.flatMap(files ->
-                directory.flatMap(path -> files.findByPath(path, other)).or(() -> files.findByContent(other)));
+    private Optional<Slice> findNewFile(Optional<String> directory, Slice other, Set<Long> newHashes) {
+        return newFiles.flatMap(files -> directory
+                .flatMap(path -> files.findByPath(path, other))
+                .or(() -> files.findByContent(other, !newHashes.isEmpty())));
     }
 
     /** The producers of two directories can start today's file with the same line. That must not stop a running job. */

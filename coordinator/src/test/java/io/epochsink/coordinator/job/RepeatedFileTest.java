@@ -250,6 +250,36 @@ class RepeatedFileTest {
                 .isEqualTo(isRepeated ? FileIdentities.SHORT_FILE_HASH : hash);
     }
 
+    /** The other file has no hash of its first lines, as if release 0.3.0 had saved it. */
+    @ParameterizedTest
+    @CsvSource({"5000, false, false", "5000, true, false", "3000, false, true", "3000, true, true"})
+    void fullPrefixIdentifiesAFileOnlyIfItHasAWholeLine(int lineBytes, boolean isDeleted, boolean isRepeated) {
+        job.coordinator.setStateVersion(4);
+        ByteString prefix = ByteString.copyFromUtf8(("x".repeat(lineBytes) + "\n").repeat(2))
+                .substring(0, FileIdentities.MAX_PREFIX_BYTES);
+        Slice other = Slice.newBuilder()
+                .setName("other.jsonl")
+                .setIdentity(FileIdentities.formatIdentity(prefix))
+                .build();
+        if (isDeleted) {
+            JobPosition position = new JobPosition(
+                    Checkpoint.newBuilder().addEndOffsets(90_000).build(), List.of(other));
+            job.positions = CompletableFuture.completedFuture(new TreeMap<>(Map.of("old", position)));
+        } else {
+            JobState otherJob = createOtherJob("/other", other);
+            job.addOtherJob(otherJob);
+            job.coordinator.onTableJobs(List.of(job.getJob(), otherJob));
+        }
+
+        sendHashes(AddSlices.newBuilder()
+                .addSlices(other.toBuilder().setName("new.jsonl"))
+                .putFilePrefixes("new.jsonl", prefix)
+                .putFirstLinesHashes("new.jsonl", 77));
+
+        assertThat(Jobs.isFailed(job.getJob())).isEqualTo(isRepeated);
+        assertThat(job.getJob().getSlicesCount()).isEqualTo(isRepeated ? 1 : 2);
+    }
+
     @Test
     void copyOfAnotherJobsFileOfThreeLinesIsRecognized() {
         job.addOtherJob(createOtherJob("/other", createSlice("other.jsonl", 3)));

@@ -1,0 +1,31 @@
+"""Distinct JSON Lines files of two jobs, in which each line starts with the same Kafka Connect schema."""
+
+import pytest
+
+from harness.records import encode_lines, publish_file
+
+COLUMNS = {"source": "string", "sequence": "long"}
+# Its JSON text exceeds the 4 KiB that identify a file.
+SCHEMA = {
+    "type": "struct",
+    "fields": [{"type": "string", "optional": True, "field": f"column_{index}"} for index in range(80)],
+}
+
+
+def submit_job_with_file(cluster, job):
+    directory = cluster.get_source_directory(job)
+    events = [{"schema": SCHEMA, "payload": {"source": job, "sequence": sequence}} for sequence in range(10)]
+    publish_file(directory / f"{job}.jsonl", encode_lines(events))
+    mapping = {column: f"value.payload.{column}" for column in COLUMNS}
+    source = {"type": "jsonl", "path": str(directory), "mapping": mapping}
+    cluster.submit_job(job, pool="main", columns=COLUMNS, on_unknown_field="ignore", source=source)
+
+
+@pytest.mark.duration(20)
+def test_two_jobs_save_distinct_files_with_an_embedded_schema(cluster):
+    cluster.start_pool_process("w0")
+    submit_job_with_file(cluster, "a")
+    cluster.require_records("a", 10)
+    submit_job_with_file(cluster, "b")
+    status = cluster.wait_for_records("b", 10, 60)
+    assert status["saved_row_count"] == 10, status["blocked_by"]

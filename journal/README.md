@@ -199,6 +199,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [A writer of 0.3.0 missed a truncation after a writer of 0.4.0](bug-old-writer-misses-truncation.md)
 - [Open: the uncommitted files of a deleted job stay](bug-open-files-of-deleted-job.md)
 - [Open: a rollback under 0.3.0 that is undone after the upgrade doubles dead letters](bug-open-undone-rollback-after-upgrade.md)
+- [Open: rollbacks to snapshots of release 0.2.0](bug-open-rollback-to-earlier-release.md)
 - [An open Kafka transaction moved a healthy pool job](bug-open-transaction-moves-pool-job.md)
 - [Ordinary records became dead letters](bug-ordinary-records-were-dead-letters.md)
 - [A publication and a cherry-pick stopped snapshot expiry](bug-markers-stop-expiry.md)

@@ -101,6 +101,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [An application lost its saved-through time in a new round](bug-application-loses-saved-through-time.md)
 - [`audit` undercounted the rows lost by a rollback to another client's snapshot](bug-audit-after-rollback-to-other-client.md)
 - [`audit` failed on correct tables, and passed unreadable ones](bug-audit-fails-correct-tables.md)
+- [Open: `audit` fails after a job restarted from the beginning under 0.2.0](bug-open-audit-after-upgrade.md)
 - [`audit` passed although a rollback had removed replayed rows](bug-audit-ignores-rolled-back-replay.md)
 - [`audit` passed with saved rows missing](bug-audit-overlooks-missing-rows.md)
 - [A backup of a file that was repaired in its first four lines was saved again](bug-backup-of-a-short-file.md)

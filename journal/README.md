@@ -275,6 +275,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [One wrong event time counts after an update of the input](bug-outlier-after-input-change.md)
 - [The source time passes a file that appeared during a stop](bug-source-time-passes-unlisted-slice.md)
 - [A lagging catalog replica stops a new job after 5 s](bug-stale-load-stops-new-job.md)
+- [A move to another rack's replica is reported as a truncation](bug-follower-fetch-reported-truncated.md)
 - [A rolled-back compaction was committed again](bug-rolled-back-rewrite-is-committed-again.md)
 - [`audit` missed rolled-back rows of a removed watermark](bug-rolled-back-rows-of-removed-watermark.md)
 - [A repair after a rotation or a rename doubled a file's lines](bug-rotation-repair-doubles-lines.md)

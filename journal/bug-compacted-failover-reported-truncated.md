@@ -12,4 +12,4 @@ matches was rejected: a broker that is restored to just after that record contin
 **Test.** `KafkaTruncationTest.acceptsRecordsInAPassedHoleOnlyFromAnotherLeader` failed before the fix, in the case with a new leader.
 
 **Limits**, by reading. A restore is missed if the backup has the job's last record, the reused offsets before the job's one have only records with keys, and the leader epoch
-has changed again before the job returns. With `client.rack`, a change to a less compacted follower without a new leader epoch can still stop the job.
+has changed again before the job returns. [Follower fetching](bug-follower-fetch-reported-truncated.md) needed a second fix.

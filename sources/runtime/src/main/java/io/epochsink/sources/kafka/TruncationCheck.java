@@ -39,6 +39,8 @@ final class TruncationCheck {
     private volatile boolean isFindingEpoch;
     /** Whether the leader epoch of the slice had ended when it was last validated. */
     private volatile boolean hasLeaderChanged;
+    /** The last offset of the batch that has the hashed offset, when it was last fetched; -1 before that. */
+    private volatile long hashedBatchLastOffset = -1;
 
     /** {@code acceptedOffset} is the partition's entry of {@code source.accept_truncation}, or -1. */
     TruncationCheck(SliceWriter slice, TopicPartition partition, long acceptedOffset) {
@@ -99,6 +101,7 @@ final class TruncationCheck {
     OffsetAndMetadata startSeek() {
         isRereading = true;
         isSeekRequested = false;
+        hashedBatchLastOffset = -1;
         long nextOffset = slice.getNextOffset();
         Optional<Integer> leaderEpoch = findLeaderEpoch();
         long offset;
@@ -180,6 +183,7 @@ final class TruncationCheck {
                     if (!isSame) {
                         throw TruncationException.createAtOffset(partition, offset, false, slice.getNextOffset());
                     }
+                    hashedBatchLastOffset = batch.lastOffset();
                 }));
     }
 
@@ -192,9 +196,12 @@ final class TruncationCheck {
         }
     }
 
-    /** Replicas compact independently, so a new leader can have a record that its predecessor had removed. */
+    /**
+     * Replicas compact independently, so a new leader or a follower can have a record that another replica had removed.
+     * A restored broker cannot add a record to the batch of the hashed one.
+     */
     private boolean mayHaveBeenCompacted(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
-        return hasLeaderChanged
+        return (hasLeaderChanged || record.offset() <= hashedBatchLastOffset)
                 && (record.key() != null
                         || BoundedRecordIterator.findSkippedSize(record).isPresent())
                 && record.leaderEpoch().orElse(-1) <= findLeaderEpoch().orElse(-1);

@@ -306,6 +306,32 @@ class KafkaTruncationTest extends SingleBrokerTest {
         }
     }
 
+    /** The job has read one batch from a replica that had removed its offsets 90 to 99. */
+    @Test
+    void acceptsRecordsInAPassedHoleOfTheLastBatch() throws Exception {
+        kafka.createTopic(1);
+        Source source = kafka.openSource();
+        FakeSliceWriter slice = readTopic(source, 1).get(0);
+        slice.setCapacity(90);
+        try (Producer<String, String> producer = kafka.openProducer(Map.of("linger.ms", "2000"))) {
+            kafka.sendValues(producer, 0, "key", createValues(0, 100));
+        }
+        waitForValues(slice, createValues(0, 90));
+        source.close();
+        long fingerprint = slice.getFingerprint();
+        FakeSliceWriter successor = writer.createSliceWriter(0, 0);
+        successor.tryAdvance(
+                100, KafkaFingerprints.encodeAdvance(fingerprint, 10, KafkaFingerprints.decodeEpoch(fingerprint)));
+        successor.saveRecords();
+        kafka.produceValues(0, createValues(100, 110));
+
+        writer.assignSlices(kafka.openSource(), List.of(successor));
+
+        waitUntil(() -> !writer.getFailures().isEmpty() || successor.getNextOffset() == 110);
+        assertThat(writer.getFailures()).isEmpty();
+        assertThat(successor.getTexts()).isEqualTo(createValues(100, 110));
+    }
+
     @Test
     void continuesIfTheLastRecordThatItReadIsDeleted() throws Exception {
         kafka.createTopic(1);

@@ -101,7 +101,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [An application lost its saved-through time in a new round](bug-application-loses-saved-through-time.md)
 - [`audit` undercounted the rows lost by a rollback to another client's snapshot](bug-audit-after-rollback-to-other-client.md)
 - [`audit` failed on correct tables, and passed unreadable ones](bug-audit-fails-correct-tables.md)
-- [Open: `audit` fails after a job restarted from the beginning under 0.2.0](bug-open-audit-after-upgrade.md)
+- [`audit` failed after a job restarted from the beginning under 0.2.0](bug-audit-after-upgrade.md)
 - [`audit` passed although a rollback had removed replayed rows](bug-audit-ignores-rolled-back-replay.md)
 - [`audit` passed with saved rows missing](bug-audit-overlooks-missing-rows.md)
 - [A backup of a file that was repaired in its first four lines was saved again](bug-backup-of-a-short-file.md)
@@ -200,6 +200,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [A writer of 0.3.0 missed a truncation after a writer of 0.4.0](bug-old-writer-misses-truncation.md)
 - [Open: the uncommitted files of a deleted job stay](bug-open-files-of-deleted-job.md)
 - [Open: a rollback under 0.3.0 that is undone after the upgrade doubles dead letters](bug-open-undone-rollback-after-upgrade.md)
+- [A rolled-back replay of 0.2.0 was reported as saved](bug-old-replay-reported-as-saved.md)
 - [Open: rollbacks to snapshots of release 0.2.0](bug-open-rollback-to-earlier-release.md)
 - [An open Kafka transaction moved a healthy pool job](bug-open-transaction-moves-pool-job.md)
 - [Ordinary records became dead letters](bug-ordinary-records-were-dead-letters.md)

@@ -1,7 +1,8 @@
 """The audit of a table whose job restarted from the beginning under release 0.2.0."""
 
+import pytest
+
 from cluster import REPOSITORY
-from harness.conditions import known_issue
 from harness.records import save_sequences
 from harness.tables import pause_and_settle, require_rows
 
@@ -9,7 +10,7 @@ SECOND_RELEASE_LAUNCHER = REPOSITORY / ".tools/previous-release/bin/epochsink"
 DEAD_LETTER_TABLE = "db.events_dead_letters"
 
 
-@known_issue(seconds=40, strict=False)
+@pytest.mark.duration(40)
 def test_audit_passes_after_restart_from_beginning(start_cluster, monkeypatch):
     cluster = start_cluster(coordinator_count=0)
     cluster.define_node("c0")
@@ -34,3 +35,4 @@ def test_audit_passes_after_restart_from_beginning(start_cluster, monkeypatch):
     require_rows(cluster, DEAD_LETTER_TABLE, 7)
     result = cluster.run_audit()
     assert result.returncode == 0, result.stdout
+    assert "no watermark counts 3 dead letters" in result.stdout

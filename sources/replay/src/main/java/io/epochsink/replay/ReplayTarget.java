@@ -224,6 +224,7 @@ final class ReplayTarget {
     private ReplayLedger.History readHistory() {
         ReplayLedger.History result = ledger.readHistory(table.getMetadata(), spec.getName(), watermark.jobUuid());
         uncertainOffsets = new ReplayedOffsets();
+        result.uncertainOffsets().toSlices().forEach(uncertainOffsets::addSlice);
         for (ReplayLedger.Batch batch : result.batches()) {
             if (!batch.isRolledBack() && !isProvenOnMain(batch.watermark())) {
                 batch.entry().getSlicesList().forEach(uncertainOffsets::addSlice);

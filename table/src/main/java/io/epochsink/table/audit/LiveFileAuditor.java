@@ -1,6 +1,7 @@
 package io.epochsink.table.audit;
 
 import com.google.common.collect.Iterables;
+import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.table.api.ManifestCounts;
@@ -167,7 +168,7 @@ final class LiveFileAuditor {
         Lineage.RowCounts recorded = lineage.rowCounts();
         long watermarkRowCount = table.countWatermarkRows();
         long actual = table.getHeadSnapshotId() == lineage.head().snapshotId() ? rowCount : recorded.rowCount();
-        if (actual != recorded.watermarkRowCount() + recorded.externalRowCount()) {
+        if (actual != recorded.watermarkRowCount() + recorded.externalRowCount() + countSurplusDeadLetters(table)) {
             throw new DiscrepancyException(
                     "snapshot %d of table %s has %d rows, expected %d from the ledger and %d from other clients"
                             .formatted(
@@ -178,6 +179,14 @@ final class LiveFileAuditor {
                                     recorded.externalRowCount()));
         }
         return rowCount - watermarkRowCount;
+    }
+
+    /** Releases 0.1.0 and 0.2.0 omitted the rows of a replaced dead-letter watermark from the lineage, and commits keep that difference. */
+    static long countSurplusDeadLetters(LoadedTable table) {
+        Lineage.RowCounts recorded = table.getLineage().rowCounts();
+        return DeadLetterTable.hasAllColumns(table.getMetadata().schema())
+                ? Math.max(0, recorded.rowCount() - recorded.watermarkRowCount() - recorded.externalRowCount())
+                : 0;
     }
 
     private static void checkSize(String location, OptionalLong size, long expectedBytes) {

@@ -11,7 +11,7 @@ import java.util.List;
 /** Checks one job's replay ledger against its watermarks. */
 final class ReplayAuditor {
     /** The job's dead letters at {@code offsets} are rows of the table. Rollbacks have removed {@code rolledBackRowCount} rows, and {@code missingCount} of their dead letters were not replayed again. */
-    record Result(ReplayedOffsets offsets, long rolledBackRowCount, long missingCount) {}
+    record Result(ReplayedOffsets offsets, long rolledBackRowCount, long missingCount, long uncertainCount) {}
 
     private ReplayAuditor() {}
 
@@ -53,7 +53,11 @@ final class ReplayAuditor {
         ReplayedOffsets allOffsets = new ReplayedOffsets();
         history.offsets().toSlices().forEach(allOffsets::addSlice);
         history.batches().forEach(batch -> batch.entry().getSlicesList().forEach(allOffsets::addSlice));
-        return new Result(history.offsets(), totalRowCount - liveRowCount, allOffsets.countOffsets() - replayedCount);
+        return new Result(
+                history.offsets(),
+                totalRowCount - liveRowCount,
+                allOffsets.countOffsets() - replayedCount,
+                history.uncertainOffsets().countOffsets());
     }
 
     /**

@@ -205,6 +205,12 @@ public final class TableAuditor {
                         "job %s: NOT VERIFIED: a rollback has removed %d replayed rows; run job replay-dead-letters again"
                                 .formatted(job.getKey(), result.missingCount()));
             }
+            if (result.uncertainCount() > 0) {
+                hasUnverifiedRows = true;
+                output.accept(
+                        "job %s: NOT VERIFIED: a rollback may have removed up to %d rows that release 0.2.0 replayed"
+                                .formatted(job.getKey(), result.uncertainCount()));
+            }
             replayedOffsets.add(result.offsets());
             if (result.offsets().countOffsets() > 0) {
                 output.accept("job %s: %d dead letters were replayed, each once"
@@ -232,6 +238,13 @@ public final class TableAuditor {
                 .auditDroppedDeletes(auditor.getDeleteManifestsBySnapshotId());
         output.accept("table %s: %d rows in %d data files, which all exist; other clients account for %+d rows"
                 .formatted(table.getName(), files.rowCount(), files.fileCount(), files.externalRowCount()));
+        long surplusCount = LiveFileAuditor.countSurplusDeadLetters(table);
+        if (surplusCount > 0) {
+            hasUnverifiedRows = true;
+            output.accept(
+                    "table %s: NOT VERIFIED: no watermark counts %d dead letters, as after a job restarted from the beginning under release 0.1.0 or 0.2.0"
+                            .formatted(table.getName(), surplusCount));
+        }
         // The watermarks of a dead-letter table do not count the rows of replaced jobs and superseded epochs.
         if (unexplainedCount < 0
                 && !DeadLetterTable.hasAllColumns(table.getMetadata().schema())) {

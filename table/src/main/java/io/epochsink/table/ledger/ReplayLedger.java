@@ -34,8 +34,9 @@ public final class ReplayLedger {
      *
      * @param batches newest first
      * @param offsets those that release 0.2.0 replayed, and those of the batches that are not rolled back
+     * @param uncertainOffsets those that release 0.2.0 replayed, if one of its replays into the table was rolled back
      */
-    public record History(List<Batch> batches, ReplayedOffsets offsets) {}
+    public record History(List<Batch> batches, ReplayedOffsets offsets, ReplayedOffsets uncertainOffsets) {}
 
     private static final String DIRECTORY = "/replays/";
 
@@ -60,10 +61,14 @@ public final class ReplayLedger {
         }
         ReplayedOffsets offsets =
                 ReplayWatermark.isOffsetListLocation(property) ? readOffsetList(property) : new ReplayedOffsets();
+        ReplayedOffsets uncertainOffsets = new ReplayedOffsets();
+        if (offsets.countOffsets() > 0 && LegacyReplaySnapshots.hasRolledBackReplay(storage, table)) {
+            offsets.toSlices().forEach(uncertainOffsets::addSlice);
+        }
         batches.stream()
                 .filter(batch -> !batch.isRolledBack())
                 .forEach(batch -> batch.entry().getSlicesList().forEach(offsets::addSlice));
-        return new History(batches, offsets);
+        return new History(batches, offsets, uncertainOffsets);
     }
 
     /** The ledger's directory is out of reach of other clients' orphan removal. */

@@ -189,7 +189,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [A slow Kafka response stalled other jobs](bug-kafka-response-stalls-other-jobs.md)
 - [A stale validation stopped a Kafka job as truncated](bug-stale-validation.md)
 - [Open: sources whose two histories look the same](bug-open-indistinguishable-sources.md)
-- [Open: a rollback that is undone after a restore of the main table doubles dead letters](bug-open-undone-rollback-after-restore.md)
+- [A rollback that was undone after a restore of the main table doubled dead letters](bug-undone-rollback-after-restore.md)
 - [An aborted transaction hid a broker's restore](bug-restore-beside-aborted-transaction.md)
 - [A late first commit emptied a table on Nessie](bug-nessie-first-commit.md)
 - [Schema changes were not applied, or were undone, on Nessie](bug-nessie-schema-changes.md)
@@ -199,7 +199,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Three old disks of five formed the earlier cluster](bug-old-disks-of-a-grown-cluster.md)
 - [A writer of 0.3.0 missed a truncation after a writer of 0.4.0](bug-old-writer-misses-truncation.md)
 - [Open: the uncommitted files of a deleted job stay](bug-open-files-of-deleted-job.md)
-- [Open: a rollback under 0.3.0 that is undone after the upgrade doubles dead letters](bug-open-undone-rollback-after-upgrade.md)
+- [Open: a rollback under 0.3.0 that is undone after the upgrade can double dead letters](bug-open-undone-rollback-after-upgrade.md)
 - [A rolled-back replay of 0.2.0 was reported as saved](bug-old-replay-reported-as-saved.md)
 - [Open: rollbacks to snapshots of release 0.2.0](bug-open-rollback-to-earlier-release.md)
 - [An open Kafka transaction moved a healthy pool job](bug-open-transaction-moves-pool-job.md)

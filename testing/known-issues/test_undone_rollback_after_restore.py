@@ -1,13 +1,15 @@
 """A rollback of the dead-letter table to before a job's first dead letter, undone after a restore of the main table."""
 
-from harness.conditions import known_issue, wait_for_precondition
+import pytest
+
+from harness.conditions import wait_for_precondition
 from harness.records import save_sequences, start_job
 from harness.tables import require_rows
 from test_dead_letter_rollbacks import DEAD_LETTERS, TABLE, count_positions
 from test_restores import restore_table
 
 
-@known_issue(seconds=50, strict=False)
+@pytest.mark.duration(50)
 def test_rollback_undone_after_restore_doubles_no_dead_letter(cluster):
     snapshot_ids = {}
     for row_count, job in enumerate("ab", 1):

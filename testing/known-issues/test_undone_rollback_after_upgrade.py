@@ -1,7 +1,9 @@
 """An undone rollback of the dead-letter table to before a job's first dead letter, after an upgrade."""
 
+import pytest
+
 from harness.cluster import PREVIOUS_LAUNCHER
-from harness.conditions import known_issue, wait_for_precondition
+from harness.conditions import wait_for_precondition
 from harness.records import save_sequences, start_job
 from harness.tables import require_rows
 from test_dead_letter_rollbacks import DEAD_LETTERS, TABLE, count_positions
@@ -14,7 +16,7 @@ def publish_dead_letter(cluster, job, sequence, row_count):
     return cluster.simulator.get_head_id(DEAD_LETTERS)
 
 
-@known_issue(seconds=40, strict=False)
+@pytest.mark.duration(40)
 def test_rollback_undone_after_upgrade_doubles_no_dead_letter(start_cluster):
     cluster = start_cluster(coordinator_count=0)
     cluster.define_node("c0")

@@ -2,6 +2,7 @@ package io.epochsink.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.table.api.CommitIntent;
@@ -90,6 +91,95 @@ class UndoneDeadLetterRollbackTest extends RewritableTableTest {
         assertEpochs(1, 2, 3, 4, 2, 3, 4, 5);
     }
 
+    /** Head 0 has the staged files of epoch 1, and the heads 1 and 2 have copies. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void undoingARollbackAfterARestoreDuplicatesNone(int headIndex) {
+        TestJob job = startJob();
+        openDeadLetters().commitFence();
+        long emptyId = getHeadId();
+        long[] headIds = {publishEpochs(job, 1), 0, 0};
+        Runnable restore = backUpMainTable(job);
+        for (int index = 1; index < headIds.length; index++) {
+            setHead(emptyId);
+            headIds[index] = publishEpochs(job, 0);
+        }
+        publishEpochs(job, 1);
+        restore.run();
+        publishEpochs(job, 1);
+
+        setHead(headIds[headIndex]);
+        publishEpochs(job, 1);
+
+        assertEpochs(1, 2, 3);
+        assertAuditPasses();
+    }
+
+    /** The target's epochs 2 and 3 were superseded by the first restore, although the second one keeps these numbers. */
+    @Test
+    void rollbackPastTwoRestoresPublishesTheEpochsBetweenThemAgain() {
+        TestJob job = startJob();
+        publishEpochs(job, 1);
+        Runnable firstRestore = backUpMainTable(job);
+        long targetId = publishEpochs(job, 2);
+        firstRestore.run();
+        long intermediateId = publishEpochs(job, 2);
+        Runnable secondRestore = backUpMainTable(job);
+        publishEpochs(job, 1);
+        secondRestore.run();
+        publishEpochs(job, 1);
+
+        setHead(targetId);
+        publishEpochs(job, 1);
+        assertEpochs(1, 2, 3, 2, 3, 4, 5);
+
+        setHead(intermediateId);
+        publishEpochs(job, 1);
+        assertEpochs(1, 2, 3, 2, 3, 4, 5, 6);
+    }
+
+    /** One request publishes at most 100 epochs. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100})
+    void undoingARollbackOfAnEarlierReleaseDuplicatesNone(int epochCount) {
+        TestJob job = startJob();
+        openDeadLetters().commitFence();
+        long emptyId = getHeadId();
+        publishEpochs(job, epochCount);
+        long originalId = publishEpochs(job, 2);
+        setHead(emptyId);
+        publishEpochs(job, 0);
+        publishEpochs(job, 1);
+        removeRepublications(job);
+
+        setHead(originalId);
+        publishEpochs(job, 0);
+        publishEpochs(job, 1);
+
+        assertEpochs(LongStream.rangeClosed(1, epochCount + 4).toArray());
+        assertAuditPasses();
+    }
+
+    @Test
+    void undoingASecondRollbackOfAnEarlierReleaseDuplicatesNone() {
+        TestJob job = startJob();
+        openDeadLetters().commitFence();
+        long emptyId = getHeadId();
+        publishEpochs(job, 1);
+        setHead(emptyId);
+        long copiedId = publishEpochs(job, 0);
+        setHead(emptyId);
+        publishEpochs(job, 0);
+        removeRepublications(job);
+
+        setHead(copiedId);
+        publishEpochs(job, 1);
+
+        KnownIssue.expectFailure(
+                "The dead-letter table is rolled back under 0.3.0 to before a job's first dead letter",
+                () -> assertEpochs(1, 2));
+    }
+
     @Test
     void epochsOfARemovedWatermarkDoNotCountAsPublished() {
         TestJob job = startJob();
@@ -127,6 +217,16 @@ class UndoneDeadLetterRollbackTest extends RewritableTableTest {
         publishEpochs(job, 1);
 
         assertEpochs(1, 2, 3);
+    }
+
+    /** Leaves the watermark as release 0.3.0 writes it. */
+    private void removeRepublications(TestJob job) {
+        Table table = fixture.loadDeadLetterTable();
+        String property = JobWatermark.PROPERTY_PREFIX + job.getName();
+        String json = table.properties().get(property);
+        table.updateProperties()
+                .set(property, json.substring(0, json.indexOf(",\"republications\"")) + "}")
+                .commit();
     }
 
     /** Returns the action that restores the backup. */

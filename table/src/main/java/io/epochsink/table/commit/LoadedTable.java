@@ -199,6 +199,11 @@ public final class LoadedTable implements TableView {
         if (republications != null && !republications.sequenceNumbers().stream().allMatch(this::isRolledBack)) {
             return Long.MAX_VALUE;
         }
+        OptionalLong sharedEpoch =
+                republications == null ? OptionalLong.empty() : republications.findLastSharedEpoch(this::isRolledBack);
+        if (sharedEpoch.isPresent()) {
+            return sharedEpoch.getAsLong();
+        }
         if (isRolledBack(watermark.firstSequenceNumber())) {
             return 0;
         }

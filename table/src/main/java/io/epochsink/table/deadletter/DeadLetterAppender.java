@@ -28,6 +28,8 @@ import io.epochsink.table.v1.ManifestInfo;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -72,11 +74,12 @@ public final class DeadLetterAppender {
     private final DeadLetterLedger ledger;
     private final StagedFileVerifier verifier;
 
-    /** The manifests that a request adds for one job, and the epoch to which it moves the job's watermark. {@code precedingCount} dead letters precede them. */
+    /** The manifests that a request adds for one job, and the epoch to which it moves the job's watermark. {@code precedingCount} dead letters precede them, and the head has {@code liveRowCount} later ones in their staged files. */
     private record Publication(
             JobDeadLetters job,
             DeadLetterBacklog backlog,
             long precedingCount,
+            long liveRowCount,
             List<EpochManifest> manifests,
             EntryReference last,
             long totalCount) {}
@@ -135,15 +138,21 @@ public final class DeadLetterAppender {
     }
 
     private Publication readPublication(RequestBuilder request, DeadLetterSelection offered) {
-        List<EpochManifest> manifests = prepareManifests(request, offered.job(), offered.added());
-        DeadLetterSelection selection = truncateSelection(offered, manifests.size());
+        Set<EntryReference> liveEpochs = findLiveEpochs(request, offered);
+        List<AddedDeadLetters> missing = offered.added().stream()
+                .filter(added -> !liveEpochs.contains(added.epoch()))
+                .toList();
+        List<EpochManifest> manifests = prepareManifests(request, offered.job(), missing);
+        DeadLetterSelection selection = manifests.size() == missing.size()
+                ? offered
+                : truncateSelection(offered, offered.added().indexOf(missing.get(manifests.size())));
         LoadedTable base = request.getBase();
         JobDeadLetters job = selection.job();
         Watermark committed = job.committed();
         DeadLetterBacklog backlog = selection.backlog();
         if (backlog.endsAtWatermark(job)) {
             long count = base.findWatermark(job.job()).orElseThrow().deadLetterCount();
-            return new Publication(job, backlog, count, List.of(), job.published(), count);
+            return new Publication(job, backlog, count, 0, List.of(), job.published(), count);
         }
         List<DeadLetterLedger.Epoch> epochs = selection.covered().stream()
                 .map(reference -> ledger.readEpoch(committed, reference))
@@ -154,6 +163,7 @@ public final class DeadLetterAppender {
                     job,
                     backlog,
                     committed.deadLetterCount(),
+                    0,
                     List.of(),
                     Ledger.createReference(committed.epoch(), committed.digest()),
                     committed.deadLetterCount());
@@ -163,17 +173,50 @@ public final class DeadLetterAppender {
                 job,
                 backlog,
                 epochs.get(0).totalCount() - epochs.get(0).countDeadLetters(),
+                epochs.stream()
+                        .filter(epoch -> liveEpochs.contains(epoch.reference()))
+                        .mapToLong(DeadLetterLedger.Epoch::countDeadLetters)
+                        .sum(),
                 Stream.concat(manifests.stream(), recoverSkippedEpochs(base, selection).stream())
                         .toList(),
                 last.reference(),
                 last.totalCount());
     }
 
+    /**
+     * Returns the rolled-back epochs of {@code selection} whose staged files the head has. After a republication by release
+     * 0.3.0, the watermark does not identify the head of an undone rollback.
+     */
+    private Set<EntryReference> findLiveEpochs(RequestBuilder request, DeadLetterSelection selection) {
+        JobDeadLetters job = selection.job();
+        long lastRolledBackEpoch = RolledBackRows.findLastEpoch(request.getBase(), job.job());
+        long lastListedEpoch = RolledBackRows.findLastEpochOnMain(request.getBase(), job.job());
+        Map<String, EntryReference> epochsByMissingFile = new HashMap<>();
+        for (AddedDeadLetters added : selection.added()) {
+            long epoch = added.epoch().getEpoch();
+            if (epoch <= lastListedEpoch && (added.needsCopy() || epoch <= lastRolledBackEpoch)) {
+                listStagedFiles(ledger.readEpoch(job.committed(), added.epoch()))
+                        .forEach(file -> epochsByMissingFile.put(file.location(), added.epoch()));
+            }
+        }
+        Set<EntryReference> liveEpochs = new HashSet<>(epochsByMissingFile.values());
+        for (ManifestInfo manifest : request.getBaseManifests()) {
+            if (!epochsByMissingFile.isEmpty()
+                    && !manifest.getHoldsDeleteFiles()
+                    && manifest.getSpecId() == STAGED_SPEC.specId()) {
+                Manifests.forEachDataFile(
+                        manifest,
+                        new ObjectStorageFileIO(storage),
+                        request.getBase().getMetadata().specsById(),
+                        file -> epochsByMissingFile.remove(file.location()));
+            }
+        }
+        epochsByMissingFile.values().forEach(liveEpochs::remove);
+        return liveEpochs;
+    }
+
     /** Keeps the first {@code addedCount} added epochs, and leaves the others to the next request. */
     private static DeadLetterSelection truncateSelection(DeadLetterSelection selection, int addedCount) {
-        if (addedCount == selection.added().size()) {
-            return selection;
-        }
         int coveredCount =
                 selection.covered().indexOf(selection.added().get(addedCount).epoch());
         return new DeadLetterSelection(
@@ -345,6 +388,7 @@ public final class DeadLetterAppender {
         keptRowCount += publication.backlog().listRetainedEpochs().stream()
                 .mapToLong(epoch -> ledger.readEpoch(committed, epoch).countDeadLetters())
                 .sum();
+        keptRowCount += publication.liveRowCount();
         request.addReleasedRows(replaced.map(JobWatermark::rowCount).orElse(0L) - keptRowCount);
         long addedRowCount = publication.manifests().stream()
                 .mapToLong(added -> added.getManifest().getAddedRowCount())
@@ -370,26 +414,29 @@ public final class DeadLetterAppender {
             LoadedTable base, Publication publication, JobWatermark replaced, long sequenceNumber) {
         JobDeadLetters job = publication.job();
         DeadLetterBacklog backlog = publication.backlog();
-        if (backlog.hasSupersededEpochs()
-                || !replaced.jobUuid().equals(job.committed().jobUuid())) {
-            return Optional.of(new Republications(List.of(sequenceNumber), backlog.commonEpoch()));
+        if (!replaced.jobUuid().equals(job.committed().jobUuid())) {
+            return Optional.of(new Republications(List.of(sequenceNumber), backlog.commonEpoch(), null));
         }
         Optional<Republications> recorded = Optional.ofNullable(replaced.republications());
-        if (job.retainedEpoch() == replaced.epoch()) {
-            return recorded;
-        }
-        if (job.isRolledBack(replaced.epoch()) && !backlog.epochs().contains(job.published())) {
-            // The rolled-back epochs may be from before a restore.
-            return Optional.of(new Republications(List.of(sequenceNumber), null));
-        }
         // Release 0.3.0 recorded no sequence number for a restore, so only the watermark's own snapshot is known to
         // follow it.
         long firstSequenceNumber =
                 base.getMetadata().properties().containsKey(SupersededEpochs.PROPERTY_PREFIX + job.job())
                         ? replaced.snapshot().sequenceNumber()
                         : replaced.firstSequenceNumber();
-        return Optional.of(recorded.orElseGet(() -> new Republications(List.of(firstSequenceNumber), null))
-                .addSnapshot(sequenceNumber));
+        Republications previous =
+                recorded.orElseGet(() -> new Republications(List.of(firstSequenceNumber), null, null));
+        if (backlog.hasSupersededEpochs()) {
+            return Optional.of(previous.addRestore(sequenceNumber, backlog.commonEpoch()));
+        }
+        if (job.retainedEpoch() == replaced.epoch()) {
+            return recorded;
+        }
+        if (job.isRolledBack(replaced.epoch()) && !backlog.epochs().contains(job.published())) {
+            // The rolled-back epochs may be from before a restore.
+            return Optional.of(new Republications(List.of(sequenceNumber), null, null));
+        }
+        return Optional.of(previous.addSnapshot(sequenceNumber));
     }
 
     /** Blocks on storage. */

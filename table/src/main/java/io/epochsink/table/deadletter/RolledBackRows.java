@@ -87,6 +87,15 @@ final class RolledBackRows {
                 .orElse(0);
     }
 
+    /** Returns the last epoch that a snapshot on {@code main} lists for the name {@code job}, or 0. It may be of another ledger chain. */
+    static long findLastEpochOnMain(LoadedTable table, String job) {
+        return table.getMetadata().snapshots().stream()
+                .filter(snapshot -> !table.isRolledBack(snapshot.sequenceNumber()))
+                .mapToLong(snapshot -> getPublishedEpoch(snapshot, job))
+                .max()
+                .orElse(0);
+    }
+
     private static List<Snapshot> listRolledBackSnapshots(LoadedTable table) {
         return table.getMetadata().snapshots().stream()
                 .filter(snapshot -> table.isRolledBack(snapshot.sequenceNumber()))

@@ -18,6 +18,7 @@ import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.ledger.ReplayedOffsets;
 import io.epochsink.table.metadata.JobWatermark;
 import io.epochsink.table.metadata.ManifestLists;
+import io.epochsink.table.metadata.SupersededEpochs;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -115,8 +116,23 @@ public final class TableAuditor {
                 && !loaded.getWatermarks().isEmpty()) {
             auditMetadataFile(loaded);
             auditFiles(deadLetterClient, loaded, 0, options, executor);
+            auditEarlierJobs(loaded);
         }
         SchemaAuditor.auditColumns(table);
+    }
+
+    /** No watermark names the ledger of a replaced job, so its rolled-back dead letters are not published again. */
+    private void auditEarlierJobs(LoadedTable deadLetters) {
+        for (String job : deadLetters.getJobNames()) {
+            Long sequenceNumber =
+                    SupersededEpochs.readFrom(deadLetters.getMetadata(), job).earlierJobSequenceNumber();
+            if (sequenceNumber != null && deadLetters.isRolledBack(sequenceNumber)) {
+                hasUnverifiedRows = true;
+                output.accept(
+                        "job %s: NOT VERIFIED: a rollback of table %s may have removed dead letters of an earlier job with this name; undo the rollback"
+                                .formatted(job, deadLetters.getName()));
+            }
+        }
     }
 
     /** A catalog can serve a table from memory after its file is gone, until the catalog restarts. */

@@ -133,6 +133,12 @@ public final class DeadLetterAppender {
                     .extendRange(
                             publication.backlog().commonEpoch() + 1,
                             Math.max(replaced.epoch(), publication.job().retainedEpoch()));
+            Long recorded = epochs.earlierJobSequenceNumber();
+            // A rolled-back sequence number is kept, so that the audit continues to report it.
+            if (!replaced.jobUuid().equals(publication.job().committed().jobUuid())
+                    && (recorded == null || !request.getBase().isRolledBack(recorded))) {
+                epochs = epochs.withEarlierJob(replaced.snapshot().sequenceNumber());
+            }
             request.setProperty(SupersededEpochs.PROPERTY_PREFIX + job, JsonProperties.formatValue(epochs));
         }
     }

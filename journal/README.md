@@ -176,8 +176,6 @@ Each entry records one design decision: the problem, the options with their figu
 - [After an accepted rollback, earlier metadata files were never deleted](bug-metadata-files-after-acceptance.md)
 - [Kafka truncations were missed](bug-missed-truncations.md)
 - [The removed watermark of a lost job returned](bug-lost-job-watermark-returns.md)
-- [Open: the source time ignores a lost job that was retired in the backup](bug-open-job-retired-in-backup.md)
-- [Open: the source time ignores a deleted job after a restore within a term](bug-open-restore-within-a-term.md)
 - [A second update restored the payload digest of 0.3.0](bug-recurring-payload-digest.md)
 - [Open bugs of tables beside other clients](bug-open-tables.md)
 - [Open: a rollback loses the dead letters of an earlier job with the same name](bug-open-rollback-of-reused-job-name.md)
@@ -277,6 +275,8 @@ Each entry records one design decision: the problem, the options with their figu
 - [The source time passes a file that appeared during a stop](bug-source-time-passes-unlisted-slice.md)
 - [A lagging catalog replica stops a new job after 5 s](bug-stale-load-stops-new-job.md)
 - [A move to another rack's replica is reported as a truncation](bug-follower-fetch-reported-truncated.md)
+- [The source time ignores a lost job that was retired in the backup](bug-job-retired-in-backup.md)
+- [The source time ignores a deleted job after a restore within a term](bug-restore-within-a-term.md)
 - [A rolled-back compaction was committed again](bug-rolled-back-rewrite-is-committed-again.md)
 - [`audit` missed rolled-back rows of a removed watermark](bug-rolled-back-rows-of-removed-watermark.md)
 - [A repair after a rotation or a rename doubled a file's lines](bug-rotation-repair-doubles-lines.md)

@@ -15,11 +15,41 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import org.apache.iceberg.Snapshot;
 
 /** Finds the jobs whose watermark a restore of the catalog has removed, by the ledgers that it leaves in storage. Methods block. */
 record LostJobReader(ObjectStorage storage, LoadedTable table, String catalogId) {
-    /** Returns, by job name, the UUID for a new watermark. An operator's removal of a watermark leaves the job's UUID in {@link RegisteredJobs}, and a restore does not. */
+    /** Returns, by job name, the UUID for a new watermark. A retired job keeps its watermark, and loses its retirement. */
     Map<String, String> listLostJobs() {
+        Map<String, String> uuidsByJob = new TreeMap<>(listJobsWithoutWatermark());
+        table.getWatermarks().forEach((job, watermark) -> {
+            if (hasRunSinceRetirement(job, watermark)) {
+                uuidsByJob.put(job, watermark.jobUuid());
+            }
+        });
+        return uuidsByJob;
+    }
+
+    /** An epoch that was uncommitted at the job's deletion closed before the retirement, and so before the head of main. */
+    private boolean hasRunSinceRetirement(String job, JobWatermark watermark) {
+        Snapshot head = table.getMetadata().currentSnapshot();
+        if (head == null || !table.isRetired(job)) {
+            return false;
+        }
+        Ledger ledger = new Ledger(storage, table.getLocations().getLedgerDirectory(watermark.jobUuid()));
+        // Only a first entry names its table, which tells a registered copy from its owner.
+        return ledger.readAttempts(watermark.epoch() + 1).stream()
+                        .anyMatch(entry -> entry.getClosedAtUnixMs() > head.timestampMillis())
+                && ledger.readAttempts(1).stream()
+                        .allMatch(entry -> entry.getTable().isEmpty() || isOfThisTable(entry));
+    }
+
+    private boolean isOfThisTable(LedgerEntry entry) {
+        return entry.getTable().equals(table.getName()) && entry.getCatalogId().equals(catalogId);
+    }
+
+    /** An operator's removal of a watermark leaves the job's UUID in {@link RegisteredJobs}, and a restore does not. */
+    private Map<String, String> listJobsWithoutWatermark() {
         Set<String> watermarkUuids = table.getWatermarks().values().stream()
                 .map(JobWatermark::jobUuid)
                 .collect(Collectors.toSet());
@@ -32,8 +62,7 @@ record LostJobReader(ObjectStorage storage, LoadedTable table, String catalogId)
         Map<String, LedgerEntry> entriesByJob = new TreeMap<>();
         directoriesByUuid.values().stream()
                 .flatMap(directory -> new Ledger(storage, directory).readAttempts(1).stream())
-                .filter(entry -> entry.getTable().equals(table.getName())
-                        && entry.getCatalogId().equals(catalogId))
+                .filter(this::isOfThisTable)
                 .sorted(Comparator.comparingLong(LedgerEntry::getClosedAtUnixMs))
                 .forEachOrdered(entry -> entriesByJob.put(entry.getJob(), entry));
         entriesByJob.keySet().removeAll(table.getJobNames());

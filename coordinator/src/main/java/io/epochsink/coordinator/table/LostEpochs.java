@@ -4,7 +4,6 @@ import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.table.api.InvalidJobException;
-import io.epochsink.table.api.JobSourceTime;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
@@ -32,7 +31,7 @@ record LostEpochs(List<JobState> jobs, TableView view) {
                     && (hasIntent || needsEarlyRegistration(job))
                     && !hasOtherTable(job)
                     && isBehind(job)
-                    && (view.findWatermark(name).isEmpty() || isRetired(name))) {
+                    && (view.findWatermark(name).isEmpty() || view.isRetired(name))) {
                 byte[] seed = (job.getUuid() + " " + view.getHeadSnapshotId()).getBytes(StandardCharsets.UTF_8);
                 plan.addNewJob(name, UUID.nameUUIDFromBytes(seed).toString());
             }
@@ -45,7 +44,7 @@ record LostEpochs(List<JobState> jobs, TableView view) {
         view.findVersion()
                 .map(TableVersion::watermarks)
                 .ifPresent(watermarks -> watermarks.forEach((name, watermark) -> {
-                    if (watermark.isRolledBack() && !isRetired(name)) {
+                    if (watermark.isRolledBack() && !view.isRetired(name)) {
                         names.add(name);
                     }
                 }));
@@ -81,14 +80,6 @@ record LostEpochs(List<JobState> jobs, TableView view) {
         try {
             return Comparison.compare(job, view) instanceof Comparison.TableBehind;
         } catch (InvalidJobException unreadableWatermark) {
-            return false;
-        }
-    }
-
-    private boolean isRetired(String job) {
-        try {
-            return view.findSourceTime(job).filter(JobSourceTime::retired).isPresent();
-        } catch (InvalidJobException unreadableProperty) {
             return false;
         }
     }

@@ -9,8 +9,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** Like {@link LostEpochs}, for the jobs that the cluster's state lacks too. It searches the table's ledgers once in each term. */
+/** Like {@link LostEpochs}, for the jobs that the cluster's state lacks too. It searches the table's ledgers once in each term, and after each restore. */
 final class LostJobSearch {
     /** A search that hangs or fails must not stop the table's jobs. */
     private static final Duration MAX_EPOCH_DELAY = Duration.ofSeconds(2);
@@ -20,6 +21,8 @@ final class LostJobSearch {
     private final Map<String, String> lostJobs = new TreeMap<>();
     private OptionalLong startNanos = OptionalLong.empty();
     private boolean isComplete;
+    private @Nullable TableView lastView;
+    private long restoreCount;
 
     LostJobSearch(CommitContext context) {
         this.context = context;
@@ -31,10 +34,17 @@ final class LostJobSearch {
         if (view.findVersion().isEmpty()) {
             return planned;
         }
+        if (lastView != null && view.isOlderThan(lastView)) {
+            restoreCount++;
+            isComplete = false;
+            startNanos = OptionalLong.empty();
+        }
+        lastView = view;
+        startNanos = OptionalLong.of(startNanos.orElse(context.loop.getNanoTime()));
         startDueSearch(view);
         TableVersion version = view.getVersion();
         lostJobs.keySet()
-                .removeIf(name -> version.watermarks().containsKey(name)
+                .removeIf(name -> (version.watermarks().containsKey(name) && !view.isRetired(name))
                         || version.watermarkErrors().containsKey(name));
         if (planned.filter(CommitIntent.Epochs.class::isInstance).isEmpty()) {
             return planned;
@@ -47,10 +57,10 @@ final class LostJobSearch {
 
     private void startDueSearch(TableView view) {
         if (!isComplete && calls.isFree()) {
-            startNanos = OptionalLong.of(startNanos.orElse(context.loop.getNanoTime()));
+            long searchedRestoreCount = restoreCount;
             calls.startCall(context.store.listLostJobs(view), uuidsByJob -> {
                 lostJobs.putAll(uuidsByJob);
-                isComplete = true;
+                isComplete = searchedRestoreCount == restoreCount;
             });
         }
     }

@@ -315,6 +315,7 @@ class RestoredJobTest {
                 Reflection.newProxy(TableStore.class, (proxy, method, arguments) -> switch (method.getName()) {
                     case "readPosition", "readIntactPosition" ->
                         completedFuture(positionsByUuid.get(((Watermark) arguments[0]).jobUuid()));
+                    case "findMissingLedgerFile" -> completedFuture(Optional.empty());
                     case "getMaintenanceStore" ->
                         Reflection.newProxy(
                                 MaintenanceStore.class, (unused, call, values) -> new CompletableFuture<>());

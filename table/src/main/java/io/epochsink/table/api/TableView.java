@@ -41,6 +41,15 @@ public interface TableView {
         return Optional.empty();
     }
 
+    /** Returns false if the job's properties are unreadable. */
+    default boolean isRetired(String job) {
+        try {
+            return findSourceTime(job).filter(JobSourceTime::retired).isPresent();
+        } catch (InvalidJobException unreadableProperty) {
+            return false;
+        }
+    }
+
     /** Returns whether the job's watermark has a saved-through time. */
     default boolean hasSavedThroughTime(String job) {
         return false;

@@ -4,8 +4,6 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import io.epochsink.table.api.InvalidJobException;
-import io.epochsink.table.api.JobSourceTime;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.metadata.SourceTimeEdits;
 import io.epochsink.table.metadata.Summaries;
@@ -43,7 +41,7 @@ final class TableSourceTime {
     TableSourceTime(LoadedTable base) {
         this.base = base;
         for (String job : base.getJobNames()) {
-            if (!isRetired(job)) {
+            if (!base.isRetired(job)) {
                 timesByJob.put(job, readTimesOnMain(job));
             }
         }
@@ -111,15 +109,6 @@ final class TableSourceTime {
                 .filter(watermark -> base.isOnMain(watermark.snapshot().sequenceNumber()))
                 .map(watermark -> new JobTimes(watermark.parseSourceTime(), watermark.parseSavedThrough()))
                 .orElse(new JobTimes(Optional.empty(), Optional.empty()));
-    }
-
-    private boolean isRetired(String job) {
-        try {
-            return base.findSourceTime(job).filter(JobSourceTime::retired).isPresent();
-        } catch (InvalidJobException e) {
-            // An unreadable property stops its own job, and must not fail the requests of the others.
-            return false;
-        }
     }
 
     private SourceTimeEdits readEdits(String job) {

@@ -176,6 +176,9 @@ Each entry records one design decision: the problem, the options with their figu
 - [After an accepted rollback, earlier metadata files were never deleted](bug-metadata-files-after-acceptance.md)
 - [Kafka truncations were missed](bug-missed-truncations.md)
 - [The removed watermark of a lost job returned](bug-lost-job-watermark-returns.md)
+- [Open: the source time ignores a lost job that was retired in the backup](bug-open-job-retired-in-backup.md)
+- [Open: one wrong event time counts after an update of `event_time_column`](bug-outlier-after-column-change.md)
+- [Open: the source time ignores a deleted job after a restore within a term](bug-open-restore-within-a-term.md)
 - [A second update restored the payload digest of 0.3.0](bug-recurring-payload-digest.md)
 - [Open bugs of tables beside other clients](bug-open-tables.md)
 - [Open: a rollback loses the dead letters of an earlier job with the same name](bug-open-rollback-of-reused-job-name.md)

@@ -372,3 +372,4 @@ Each entry records one design decision: the problem, the options with their figu
 - [Slow PUTs were repeated one after another](bug-slow-puts-repeated-in-sequence.md)
 - [Wrong event times advanced the source time](bug-wrong-event-times-count.md)
 - [Open bugs of values and schemas](bug-open-values.md)
+- [Open: the source time passes an unlisted file beside a backlog](bug-unlisted-slice-beside-backlog.md)

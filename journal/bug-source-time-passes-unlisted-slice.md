@@ -7,10 +7,10 @@ script would return short totals until the second file is saved. Release 0.3.0 d
 **Cause.** `RunningRound` adds slices only after a round's first epoch. An unknown slice holds the saved-through time, and `EpochTimes.computeLimitedSourceTime` relies on that limit alone.
 It has no effect on event times that trail the clock, such as those local times or those of a delayed export.
 
-**Fix.** A job with end offsets keeps its source time until a writer of the round has listed the slices. If that listing is 10 s or more older than the covered time, the
+**Fix.** A job with end offsets keeps its source time until a writer of the round has listed the slices. If that listing is 6 s or more older than the covered time, the
 difference is subtracted from the reported time. Holding the time instead would have stopped it for good on a source whose listings take that long.
 
 **Tests.** `test_slice_added_during_stop.py` failed 4 times of 4 before the fix. `EpochTimesTest` has two new cases. One of its cases had expected an unlisted round to advance
 the time; it now checks the same limit with a listing.
 
-**Cost.** After each new round, the source time waits for a listing.
+**Cost.** After each new round, the source time waits for a listing. By reading, the subtraction is too small for an export whose event times run faster than the clock.

@@ -3,14 +3,15 @@
 import time
 from datetime import UTC, datetime, timedelta
 
+import pytest
+
 from harness.cluster import COLUMNS
-from harness.conditions import known_issue
 from harness.records import encode_lines
 
 UTC_OFFSET = timedelta(hours=-5)
 
 
-@known_issue(seconds=55, strict=False)
+@pytest.mark.duration(55)
 def test_source_time_does_not_pass_file_added_beside_backlog(cluster):
     batches = []
 

@@ -70,7 +70,9 @@ final class Membership implements GroupMember.Session {
         if (previous == null || !previous.isContinuedBy(align)) {
             sourceChangeEpoch = 0;
         } else {
-            sourceChangeEpoch = previous.source.equals(source) ? previous.sourceChangeEpoch : align.getResumeEpoch();
+            sourceChangeEpoch = previous.source.equals(source) && previous.eventTimeColumn.equals(eventTimeColumn)
+                    ? previous.sourceChangeEpoch
+                    : align.getResumeEpoch();
         }
         hasAnnouncedAssignment = previous != null && previous.hasAnnouncedAssignment;
         stagingError = previous == null ? "" : previous.stagingError;

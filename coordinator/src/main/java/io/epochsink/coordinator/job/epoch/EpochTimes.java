@@ -150,7 +150,7 @@ final class EpochTimes {
             return NO_TIME;
         }
         long coveredMillis = reports.stream()
-                .filter(report -> report.getRangesCount() > 0)
+                .filter(report -> report.getCoverage().hasCoveredUnixMs())
                 .mapToLong(report -> report.getCoverage().getCoveredUnixMs())
                 .reduce(closedUnixMillis, Math::min);
         long unlistedMillis = LongMath.saturatedSubtract(coveredMillis, listedMillis);

@@ -69,6 +69,8 @@ class EpochTimesTest {
 
         assertThat(closeEpoch(createReport(410, 900, 600), createReport(410, 900, NONE)))
                 .isEqualTo("through 600, source 110");
+        assertThat(closeEpoch(createReport(550, NONE, 600), createReport(550, NONE, NONE)))
+                .isEqualTo("through 600, source 150");
     }
 
     @Test

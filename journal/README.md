@@ -200,6 +200,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Open: a rollback under 0.3.0 that is undone after the upgrade can double dead letters](bug-open-undone-rollback-after-upgrade.md)
 - [A rolled-back replay of 0.2.0 was reported as saved](bug-old-replay-reported-as-saved.md)
 - [Open: rollbacks to snapshots of release 0.2.0](bug-open-rollback-to-earlier-release.md)
+- [Open: expiry hides a replay that was rolled back under 0.2.0](bug-open-old-replay-after-expiry.md)
 - [An open Kafka transaction moved a healthy pool job](bug-open-transaction-moves-pool-job.md)
 - [Ordinary records became dead letters](bug-ordinary-records-were-dead-letters.md)
 - [A publication and a cherry-pick stopped snapshot expiry](bug-markers-stop-expiry.md)

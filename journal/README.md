@@ -280,6 +280,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [The source time ignores a deleted job after a restore within a term](bug-restore-within-a-term.md)
 - [One wrong event time counts after an update of `event_time_column`](bug-outlier-after-column-change.md)
 - [The source time passes an unlisted file beside a backlog](bug-unlisted-slice-beside-backlog.md)
+- [The check of adopted epochs keeps a job from starting](bug-adoption-file-check.md)
 - [A rolled-back compaction was committed again](bug-rolled-back-rewrite-is-committed-again.md)
 - [`audit` missed rolled-back rows of a removed watermark](bug-rolled-back-rows-of-removed-watermark.md)
 - [A repair after a rotation or a rename doubled a file's lines](bug-rotation-repair-doubles-lines.md)
@@ -362,7 +363,6 @@ Each entry records one design decision: the problem, the options with their figu
 - [An epoch was reported as saved although its file was deleted during the commit](bug-committed-file-is-missing.md)
 - [An adopted epoch, and an epoch's dead letters, were saved without their files](bug-unchecked-files-of-saved-epochs.md)
 - [Open: two gaps in the check of committed files](bug-open-gaps-of-the-committed-file-check.md)
-- [Open: the check of adopted epochs keeps a job from starting](bug-open-adoption-file-check.md)
 - [After a restore, a job under another name skipped a deleted job's records](bug-renamed-job-skips-restored-records.md)
 - [Orphan removal deleted the record of a deleted job](bug-orphan-removal-deletes-job-record.md)
 - [A resubmission with another `source.type` kept the old offsets](bug-resubmission-with-another-source-type.md)

@@ -1,6 +1,8 @@
 """The check of the last epochs' files, when a job continues from its watermark."""
 
-from harness.conditions import known_issue, wait_for_precondition
+import pytest
+
+from harness.conditions import wait_for_precondition
 from harness.records import Producer
 from harness.tables import FAST_REWRITES
 
@@ -28,7 +30,7 @@ def assert_resubmission_continues(cluster, job_file, timeout_seconds):
     assert status["saved_row_count"] > row_count, status["blocked_by"]
 
 
-@known_issue(seconds=60, strict=False)
+@pytest.mark.duration(60)
 def test_resubmission_needs_no_replaced_manifest(cluster):
     job_file = start_busy_job(cluster, 3, table_properties=FAST_REWRITES)
     cluster.run_command("job", "pause", "a")
@@ -45,7 +47,7 @@ def test_resubmission_needs_no_replaced_manifest(cluster):
     assert_resubmission_continues(cluster, job_file, 20)
 
 
-@known_issue(seconds=85, strict=False)
+@pytest.mark.duration(85)
 def test_resubmission_ends_on_a_slow_store(cluster):
     """The 384 sequential requests take 134 s, and their timeout is 120 s. Release 0.3.0 continues within 20 s."""
     job_file = start_busy_job(cluster, 130, max_snapshots_per_request=64, epoch_interval="100ms")

@@ -1,6 +1,5 @@
 package io.epochsink.storage;
 
-import com.google.common.base.Throwables;
 import com.google.common.collect.Iterators;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteStreams;
@@ -202,8 +201,7 @@ final class S3Storage implements ObjectStorage {
         } catch (NotFoundException e) {
             return OptionalLong.empty();
         } catch (UncheckedIOException e) {
-            if (Throwables.getRootCause(e) instanceof S3Exception refusal
-                    && refusal.statusCode() == HttpStatusCode.FORBIDDEN) {
+            if (StorageErrors.isForbidden(e)) {
                 throw new UncheckedIOException(
                         e.getMessage() + ". Without s3:ListBucket, a missing object also has this status",
                         e.getCause());

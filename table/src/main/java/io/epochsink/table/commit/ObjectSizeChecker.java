@@ -41,8 +41,11 @@ final class ObjectSizeChecker {
                         .asMap()
                         .values());
         List<String> unconfirmedLocations = runInParallel(
-                groups, part -> part.flatMap(locations -> listUnconfirmedLocations(locations, sizesByLocation)));
+                executor,
+                groups,
+                part -> part.flatMap(locations -> listUnconfirmedLocations(locations, sizesByLocation)));
         return runInParallel(
+                        executor,
                         unconfirmedLocations,
                         part -> part.filter(location -> !storage.getObjectSize(location)
                                         .equals(OptionalLong.of(Objects.requireNonNull(sizesByLocation.get(location)))))
@@ -72,12 +75,11 @@ final class ObjectSizeChecker {
                 .filter(location -> !Objects.equals(listedSizes.get(location), sizesByLocation.get(location)));
     }
 
-    private <T> List<String> runInParallel(List<T> inputs, Function<Stream<T>, Stream<String>> task) {
-        List<CompletableFuture<List<String>>> results =
-                Lists.partition(inputs, inputs.size() / PARALLELISM + 1).stream()
-                        .map(part -> CompletableFuture.supplyAsync(
-                                () -> task.apply(part.stream()).toList(), executor))
-                        .toList();
+    static <T, R> List<R> runInParallel(Executor executor, List<T> inputs, Function<Stream<T>, Stream<R>> task) {
+        List<CompletableFuture<List<R>>> results = Lists.partition(inputs, inputs.size() / PARALLELISM + 1).stream()
+                .map(part -> CompletableFuture.supplyAsync(
+                        () -> task.apply(part.stream()).toList(), executor))
+                .toList();
         return results.stream()
                 .map(CompletableFuture::join)
                 .flatMap(List::stream)

@@ -5,6 +5,7 @@ import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
+import io.epochsink.storage.StorageErrors;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.Watermark;
 import io.epochsink.table.ledger.Ledger;
@@ -15,6 +16,9 @@ import io.epochsink.table.v1.EntryReference;
 import io.epochsink.table.v1.EpochManifest;
 import io.epochsink.table.v1.LedgerEntry;
 import io.epochsink.table.v1.ManifestInfo;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.exceptions.NotFoundException;
 
@@ -83,7 +88,7 @@ public final class StagedFileVerifier {
             return Optional.empty();
         }
         List<ManifestInfo> liveManifests = client.readManifests(table);
-        if (liveManifests.stream().anyMatch(live -> live.getLocation().equals(manifest.getLocation()))) {
+        if (containsManifest(liveManifests, manifest)) {
             return findMissingFile(manifest, specs);
         }
         Supplier<Set<String>> liveLocations = Suppliers.memoize(() -> listDataFiles(liveManifests, specs))::get;
@@ -94,19 +99,60 @@ public final class StagedFileVerifier {
     /** As {@link #findMissingLiveFile}, for the epochs from {@code firstEpoch} to {@code watermark} that the ledger still has. */
     public Optional<String> findMissingLedgerFile(
             TableClient client, LoadedTable table, Watermark watermark, long firstEpoch) {
+        Ledger ledger = Ledger.openAt(storage, watermark.ledgerLocation());
+        Map<String, LedgerEntry> entriesByLocation = new HashMap<>();
+        ObjectSizeChecker.runInParallel(
+                        executor,
+                        LongStream.range(firstEpoch, watermark.epoch()).boxed().toList(),
+                        epochs -> epochs.map(epoch -> prefetchEntries(ledger, epoch)))
+                .forEach(entriesByLocation::putAll);
+        List<ManifestInfo> manifests = new ArrayList<>();
         EntryReference reference = Ledger.createReference(watermark.epoch(), watermark.digest());
-        Optional<String> missing = Optional.empty();
-        while (missing.isEmpty() && reference.getEpoch() >= firstEpoch) {
-            LedgerEntry entry = findEntry(watermark.ledgerLocation(), reference).orElse(null);
+        while (reference.getEpoch() >= firstEpoch) {
+            EntryReference current = reference;
+            LedgerEntry entry = Optional.ofNullable(entriesByLocation.get(ledger.getEntryLocation(current)))
+                    .or(() -> findEntry(watermark.ledgerLocation(), current))
+                    .orElse(null);
             if (entry == null) {
                 break;
             }
             if (entry.hasData()) {
-                missing = findMissingLiveFile(client, table, entry.getData().getManifest());
+                manifests.add(entry.getData().getManifest());
             }
             reference = Ledger.createReference(entry.getEpoch() - 1, entry.getPreviousDigest());
         }
-        return missing;
+        return ObjectSizeChecker.runInParallel(
+                        executor,
+                        manifests,
+                        part -> part.flatMap(manifest -> checkAdoptedManifest(client, table, manifest).stream())
+                                .limit(1))
+                .stream()
+                .findFirst();
+    }
+
+    /** The entries are chained by digest, so only a listing lets them be read in parallel. */
+    private static Map<String, LedgerEntry> prefetchEntries(Ledger ledger, long epoch) {
+        try {
+            return ledger.readAttemptsByLocation(epoch);
+        } catch (UncheckedIOException | NotFoundException repeatedByDigest) {
+            return Map.of();
+        }
+    }
+
+    /** Storage may refuse to return a manifest that the table no longer references, as when it is archived. */
+    private Optional<String> checkAdoptedManifest(TableClient client, LoadedTable table, ManifestInfo manifest) {
+        try {
+            return findMissingLiveFile(client, table, manifest);
+        } catch (UncheckedIOException e) {
+            if (!StorageErrors.isForbidden(e) || containsManifest(client.readManifests(table), manifest)) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    private static boolean containsManifest(List<ManifestInfo> manifests, ManifestInfo manifest) {
+        return manifests.stream().anyMatch(live -> live.getLocation().equals(manifest.getLocation()));
     }
 
     /** Names each of {@code epochs} whose dead letters lack a staged file and are not known to have been published intact, and that file. */

@@ -22,7 +22,9 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -143,11 +145,15 @@ public final class Ledger {
 
     /** Returns the entries of {@code epoch} that match their names, whether they were committed or not. */
     public List<LedgerEntry> readAttempts(long epoch) {
-        List<LedgerEntry> entries = new ArrayList<>();
+        return List.copyOf(readAttemptsByLocation(epoch).values());
+    }
+
+    public Map<String, LedgerEntry> readAttemptsByLocation(long epoch) {
+        Map<String, LedgerEntry> entries = new LinkedHashMap<>();
         storage.listObjects(getEntryPrefix(directory, epoch)).forEachRemaining(object -> {
             byte[] content = storage.getObject(object.location());
             if (getEntryLocation(createReference(epoch, computeDigest(content))).equals(object.location())) {
-                entries.add(decodeEntry(object.location(), content));
+                entries.put(object.location(), decodeEntry(object.location(), content));
             }
         });
         return entries;

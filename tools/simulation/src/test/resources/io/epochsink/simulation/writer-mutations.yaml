@@ -119,7 +119,7 @@
   guard: 'segment.runs.stream().noneMatch(end.offsets()::needsRun)'
   replacement: 'true'
   violation: 'P2|No progress|P9|P10'
-  firstSeed: 653
+  firstSeed: 679 # Seed 653 fails too, but takes minutes.
 
 - mechanism: a full log refuses records
   file: WriterLog

@@ -277,11 +277,11 @@ Each entry records one design decision: the problem, the options with their figu
 - [A lagging catalog replica stops a new job after 5 s](bug-stale-load-stops-new-job.md)
 - [A move to another rack's replica is reported as a truncation](bug-follower-fetch-reported-truncated.md)
 - [The source time ignores a lost job that was retired in the backup](bug-job-retired-in-backup.md)
-- [Open: the search for lost jobs ends a retirement](bug-open-lost-retirement.md)
 - [The source time ignores a deleted job after a restore within a term](bug-restore-within-a-term.md)
 - [One wrong event time counts after an update of `event_time_column`](bug-outlier-after-column-change.md)
 - [The source time passes an unlisted file beside a backlog](bug-unlisted-slice-beside-backlog.md)
 - [The check of adopted epochs keeps a job from starting](bug-adoption-file-check.md)
+- [The search for lost jobs ends a retirement](bug-lost-retirement.md)
 - [A rolled-back compaction was committed again](bug-rolled-back-rewrite-is-committed-again.md)
 - [`audit` missed rolled-back rows of a removed watermark](bug-rolled-back-rows-of-removed-watermark.md)
 - [A repair after a rotation or a rename doubled a file's lines](bug-rotation-repair-doubles-lines.md)

@@ -4,7 +4,7 @@
 
 **Cause.** `LostJobReader` skips every job that has a watermark, also a retired one. `LostEpochs` handles a retired job, but needs the cluster's state.
 
-**Fix.** The search also reads the ledger entry that follows a retired job's watermark. If that epoch closed after the head of `main` was committed, the job loses its retirement. An epoch
+**Fix.** The search also reads the ledger entry that follows a retired job's watermark. If that epoch closed after the last change of `main`, the job loses its retirement. An epoch
 that was uncommitted at the deletion closed earlier, and so does not count; nor does any after a new `job retire`.
 
 **Test.** `test_restored_retirement.py` failed before the fix.

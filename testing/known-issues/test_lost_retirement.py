@@ -2,7 +2,8 @@
 
 import time
 
-from harness.conditions import known_issue
+import pytest
+
 from harness.records import save_sequences, start_job
 from harness.tables import get_table_time, pause_and_settle
 from test_restores import restore_table
@@ -14,7 +15,7 @@ def assert_saved_through_time_advances(cluster):
     assert get_table_time(cluster.load_table(), "saved-through") > start_time
 
 
-@known_issue(seconds=35, strict=False)
+@pytest.mark.duration(35)
 def test_retirement_survives_a_rollback_that_removes_no_epoch(cluster):
     start_job(cluster, "b")
     cluster.simulator.add_fault("outage", "COMMIT", "ERROR", 503)
@@ -29,7 +30,7 @@ def test_retirement_survives_a_rollback_that_removes_no_epoch(cluster):
     assert_saved_through_time_advances(cluster)
 
 
-@known_issue(seconds=50, strict=False)
+@pytest.mark.duration(50)
 def test_retirement_after_a_restore_is_kept(cluster):
     start_job(cluster)
     start_job(cluster, "b")

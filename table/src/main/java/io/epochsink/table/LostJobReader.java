@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import org.apache.iceberg.HistoryEntry;
 import org.apache.iceberg.Snapshot;
 
 /** Finds the jobs whose watermark a restore of the catalog has removed, by the ledgers that it leaves in storage. Methods block. */
@@ -30,16 +31,19 @@ record LostJobReader(ObjectStorage storage, LoadedTable table, String catalogId)
         return uuidsByJob;
     }
 
-    /** An epoch that was uncommitted at the job's deletion closed before the retirement, and so before the head of main. */
+    /** An epoch that was uncommitted at the job's deletion closed before the retirement, and so before the last change of main. */
     private boolean hasRunSinceRetirement(String job, JobWatermark watermark) {
         Snapshot head = table.getMetadata().currentSnapshot();
         if (head == null || !table.isRetired(job)) {
             return false;
         }
+        long lastChangeMillis = table.getMetadata().snapshotLog().stream()
+                .mapToLong(HistoryEntry::timestampMillis)
+                .reduce(head.timestampMillis(), Math::max);
         Ledger ledger = new Ledger(storage, table.getLocations().getLedgerDirectory(watermark.jobUuid()));
         // Only a first entry names its table, which tells a registered copy from its owner.
         return ledger.readAttempts(watermark.epoch() + 1).stream()
-                        .anyMatch(entry -> entry.getClosedAtUnixMs() > head.timestampMillis())
+                        .anyMatch(entry -> entry.getClosedAtUnixMs() > lastChangeMillis)
                 && ledger.readAttempts(1).stream()
                         .allMatch(entry -> entry.getTable().isEmpty() || isOfThisTable(entry));
     }

@@ -2,6 +2,7 @@ package io.epochsink.coordinator.table;
 
 import io.epochsink.coordinator.table.plan.CallSlot;
 import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.JobSourceTime;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
 import java.time.Duration;
@@ -19,6 +20,7 @@ final class LostJobSearch {
     private final CommitContext context;
     private final CallSlot calls;
     private final Map<String, String> lostJobs = new TreeMap<>();
+    private final Map<String, Optional<JobSourceTime>> searchedTimesByJob = new TreeMap<>();
     private OptionalLong startNanos = OptionalLong.empty();
     private boolean isComplete;
     private @Nullable TableView lastView;
@@ -44,7 +46,7 @@ final class LostJobSearch {
         startDueSearch(view);
         TableVersion version = view.getVersion();
         lostJobs.keySet()
-                .removeIf(name -> (version.watermarks().containsKey(name) && !view.isRetired(name))
+                .removeIf(name -> (version.watermarks().containsKey(name) && !hasSearchedRetirement(view, name))
                         || version.watermarkErrors().containsKey(name));
         if (planned.filter(CommitIntent.Epochs.class::isInstance).isEmpty()) {
             return planned;
@@ -55,11 +57,17 @@ final class LostJobSearch {
         return lostJobs.isEmpty() ? planned : Optional.of(new CommitIntent.Fence(new TreeMap<>(lostJobs)));
     }
 
+    /** A retirement that follows the search has a higher generation, and is kept. */
+    private boolean hasSearchedRetirement(TableView view, String job) {
+        return view.isRetired(job) && view.findSourceTime(job).equals(searchedTimesByJob.get(job));
+    }
+
     private void startDueSearch(TableView view) {
         if (!isComplete && calls.isFree()) {
             long searchedRestoreCount = restoreCount;
             calls.startCall(context.store.listLostJobs(view), uuidsByJob -> {
                 lostJobs.putAll(uuidsByJob);
+                uuidsByJob.keySet().forEach(name -> searchedTimesByJob.put(name, view.findSourceTime(name)));
                 isComplete = searchedRestoreCount == restoreCount;
             });
         }

@@ -334,6 +334,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [A confirmed time unit did not apply to other jobs](bug-confirmed-unit-is-not-shared.md)
 - [Two jobs saved one file twice](bug-two-jobs-save-one-file.md)
 - [Distinct files with a long common prefix stopped two jobs](bug-common-prefix-stops-two-jobs.md)
+- [Open: distinct files with the same name and prefix stop the second job](bug-open-same-name-and-prefix.md)
 - [A deleted job's files were saved again](bug-files-of-a-deleted-job.md)
 - [A rollback that was undone while no committer ran stopped the job later](bug-undone-rollback-is-remembered.md)
 - [After the upgrade, a union's record moved to a new column](bug-union-record-moves-after-upgrade.md)

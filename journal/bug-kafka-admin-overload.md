@@ -8,9 +8,11 @@ timeout, and without the delay after 16 s. The machine was heavily loaded in all
 In 0.3.0 that description blocked the one monitor thread, which limited the rate of all these requests. Since [each job scans on its own thread](bug-timestamp-search-delays-other-jobs.md), nothing does, so
 the queue grows until calls reach their timeout of 5 s. A fetcher waits in the same queue: after each metadata update, `TopicIdCheck.checkSlice` describes one topic after another, and reads nothing meanwhile.
 
-**Fix.** After every fourth job, the monitor thread waits for a request of its own, for up to 2 s. That request passes through the same queue, so the queue stays short.
+**Fix.** After every second job, the monitor thread waits for a request of its own, for up to 2 s. That request passes through the same queue, so the queue stays short.
 A pool of admin clients was rejected: a new client cannot start while the bootstrap broker is down, which is when requests accumulate.
+The first version waited after every fourth job, and its test still failed on a loaded machine: four jobs' requests outlasted the 2 s, and the fetchers waited in the queue.
+Their topic id lookups now have a second client.
 
 **Test.** `test_kafka_admin_overload.py` failed before the fix.
 
-**Cost.** One more request for four jobs. With many jobs and a distant broker, end offsets are sampled less often than every 2 s, as in 0.3.0.
+**Cost.** One more request for two jobs, and one more admin client for each process and cluster. With many jobs and a distant broker, end offsets are sampled less often than every 2 s, as in 0.3.0.

@@ -6,6 +6,7 @@ import io.epochsink.runtime.DaemonThreads;
 import io.epochsink.sources.options.AdminClients;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,18 +32,23 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.utils.Utils;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The admin requests of the Kafka source. It is thread-safe. The client is created on first use, since that resolves
+ * The admin requests of the Kafka source. It is thread-safe. A client is created on first use, since that resolves
  * host names and may log in.
  */
 final class KafkaAdmin {
     private static final int TIMEOUT_MS = 5_000;
     private static final Duration MIN_REPLACEMENT_INTERVAL = Duration.ofSeconds(10);
 
+    /** Each has a client of its own, so that fetched records do not wait behind the periodic requests of all jobs. */
+    private enum Queue {
+        DEFAULT,
+        FETCHER
+    }
+
     private final Map<String, Object> config;
-    private @Nullable Admin client;
+    private final Map<Queue, Admin> clients = new EnumMap<>(Queue.class);
     private boolean isClosed;
     private List<String> replacedServers = List.of();
     private long nextReplacementNanos = System.nanoTime();
@@ -83,10 +89,18 @@ final class KafkaAdmin {
 
     /** Blocks, and throws the {@link KafkaException} with which the request failed. */
     TopicDescription describeTopic(String topic) {
+        return describeTopic(topic, Queue.DEFAULT);
+    }
+
+    TopicDescription describeFetchedTopic(String topic) {
+        return describeTopic(topic, Queue.FETCHER);
+    }
+
+    private TopicDescription describeTopic(String topic, Queue queue) {
         DescribeTopicsOptions options = new DescribeTopicsOptions().timeoutMs(TIMEOUT_MS);
-        return Objects.requireNonNull(
-                awaitResult(getClient().describeTopics(List.of(topic), options).allTopicNames())
-                        .get(topic));
+        return Objects.requireNonNull(awaitResult(
+                        getClient(queue).describeTopics(List.of(topic), options).allTopicNames())
+                .get(topic));
     }
 
     /**
@@ -167,34 +181,34 @@ final class KafkaAdmin {
     /** Waits up to {@code timeout} for the requests in flight. */
     synchronized void close(Duration timeout) {
         isClosed = true;
-        if (client != null) {
-            client.close(timeout);
-        }
+        clients.values().forEach(client -> client.close(timeout));
     }
 
     /** Lets the requests in flight finish. The caller may be the client's own thread. */
     private void retireClient() {
-        Admin retired = client;
-        client = null;
-        if (retired != null) {
+        for (Admin retired : clients.values()) {
             DaemonThreads.createFactory("kafka-admin-close")
                     .newThread(() -> retired.close(Duration.ofMillis(TIMEOUT_MS)))
                     .start();
         }
+        clients.clear();
     }
 
-    private synchronized Admin getClient() {
+    private Admin getClient() {
+        return getClient(Queue.DEFAULT);
+    }
+
+    private synchronized Admin getClient(Queue queue) {
         if (isClosed) {
             throw new TimeoutException("The Kafka admin client is closed");
         }
-        if (client == null) {
+        return clients.computeIfAbsent(queue, unused -> {
             Map<String, Object> clientConfig = new HashMap<>(config);
             if (!replacedServers.isEmpty()) {
                 clientConfig.put(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, replacedServers);
             }
-            client = AdminClients.createClient(clientConfig);
-        }
-        return client;
+            return AdminClients.createClient(clientConfig);
+        });
     }
 
     private static <T> T awaitResult(KafkaFuture<T> future) {

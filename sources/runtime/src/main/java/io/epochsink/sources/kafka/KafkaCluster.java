@@ -27,7 +27,7 @@ final class KafkaCluster implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(KafkaCluster.class);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
     private static final int SEARCH_FETCH_BYTES = 64 << 10;
-    private static final int MAX_QUEUED_MONITOR_COUNT = 4;
+    private static final int MAX_QUEUED_MONITOR_COUNT = 2;
     private static final int QUEUE_TIMEOUT_MS = 2_000;
 
     /** {@code jobsByTopic} has an entry for each open source, so a job's name is repeated while its source is replaced. */

@@ -61,7 +61,7 @@ final class TopicIdCheck {
         }
         consumerIdsByTopic.get(topic).forEach(consumerId -> checkTopicId(topic, expectedId, consumerId));
         if (!expectedId.equals(topicIdsSinceUpdate.get(topic))) {
-            String actualId = getTopicId(admin.describeTopic(topic));
+            String actualId = getTopicId(admin.describeFetchedTopic(topic));
             topicIdsSinceUpdate.put(topic, actualId);
             checkTopicId(topic, expectedId, actualId);
         }

@@ -276,6 +276,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [The source time passes a file that appeared during a stop](bug-source-time-passes-unlisted-slice.md)
 - [A lagging catalog replica stops a new job after 5 s](bug-stale-load-stops-new-job.md)
 - [A move to another rack's replica is reported as a truncation](bug-follower-fetch-reported-truncated.md)
+- [Open: one slow broker stalls the saved-through times of many jobs](bug-open-one-slow-broker.md)
 - [The source time ignores a lost job that was retired in the backup](bug-job-retired-in-backup.md)
 - [The source time ignores a deleted job after a restore within a term](bug-restore-within-a-term.md)
 - [One wrong event time counts after an update of `event_time_column`](bug-outlier-after-column-change.md)

@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from harness.conditions import wait_until
+from harness.conditions import known_issue, wait_until
 from harness.kafka import Kafka
 from harness.processes import allocate_address, parse_address
 from harness.records import create_records
@@ -17,43 +17,46 @@ JOB_COUNT = 20
 ROUND_TRIP_SECONDS = 0.07
 
 
-def copy_bytes(source, target, delay_seconds):
+def copy_bytes(source, target, get_delay_seconds):
     with contextlib.suppress(OSError):
         target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         while data := source.recv(1 << 20):
-            time.sleep(delay_seconds)
+            time.sleep(get_delay_seconds())
             target.sendall(data)
     with contextlib.suppress(OSError):
         target.shutdown(socket.SHUT_RDWR)
 
 
 class DelayedKafka(Kafka):
-    """One broker with a second listener, `delayed_address`, whose requests wait for ROUND_TRIP_SECONDS in a proxy."""
+    """Brokers with a second listener. Requests to that of broker 1, `delayed_address`, wait for `delay_seconds`."""
 
-    def __init__(self, cluster):
+    def __init__(self, cluster, broker_count=1, delay_seconds=ROUND_TRIP_SECONDS):
+        self.delay_seconds = delay_seconds
         self.delayed_address, self.bound_address = allocate_address(), allocate_address()
         proxy = socketserver.ThreadingTCPServer(parse_address(self.delayed_address), self._forward_connection)
         proxy.daemon_threads = True
         cluster.start_server(proxy)
-        super().__init__(cluster)
+        super().__init__(cluster, broker_count)
 
     def _forward_connection(self, client, *_):
         with contextlib.suppress(OSError), socket.create_connection(parse_address(self.bound_address)) as broker:
-            threading.Thread(target=copy_bytes, args=(broker, client, 0), daemon=True).start()
-            copy_bytes(client, broker, ROUND_TRIP_SECONDS)
+            threading.Thread(target=copy_bytes, args=(broker, client, lambda: 0), daemon=True).start()
+            copy_bytes(client, broker, lambda: self.delay_seconds)
 
     def _start_node(self, node_id, settings):
-        listener_settings = {
-            "listeners": f"{settings['listeners']},DELAYED://{self.bound_address}",
-            "advertised.listeners": f"PLAINTEXT://{self.servers},DELAYED://{self.delayed_address}",
-            "listener.security.protocol.map": "CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT,DELAYED:PLAINTEXT",
-        }
-        super()._start_node(node_id, settings | listener_settings)
+        if node_id in self.addresses:
+            bound_address = self.bound_address if node_id == 1 else allocate_address()
+            advertised_address = self.delayed_address if node_id == 1 else bound_address
+            settings = settings | {
+                "listeners": f"{settings['listeners']},DELAYED://{bound_address}",
+                "advertised.listeners": f"PLAINTEXT://{self.addresses[node_id]},DELAYED://{advertised_address}",
+                "listener.security.protocol.map": "CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT,DELAYED:PLAINTEXT",
+            }
+        super()._start_node(node_id, settings)
 
 
-@pytest.mark.duration(90)
-def test_process_reads_many_jobs_from_a_distant_broker(cluster):
-    kafka, jobs, job_files = DelayedKafka(cluster), [f"j{index}" for index in range(JOB_COUNT)], []
+def start_jobs(cluster, kafka):
+    jobs, job_files = [f"j{index}" for index in range(JOB_COUNT)], []
     for job in jobs:
         kafka.create_topic(job)
         kafka.send_records(job, create_records(job, range(10)))
@@ -61,9 +64,37 @@ def test_process_reads_many_jobs_from_a_distant_broker(cluster):
         job_files.append(cluster.write_job_file(job, pool="main", source=source))
     cluster.run_command("job", "submit", *job_files)
     cluster.start_pool_process("w0")
+    return jobs
+
+
+@pytest.mark.duration(90)
+def test_process_reads_many_jobs_from_a_distant_broker(cluster):
+    jobs = start_jobs(cluster, DelayedKafka(cluster))
 
     def list_unsaved_jobs():
         return [job for job in jobs if cluster.get_status(job)["saved_row_count"] < 10]
 
     wait_until(lambda: not list_unsaved_jobs(), 60, 1)
     assert list_unsaved_jobs() == []
+
+
+@known_issue(seconds=90, strict=False)
+def test_saved_through_times_advance_with_one_slow_broker(cluster):
+    kafka = DelayedKafka(cluster, broker_count=2, delay_seconds=0)
+    jobs = start_jobs(cluster, kafka)
+    for job in jobs:
+        cluster.require_records(job, 10)
+    kafka.delay_seconds = 0.2
+    # The admin client's queue fills within 10 s.
+    expected_time = time.time() + 15
+
+    def get_saved_through_time(job):
+        value = cluster.get_status(job).get("saved_through_unix_ms")
+        return value / 1000 if value else 0
+
+    def list_lagging_jobs():
+        return [job for job in jobs if get_saved_through_time(job) < expected_time]
+
+    wait_until(lambda: not list_lagging_jobs(), 45, 1)
+    lagging_jobs = list_lagging_jobs()
+    assert not lagging_jobs, cluster.get_status(lagging_jobs[0])["blocked_by"]

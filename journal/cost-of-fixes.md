@@ -34,3 +34,18 @@ The method and the type of machine are the same. No run had a violation. `steady
 | | Cores | 2.55, 2.58, 2.57 | 2.59, 2.70, 2.69 |
 
 One median is above the range of 0.3.0: the cores of `shared-table`, by 4.7%. The increase is in the coordinator (1.49 against 1.38).
+
+## On 467e795c, after the last fix
+
+The method and the type of machine are the same. No run had a violation.
+
+| Scenario | Figure | 0.3.0 | 467e795c |
+|---|---|---|---|
+| `steady` | Freshness p50, ms | 858, 821, 820 | 889, 855, 823 |
+| | Freshness p99, ms | 1524, 1469, 1431 | 1613, 1546, 1433 |
+| | Cores | 1.28, 1.39, 1.35 | 1.56, 1.37, 1.37 |
+| `shared-table` | Freshness p50, ms | 841, 870, 833 | 843, 845, 842 |
+| | Freshness p99, ms | 1491, 1493, 1477 | 1469, 1530, 1503 |
+| | Cores | 2.42, 2.50, 2.49 | 2.82, 2.73, 2.53 |
+
+Three medians are above the range of 0.3.0: the cores of `shared-table` by 9.6%, its p99 by 0.8%, and the p99 of `steady` by 5.2%.

@@ -11,6 +11,6 @@ It has no effect on event times that trail the clock, such as those local times 
 difference is subtracted from the reported time. Holding the time instead would have stopped it for good on a source whose listings take that long.
 
 **Tests.** `test_slice_added_during_stop.py` failed 4 times of 4 before the fix. `EpochTimesTest` has two new cases. One of its cases had expected an unlisted round to advance
-the time; it now checks the same limit with a listing.
+the time; it now checks the same limit with a listing. `test_running_job.py` now waits for the time after a reset, which can come an epoch after its row.
 
 **Cost.** After each new round, the source time waits for a listing. By reading, the subtraction is too small for an export whose event times run faster than the clock.

@@ -23,11 +23,14 @@ final class CommittedFileCheck {
     private final String resumedFailure;
     private Optional<String> failure = Optional.empty();
     private boolean isPending;
+    private UnconfirmedRollback loss;
+    private long checkedSnapshotId;
 
     /** {@code resumedFailure} is the failure that the operator's resume has cleared; empty if none. */
     CommittedFileCheck(CommitContext context, String job, String resumedFailure) {
         this.resumedFailure = resumedFailure;
         this.context = context;
+        loss = new UnconfirmedRollback(context);
         calls = new CallSlot(
                 context.createPlannerContext(), "check the committed files of job " + job, Adoption.BACKOFF);
     }
@@ -48,10 +51,18 @@ final class CommittedFileCheck {
                 epochs.stream().filter(epoch -> !passedEpochs.contains(epoch)).toList();
         isPending = !unchecked.isEmpty();
         if (isPending && failure.isPresent()) {
-            throw new InvalidJobException(failure.get());
+            // A stale view can reference a file that maintenance has replaced and deleted since.
+            loss.recordView(new Comparison.TableBehind(failure.get()));
+            if (loss.isConfirmed()) {
+                throw new InvalidJobException(failure.get());
+            }
         }
-        if (isPending && calls.isFree()) {
+        if (isPending && calls.isFree() && (failure.isEmpty() || view.getHeadSnapshotId() != checkedSnapshotId)) {
+            checkedSnapshotId = view.getHeadSnapshotId();
             calls.startCall(findFailure(job, view, unchecked), result -> {
+                if (failure.isEmpty()) {
+                    loss = new UnconfirmedRollback(context);
+                }
                 failure = result;
                 if (result.isEmpty()) {
                     passedEpochs.addAll(unchecked);

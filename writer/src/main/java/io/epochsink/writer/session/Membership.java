@@ -87,8 +87,9 @@ final class Membership implements GroupMember.Session {
             boolean hasSameColumn = previous.eventTimeColumn.equals(eventTimeColumn);
             if (hasSameColumn && previous.sourceTimeGeneration == sourceTimeGeneration) {
                 savedTimes = earlier;
-            } else if (hasSameColumn && sourceChangeEpoch < align.getResumeEpoch()) {
-                // An operator's reset. After an update of the input, the slices count as resumed instead.
+            } else if (previous.sourceTimeGeneration == sourceTimeGeneration
+                    || sourceChangeEpoch < align.getResumeEpoch()) {
+                // A renamed column or a reset. After an update of the input, the slices count as resumed.
                 savedTimes = earlier.createReset();
             }
         }

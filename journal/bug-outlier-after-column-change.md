@@ -6,6 +6,6 @@ The table's source time moved to it, and stayed there while 299 ordered records 
 **Cause.** The generation of the source time changes a round after the spec. `Membership.sourceChangeEpoch` records only a change of the source, so that round counts as an operator's reset,
 after which one record suffices.
 
-**Fix.** It records a change of the column too. At first a renamed column also needed three records, which failed `test_completeness.py`; a rename again needs one.
+**Fix.** It records a change of the column too.
 
 **Test.** `test_outlier_after_column_change.py` failed 4 times of 4 before the fix.

@@ -10,7 +10,10 @@ It has no effect on event times that trail the clock, such as those local times 
 **Fix.** A job with end offsets keeps its source time until a writer of the round has listed the slices. If that listing is 6 s or more older than the covered time, the
 difference is subtracted from the reported time. Holding the time instead would have stopped it for good on a source whose listings take that long.
 
+The first version held the time after every new round. Two interoperability tests then failed now and then: a slice that became idle before the next epoch never gave its last time.
+A wrong guess blamed the rename in one of them. A writer now keeps its listing for the next round, for up to 6 s. With an `idle_slice_timeout` of about one epoch, the time can still stay early after a longer stop.
+
 **Tests.** `test_slice_added_during_stop.py` failed 4 times of 4 before the fix. `EpochTimesTest` has two new cases. One of its cases had expected an unlisted round to advance
 the time; it now checks the same limit with a listing. `test_running_job.py` now waits for the time after a reset, which can come an epoch after its row.
 
-**Cost.** After each new round, the source time waits for a listing. By reading, the subtraction is too small for an export whose event times run faster than the clock.
+**Cost.** After a stop, the source time waits for a listing. By reading, the subtraction is too small for an export whose event times run faster than the clock.

@@ -1,6 +1,7 @@
 package io.epochsink.writer.session;
 
 import com.google.common.math.LongMath;
+import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.SourceTypes;
 import io.epochsink.protocol.v1.SourceCoverage;
 import io.epochsink.protocol.v1.SourceSpec;
@@ -25,6 +26,7 @@ final class CoverageReporter {
 
     private OptionalLong listedUnixMillis = OptionalLong.empty();
     private long listedNanos;
+    private boolean isListingInherited;
     private @Nullable Clocks clocks;
     private @Nullable LogEpoch lastEpoch;
     private Optional<SourceCoverage> lastCoverage = Optional.empty();
@@ -36,6 +38,18 @@ final class CoverageReporter {
     void markSlicesListed(long unixMillis, long nowNanos) {
         listedUnixMillis = OptionalLong.of(unixMillis);
         listedNanos = nowNanos;
+        isListingInherited = false;
+    }
+
+    /** A listing holds for a later round of the same source, whose first epoch can close before it has its own. */
+    void inheritListing(CoverageReporter previous) {
+        listedUnixMillis = previous.listedUnixMillis;
+        listedNanos = previous.listedNanos;
+        isListingInherited = true;
+    }
+
+    private boolean isListingRecent() {
+        return clocks != null && clocks.receiptNanos() - listedNanos < Limits.MAX_END_SAMPLE_AGE.toNanos();
     }
 
     void setClocks(long sentUnixMillis, long receiptUnixMillis, long receiptNanos) {
@@ -67,7 +81,9 @@ final class CoverageReporter {
         if (coverage.getCoveredUnixMs() == SliceCoverage.NO_TIME) {
             coverage.clearCoveredUnixMs();
         }
-        listedUnixMillis.ifPresent(millis -> coverage.setListedUnixMs(correctTime(millis, listedNanos)));
+        if (!isListingInherited || isListingRecent()) {
+            listedUnixMillis.ifPresent(millis -> coverage.setListedUnixMs(correctTime(millis, listedNanos)));
+        }
         return Optional.of(coverage.build());
     }
 

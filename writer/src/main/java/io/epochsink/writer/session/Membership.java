@@ -87,13 +87,15 @@ final class Membership implements GroupMember.Session {
             boolean hasSameColumn = previous.eventTimeColumn.equals(eventTimeColumn);
             if (hasSameColumn && previous.sourceTimeGeneration == sourceTimeGeneration) {
                 savedTimes = earlier;
-            } else if (previous.sourceTimeGeneration == sourceTimeGeneration
-                    || sourceChangeEpoch < align.getResumeEpoch()) {
-                // A renamed column or a reset. After an update of the input, the slices count as resumed.
+            } else if (hasSameColumn && sourceChangeEpoch < align.getResumeEpoch()) {
+                // An operator's reset. After an update of the input, the slices count as resumed instead.
                 savedTimes = earlier.createReset();
             }
         }
         member = new GroupMember(align, assignment, owner.logWorker().rewindLog(align, assignment), savedTimes, this);
+        if (previous != null && previous.isContinuedBy(align) && previous.source.equals(source)) {
+            member.coverage.inheritListing(previous.member.coverage);
+        }
         setSavedEpoch(align.getResumeEpoch() - 1);
     }
 

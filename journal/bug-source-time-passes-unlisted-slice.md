@@ -14,6 +14,6 @@ The first version held the time after every new round. Two interoperability test
 A wrong guess blamed the rename in one of them. A writer now keeps its listing for the next round, for up to 6 s. With an `idle_slice_timeout` of about one epoch, the time can still stay early after a longer stop.
 
 **Tests.** `test_slice_added_during_stop.py` failed 4 times of 4 before the fix. `EpochTimesTest` has two new cases. One of its cases had expected an unlisted round to advance
-the time; it now checks the same limit with a listing. `test_running_job.py` now waits for the time after a reset, which can come an epoch after its row.
+the time; it now checks the same limit with a listing.
 
 **Cost.** After a stop, the source time waits for a listing. By reading, the subtraction is too small for an export whose event times run faster than the clock.

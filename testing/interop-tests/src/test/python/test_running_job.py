@@ -149,7 +149,7 @@ def test_table_source_time_follows_submission_retirement_and_reset(cluster: Clus
     assert get_table_source_time() == "2027-01-07T01:00:00Z"
     cluster.append_rows("events.jsonl", [create_row(0, 2 * ROWS_PER_HOUR)])
     cluster.wait_for_rows(2)
-    wait_until(lambda: get_table_source_time() == "2027-01-07T02:00:00Z", "the new round has listed its files")
+    assert get_table_source_time() == "2027-01-07T02:00:00Z"
 
 
 def test_idle_job_commits_nothing_until_a_record_arrives(cluster: Cluster) -> None:

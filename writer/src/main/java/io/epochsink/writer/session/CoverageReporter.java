@@ -36,6 +36,12 @@ final class CoverageReporter {
     }
 
     void markSlicesListed(long unixMillis, long nowNanos) {
+        // A source can begin a round with a listing that has been pending since an earlier one.
+        if (isListingInherited
+                && unixMillis < listedUnixMillis.orElse(Long.MIN_VALUE)
+                && nowNanos - listedNanos < Limits.MAX_END_SAMPLE_AGE.toNanos()) {
+            return;
+        }
         listedUnixMillis = OptionalLong.of(unixMillis);
         listedNanos = nowNanos;
         isListingInherited = false;

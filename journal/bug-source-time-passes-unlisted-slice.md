@@ -11,7 +11,7 @@ It has no effect on event times that trail the clock, such as those local times 
 difference is subtracted from the reported time. Holding the time instead would have stopped it for good on a source whose listings take that long.
 
 The first version held the time after every new round. Two interoperability tests then failed now and then: a slice that became idle before the next epoch never gave its last time.
-A wrong guess blamed the rename in one of them. A writer now keeps its listing for the next round, for up to 6 s. With an `idle_slice_timeout` of about one epoch, the time can still stay early after a longer stop.
+A wrong guess blamed the rename in one of them. A writer now keeps its listing for the next round, for up to 6 s, unless that round lacks a slice. Simulation seeds 561 and 653 failed without that condition. With an `idle_slice_timeout` of about one epoch, the time can still stay early after a longer stop.
 
 **Tests.** `test_slice_added_during_stop.py` failed 4 times of 4 before the fix. `EpochTimesTest` has two new cases. One of its cases had expected an unlisted round to advance
 the time; it now checks the same limit with a listing.

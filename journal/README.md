@@ -284,6 +284,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [The check of adopted epochs keeps a job from starting](bug-adoption-file-check.md)
 - [The search for lost jobs ends a retirement](bug-lost-retirement.md)
 - [A stale view stopped a job for a file that maintenance had deleted](bug-stale-view-reports-missing-file.md)
+- [Open: a job stalls after an exception in its committer](bug-open-job-stalls-after-exception.md)
 - [A rolled-back compaction was committed again](bug-rolled-back-rewrite-is-committed-again.md)
 - [`audit` missed rolled-back rows of a removed watermark](bug-rolled-back-rows-of-removed-watermark.md)
 - [A repair after a rotation or a rename doubled a file's lines](bug-rotation-repair-doubles-lines.md)
